@@ -1,0 +1,1 @@
+"""Bodega: a private dedup-while-training claim registry."""

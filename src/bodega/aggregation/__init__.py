@@ -1,0 +1,1 @@
+"""The update store and the aggregator."""

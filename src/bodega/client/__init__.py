@@ -1,0 +1,1 @@
+"""The member's client: record sources, tag cache, session, queues and tasks."""

@@ -1,0 +1,1 @@
+"""Operator tools: configuration, local launcher, placement and audit."""

@@ -1,0 +1,1 @@
+"""The replicated log that orders session expiry against update acceptance."""

@@ -1,0 +1,144 @@
+"""The error hierarchy. An error crosses the wire as its `code` and is raised again by the caller."""
+
+from typing import ClassVar
+
+import msgspec
+
+
+class ErrorBody(msgspec.Struct, omit_defaults=True):
+    code: str
+    message: str
+    retry_after_seconds: float = 0.0
+    leader: str | None = None
+
+
+class BodegaError(Exception):
+    """Base class of every error that Bodega raises on purpose."""
+
+    code: ClassVar[str] = "internal"
+
+
+class InputError(BodegaError):
+    """A file, argument or request is invalid. Repeating the operation cannot succeed."""
+
+    code = "invalid_input"
+
+
+class AccessDeniedError(InputError):
+    """The credentials are wrong or revoked, or do not permit the operation."""
+
+    code = "access_denied"
+
+
+class TagKeyMismatchError(InputError):
+    """A key, scheme or Unicode table differs from the run manifest."""
+
+    code = "tag_key_mismatch"
+
+
+class QuotaExceededError(BodegaError):
+    """The member has used up a quota that waiting does not restore."""
+
+    code = "quota_exceeded"
+
+
+class SessionExpiredError(BodegaError):
+    """The session has ended for good; its unaccepted claims are lost."""
+
+    code = "session_expired"
+
+
+class NoProgressError(BodegaError):
+    """The ledger refuses to renew a session that reported no progress within the timeout."""
+
+    code = "no_progress"
+
+
+class NotFoundError(BodegaError):
+    """The process does not hold the requested object."""
+
+    code = "not_found"
+
+
+class ConflictError(BodegaError):
+    """A compare-and-swap found another version than the expected one."""
+
+    code = "conflict"
+
+
+class RetryableError(BodegaError):
+    """The same request may succeed later or elsewhere. Every request is safe to repeat."""
+
+    code = "retryable"
+
+    def __init__(self, message: str, *, retry_after_seconds: float = 0.0, leader: str | None = None) -> None:
+        super().__init__(message)
+        self.retry_after_seconds = retry_after_seconds
+        self.leader = leader
+
+
+class NotLeaderError(RetryableError):
+    """The request was not applied. `leader` names the process to ask instead, if it is known."""
+
+    code = "not_leader"
+
+
+class RequestRefusedError(RetryableError):
+    """The request was not applied; retry after `retry_after_seconds`."""
+
+    code = "refused"
+
+
+class OutcomeUnknownError(RetryableError):
+    """A timeout, lost connection or change of leader: the request may have been applied."""
+
+    code = "outcome_unknown"
+
+
+class CorruptionError(BodegaError):
+    """Stored data failed a checksum or is incomplete."""
+
+    code = "corruption"
+
+
+class FormatVersionError(BodegaError):
+    """Stored data has a newer format than this release reads. It must be left untouched."""
+
+    code = "format_version"
+
+
+class InvariantError(BodegaError):
+    """A bug in Bodega. The replica that detects it stops."""
+
+    code = "invariant"
+
+
+def check_format_version(description: str, found_version: int, supported_version: int) -> None:
+    if found_version != supported_version:
+        raise FormatVersionError(
+            f"{description} has format version {found_version}, but this release reads version "
+            f"{supported_version}; upgrade bodega"
+        )
+
+
+def encode_error(error: BodegaError) -> ErrorBody:
+    if isinstance(error, RetryableError):
+        return ErrorBody(error.code, str(error), error.retry_after_seconds, error.leader)
+    return ErrorBody(error.code, str(error))
+
+
+def decode_error(body: ErrorBody) -> BodegaError:
+    error_type = _ERROR_TYPES.get(body.code, BodegaError)
+    if issubclass(error_type, RetryableError):
+        return error_type(body.message, retry_after_seconds=body.retry_after_seconds, leader=body.leader)
+    return error_type(body.message)
+
+
+def _collect_error_types(base: type[BodegaError]) -> dict[str, type[BodegaError]]:
+    error_types = {base.code: base}
+    for subclass in base.__subclasses__():
+        error_types |= _collect_error_types(subclass)
+    return error_types
+
+
+_ERROR_TYPES = _collect_error_types(BodegaError)

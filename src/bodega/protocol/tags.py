@@ -1,0 +1,28 @@
+"""Tag arrays and their assignment to shards."""
+
+from typing import TypeAlias
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.protocol.errors import InputError
+
+TAG_BYTES = 16
+
+# Shape (tag_count, 2), C-contiguous: each tag's 16 bytes read as two little-endian words.
+TagArray: TypeAlias = npt.NDArray[np.uint64]
+
+
+def decode_tags(data: bytes) -> TagArray:
+    """Return a read-only view of concatenated tags."""
+    if len(data) % TAG_BYTES:
+        raise InputError(f"tag array has {len(data)} bytes, which is not a multiple of {TAG_BYTES}")
+    return np.frombuffer(data, dtype="<u8").reshape(-1, 2)
+
+
+def compute_shards(tags: TagArray, shard_count: int) -> npt.NDArray[np.uint64]:
+    """Return each tag's shard: bytes 12 to 15 as a little-endian integer, scaled to `shard_count`.
+
+    The first word stays uniform within a shard, which the index relies on for speed.
+    """
+    return ((tags[:, 1] >> np.uint64(32)) * np.uint64(shard_count)) >> np.uint64(32)

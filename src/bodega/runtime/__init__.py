@@ -1,0 +1,1 @@
+"""The network, disk and randomness that a process uses, replaceable in simulation."""

@@ -1,0 +1,44 @@
+"""Durable file writes.
+
+Servers write and sync through `Disk` so that the simulator can lose, tear or refuse unsynced
+writes. Opening, reading, mapping, linking, renaming and deleting use `os` directly. The methods
+block; call the ones that sync in a worker thread.
+"""
+
+import os
+import shutil
+from pathlib import Path
+
+
+class Disk:
+    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+        remaining = memoryview(data).cast("B")
+        while remaining:
+            written_count = os.pwrite(descriptor, remaining, offset)
+            remaining = remaining[written_count:]
+            offset += written_count
+
+    def sync_file(self, descriptor: int) -> None:
+        os.fdatasync(descriptor)
+
+    def sync_directory(self, directory: Path) -> None:
+        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def get_free_bytes(self, directory: Path) -> int:
+        return shutil.disk_usage(directory).free
+
+    def replace_file(self, path: Path, data: bytes | bytearray | memoryview) -> None:
+        """Atomically and durably set the content of `path`, with mode 0600."""
+        temporary_path = path.with_name(path.name + ".tmp")
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        try:
+            self.write_at(descriptor, data, 0)
+            self.sync_file(descriptor)
+        finally:
+            os.close(descriptor)
+        temporary_path.replace(path)
+        self.sync_directory(path.parent)

@@ -1,0 +1,1 @@
+"""The state of each tag: unclaimed, claimed or done."""

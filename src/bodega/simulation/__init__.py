@@ -1,0 +1,1 @@
+"""Workloads, fault injection and the history checker."""

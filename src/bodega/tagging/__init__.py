@@ -1,0 +1,1 @@
+"""Record normalization, keyed tag schemes and the key service."""

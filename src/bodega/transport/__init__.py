@@ -1,0 +1,1 @@
+"""Framed remote procedure calls over mutual TLS, and routing to group leaders."""
