@@ -1,0 +1,120 @@
+"""The compiler settings and primitives that all Numba kernels share.
+
+Numba validates a cached kernel against its own source file only. After a change to a function that
+kernels in other files call, delete the `*.nbi` files under `__pycache__`.
+"""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+import numpy as np
+import numpy.typing as npt
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
+WordArray = npt.NDArray[np.uint64]
+
+_INT32 = ir.IntType(32)
+_INT64 = ir.IntType(64)
+_BYTE_POINTER = ir.IntType(8).as_pointer()
+
+
+def compile_kernel(function: FunctionT) -> FunctionT:
+    """Compile `function` on its first call, cache it on disk, and release the GIL while it runs."""
+    options = {"nogil": True, "cache": True, "error_model": "numpy", "no_cfunc_wrapper": True}
+    return cast(FunctionT, numba.njit(**options)(function))
+
+
+def define_intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
+    """Register a function that emits LLVM code. Only kernels can call the result."""
+    return cast(Callable[..., Any], intrinsic(definition))
+
+
+def view_read_only(array: WordArray) -> WordArray:
+    """Return `array` as contiguous and read-only, so that a kernel needs only one signature."""
+    flags = array.flags
+    if flags.c_contiguous and not flags.writeable:
+        return array
+    view = np.ascontiguousarray(array).view()
+    view.setflags(write=False)
+    return view
+
+
+def _emit_prefetch(builder: Any, pointer: Any) -> None:
+    function_type = ir.FunctionType(ir.VoidType(), [_BYTE_POINTER, _INT32, _INT32, _INT32])
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])  # Read, all cache levels, data.
+
+
+@define_intrinsic
+def prefetch(typing_context: Any, array: Any, index: Any) -> Any:
+    """`prefetch(array, index)` starts loading `array[index]` (a row, if 2-D) into the CPU cache."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        structure = context.make_array(array)(context, builder, arguments[0])
+        offset = builder.mul(arguments[1], builder.extract_value(structure.strides, 0))
+        _emit_prefetch(builder, builder.gep(builder.bitcast(structure.data, _BYTE_POINTER), [offset]))
+
+    return types.void(array, types.int64), generate
+
+
+@define_intrinsic
+def prefetch_address(typing_context: Any, address: Any) -> Any:
+    """`prefetch_address(address)` starts loading one cache line. It never faults."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        _emit_prefetch(builder, builder.inttoptr(arguments[0], _BYTE_POINTER))
+
+    return types.void(types.int64), generate
+
+
+@define_intrinsic
+def load_word(typing_context: Any, address: Any) -> Any:
+    """`load_word(address)` reads a uint64 at any alignment."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.load(builder.inttoptr(arguments[0], _INT64.as_pointer()), align=1)
+
+    return types.uint64(types.int64), generate
+
+
+@define_intrinsic
+def store_word(typing_context: Any, address: Any, word: Any) -> Any:
+    """`store_word(address, word)` writes a uint64 at any alignment."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        builder.store(arguments[1], builder.inttoptr(arguments[0], _INT64.as_pointer()), align=1)
+
+    return types.void(types.int64, types.uint64), generate
+
+
+@define_intrinsic
+def fold_product(typing_context: Any, left: Any, right: Any) -> Any:
+    """`fold_product(left, right)` is the XOR of the two halves of the 128-bit product."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        wide = ir.IntType(128)
+        product = builder.mul(builder.zext(arguments[0], wide), builder.zext(arguments[1], wide))
+        return builder.trunc(builder.xor(product, builder.lshr(product, wide(64))), _INT64)
+
+    return types.uint64(types.uint64, types.uint64), generate
+
+
+MIX_MULTIPLIER = 0xD6E8FEB86659FD93
+
+
+@define_intrinsic
+def mix_word(typing_context: Any, word: Any) -> Any:
+    """`mix_word(word)` is a bijective hash: three 32-bit xorshifts around two multiplications."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        value = arguments[0]
+        for _ in range(2):
+            value = builder.mul(builder.xor(value, builder.lshr(value, _INT64(32))), _INT64(MIX_MULTIPLIER))
+        return builder.xor(value, builder.lshr(value, _INT64(32)))
+
+    return types.uint64(types.uint64), generate
