@@ -1,0 +1,44 @@
+"""The entry point: loads one command's module on demand and maps errors to exit codes."""
+
+import pkgutil
+from typing import Any, cast
+
+import click
+
+from bodega.protocol.errors import BodegaError, InputError
+
+_COMMANDS = {
+    "demo": "bodega.cli.demo:run_demo",
+    "init": "bodega.cli.lifecycle:init_cluster",
+    "up": "bodega.cli.lifecycle:start_cluster",
+    "down": "bodega.cli.lifecycle:stop_cluster",
+    "serve": "bodega.cli.lifecycle:serve_node",
+    "status": "bodega.cli.status:show_status",
+    "member": "bodega.cli.member:manage_members",
+    "model": "bodega.cli.model:manage_models",
+    "train": "bodega.cli.train:train_records",
+}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(_COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _COMMANDS:
+            return None
+        return cast(click.Command, pkgutil.resolve_name(_COMMANDS[cmd_name]))
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except (BodegaError, OSError) as error:
+            failure = click.ClickException(str(error))
+            failure.exit_code = 2 if isinstance(error, InputError) else 1  # type: ignore[misc]
+            raise failure from error
+
+
+@click.group(name="bodega", cls=_LazyGroup)
+@click.version_option(package_name="bodega-registry")
+def main() -> None:
+    """Train one model across many members so that each distinct record enters it exactly once."""

@@ -1,0 +1,56 @@
+"""The files that configure a server process and a member. Both hold secrets."""
+
+from typing import Any, TypeVar
+
+import msgspec
+
+from bodega.protocol.errors import InputError
+from bodega.protocol.identity import TlsIdentity
+from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.topology import Topology
+
+CONFIG_FORMAT_VERSION = 1
+
+SettingsT = TypeVar("SettingsT", bound=msgspec.Struct)
+
+
+class Credentials(msgspec.Struct, frozen=True, omit_defaults=True):
+    """All that a member, or the operator, needs to connect."""
+
+    format_version: int
+    name: str
+    manifest: RunManifest
+    topology: Topology  # Where to ask first; a newer one is fetched when it is needed.
+    tls: TlsIdentity
+    fake_trainer_seed: bytes = b""
+    shared_tag_key: bytes = b""  # Only with the shared-key scheme.
+
+    def __repr__(self) -> str:
+        return f"Credentials(name={self.name!r})"
+
+
+class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One machine's share of the cluster: the processes of `topology` whose node is `name`."""
+
+    format_version: int
+    name: str
+    manifest: RunManifest
+    topology: Topology  # As of this node's creation.
+    tls: TlsIdentity
+    model_schema: dict[str, TensorSpec] = {}
+    receipt_key: bytes = b""  # Only on nodes with a registry or a store.
+    tag_key: bytes = b""  # Only on key service nodes, which run nothing else.
+    listen_host: str = ""  # Overrides the host of each process's address when binding.
+    settings: dict[str, dict[str, Any]] = {}  # Section name -> overrides of that package's settings.
+
+    def __repr__(self) -> str:
+        return f"NodeConfig(name={self.name!r})"
+
+    def get_settings(self, section: str, settings_type: type[SettingsT]) -> SettingsT:
+        overrides = self.settings.get(section, {})
+        if unknown_names := sorted(set(overrides) - set(settings_type.__struct_fields__)):
+            raise InputError(f"[settings.{section}] of node {self.name} has unknown keys {unknown_names}")
+        try:
+            return msgspec.convert(overrides, settings_type)
+        except msgspec.ValidationError as error:
+            raise InputError(f"[settings.{section}] of node {self.name}: {error}") from error

@@ -1,0 +1,29 @@
+"""Who is at the other end of a connection, as stated by its certificate."""
+
+import enum
+
+import msgspec
+
+
+class Role(enum.StrEnum):
+    MEMBER = "member"
+    NODE = "node"
+    KEY_SERVICE = "key-service"
+    OPERATOR = "operator"
+
+
+class Peer(msgspec.Struct, frozen=True):
+    role: Role
+    name: str  # A member's name, or a node's name for NODE and KEY_SERVICE.
+    member_number: int = 0  # From 1 for members. Never reused.
+
+
+class TlsIdentity(msgspec.Struct, frozen=True):
+    """PEM texts. `ca_certificate` may hold several certificates."""
+
+    ca_certificate: str
+    certificate: str
+    private_key: str
+
+    def __repr__(self) -> str:
+        return "TlsIdentity(...)"

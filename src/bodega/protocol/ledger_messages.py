@@ -1,0 +1,265 @@
+"""Requests to the leader of the ledger, and the events that it feeds to shards."""
+
+import enum
+
+import msgspec
+
+from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.identity import Role
+from bodega.protocol.request import (
+    EVERYONE,
+    MEMBERS,
+    NODES,
+    OPERATORS,
+    Count,
+    Digest,
+    GroupRequest,
+    ResponseT,
+    UpdateId,
+    WaitSeconds,
+)
+from bodega.protocol.shard_messages import ClaimReceipt
+from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
+
+
+class LedgerRequest(GroupRequest[ResponseT]):
+    @property
+    def group(self) -> str:
+        return LEDGER_GROUP
+
+
+# Sessions
+
+
+class Lease(msgspec.Struct):
+    session_id: int
+    lease_seconds: float  # The session lasts at least this long from when the request was sent.
+
+
+class OpenSession(LedgerRequest[Lease]):
+    """Fails with TagKeyMismatchError unless `test_tag` is the manifest's. A retry may open another."""
+
+    roles = MEMBERS
+    test_tag: bytes
+
+
+class RenewSession(LedgerRequest[Lease]):
+    """Fails with SessionExpiredError or NoProgressError. Any ledger replica relays it to the leader.
+
+    The client changes `progress` whenever it has finished a batch, holds no claims or is blocked by
+    the service.
+    """
+
+    roles = MEMBERS
+    session_id: Count
+    progress: Count
+
+
+class RelayRenewal(LedgerRequest[Lease]):
+    roles = NODES
+    member_number: int
+    renewal: RenewSession
+
+
+class CloseSession(LedgerRequest[None]):
+    """Expire the session at once."""
+
+    roles = MEMBERS
+    session_id: Count
+
+
+# Updates
+
+
+class ShardClaims(msgspec.Struct):
+    shard: Count
+    ranges: bytes  # Ascending, disjoint, non-empty [start, stop) offset ranges as uint32 pairs.
+    receipt: ClaimReceipt
+
+
+class Rejection(enum.StrEnum):
+    SESSION_EXPIRED = "session_expired"
+    OFFSETS_ALREADY_ACCEPTED = "offsets_already_accepted"
+
+
+class Verdict(msgspec.Struct):
+    accepted: bool
+    update_number: int = 0  # From 1, without gaps, in ledger order.
+    ledger_position: int = 0  # The update is saved on a shard that has reached this position.
+    rejection: Rejection | None = None
+
+
+class AcceptUpdate(LedgerRequest[Verdict]):
+    """A retry with the same `update_id` gets the first verdict, even after the session has expired.
+
+    Fails with ConflictError if `blob_receipts` are valid but not from a majority of the blob's stores
+    in the current topology: refresh the topology, upload again and retry.
+    """
+
+    roles = MEMBERS
+    session_id: Count
+    update_id: UpdateId
+    base_version: Count
+    claims: list[ShardClaims]  # In ascending shard order.
+    digest: Digest
+    blob_receipts: list[BlobReceipt]
+
+
+class AcceptedUpdate(msgspec.Struct, array_like=True):
+    update_number: int
+    session_id: int
+    update_id: str
+    member_number: int
+    base_version: int
+    record_count: int
+    digest: bytes
+
+
+class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
+    """Return accepted updates in order, waiting for the first if there is none yet."""
+
+    roles = NODES | OPERATORS
+    after_update_number: Count
+    max_count: Count = 4096
+    wait_seconds: WaitSeconds = 0.0
+
+
+# Model versions
+
+
+class ModelVersion(msgspec.Struct, frozen=True):
+    version: Count  # 0 is the initial model.
+    digest: Digest
+    last_update_number: Count  # The version contains exactly the updates 1 to last_update_number.
+
+
+class GetModelVersion(LedgerRequest[ModelVersion | None]):
+    """Return the newest version, waiting for one that contains `min_update_number`. None before version 0."""
+
+    roles = MEMBERS | NODES | OPERATORS
+    min_update_number: Count = 0
+    wait_seconds: WaitSeconds = 0.0
+
+
+class ListModelVersions(LedgerRequest[list[ModelVersion]]):
+    roles = NODES | OPERATORS
+    first_version: Count
+    max_count: Count = 4096
+
+
+class PublishModelVersion(LedgerRequest[ModelVersion]):
+    """Publish `model` if it follows the newest version, and return the newest version either way.
+
+    Fails with ConflictError as AcceptUpdate does.
+    """
+
+    roles = NODES
+    model: ModelVersion
+    blob_receipts: list[BlobReceipt]
+
+
+class BlobRetention(msgspec.Struct):
+    """One committed prefix of the ledger, as far as it decides which blobs are needed."""
+
+    model: ModelVersion | None
+    last_update_number: int
+    # The asked sessions that have expired. An update of theirs is needed only if it is accepted and
+    # its number is above model.last_update_number; it is then at most `last_update_number`.
+    expired_session_ids: list[int]
+
+
+class GetBlobRetention(LedgerRequest[BlobRetention]):
+    roles = NODES
+    session_ids: list[int]
+
+
+class GetSessionOwner(LedgerRequest[int]):
+    """Return the member number of an unexpired session, or fail with SessionExpiredError."""
+
+    roles = NODES
+    session_id: Count
+
+
+# The event feed
+
+
+class SessionOpened(msgspec.Struct, array_like=True, tag=0):
+    session_id: int  # Equals this event's ledger position.
+    member_number: int
+
+
+class UpdateAccepted(msgspec.Struct, array_like=True, tag=1):
+    session_id: int
+    update_number: int
+    ranges: bytes  # This shard's ShardClaims.ranges.
+
+
+class SessionExpired(msgspec.Struct, array_like=True, tag=2):
+    session_id: int
+
+
+LedgerEvent = SessionOpened | UpdateAccepted | SessionExpired
+
+
+class EventBatch(msgspec.Struct, array_like=True):
+    ledger_position: int  # `events` are all of the shard's events after the asked position, up to here.
+    events: list[LedgerEvent]
+
+
+class ReadEvents(LedgerRequest[EventBatch]):
+    """Wait for a shard's next events. The shard must have committed those up to `after_position`.
+
+    An empty batch may still advance the position. The shard should commit such a position now and
+    then, because the ledger keeps each event until every shard has asked past it.
+    """
+
+    roles = NODES
+    shard: Count
+    after_position: Count
+    wait_seconds: WaitSeconds
+
+
+# Control
+
+
+class WatchControlState(LedgerRequest[ControlState | None]):
+    """Wait for a control state newer than `known_version`. None if the wait ends without one."""
+
+    roles = EVERYONE - {Role.MEMBER}
+    known_version: int
+    wait_seconds: WaitSeconds = 0.0
+
+
+class SetTopology(LedgerRequest[None]):
+    """Fails with ConflictError unless `topology` is the current one or has the next version."""
+
+    roles = NODES | OPERATORS
+    topology: Topology
+
+
+class RevokeMember(LedgerRequest[None]):
+    """Refuse the member from now on. Its sessions get no more renewals, and expire."""
+
+    roles = OPERATORS
+    member_number: Count
+
+
+class SessionSummary(msgspec.Struct):
+    session_id: int
+    member_number: int
+    member_name: str
+    accepted_record_count: int
+    remaining_lease_seconds: float
+
+
+class LedgerSummary(msgspec.Struct):
+    ledger_position: int
+    accepted_update_count: int
+    accepted_record_count: int
+    timed_out_session_count: int  # Expired without being closed.
+    model: ModelVersion | None
+    sessions: list[SessionSummary]
+
+
+class GetLedgerSummary(LedgerRequest[LedgerSummary]):
+    roles = NODES | OPERATORS

@@ -1,0 +1,20 @@
+"""Limits of the wire protocol. docs/protocol.md states what happens past each one."""
+
+MAX_FRAME_BYTES = 2 * 2**20  # From a member.
+MAX_SERVER_FRAME_BYTES = 16 * 2**20  # From a server or an operator.
+MAX_CALLS_PER_CONNECTION = 256
+MAX_WAIT_SECONDS = 30.0  # Of a long poll.
+HANDSHAKE_TIMEOUT_SECONDS = 20.0
+IDLE_TIMEOUT_SECONDS = 120.0
+
+MAX_CLAIM_TAGS = 16_384
+MAX_REGISTER_TAGS = 16_384
+MAX_WATCHED_CLAIMS = 65_536
+MAX_BLINDED_ELEMENTS = 16_384
+
+MAX_UPDATE_RECORDS = 500_000
+MAX_UPDATE_BYTES = 2**30
+MAX_BLOB_CHUNK_BYTES = 2**20
+UPDATE_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}\Z"
+
+MAX_MEMBER_NUMBER = 65_534  # The holders index stores a member number in 16 bits.

@@ -1,0 +1,40 @@
+"""What is fixed for a whole training run."""
+
+import enum
+
+import msgspec
+
+
+class TagScheme(enum.StrEnum):
+    RISTRETTO255 = "ristretto255"  # RFC 9497 OPRF.
+    X25519 = "x25519"
+    SHARED_KEY = "shared-key"
+
+
+class Aggregation(enum.StrEnum):
+    MEAN = "mean"
+    SUM = "sum"
+
+
+class TagManifest(msgspec.Struct, frozen=True):
+    """Public values that pin how a record becomes a tag."""
+
+    scheme: TagScheme
+    public_key: bytes  # For the shared-key scheme, a fingerprint of the key.
+    unicode_version: str
+    run_salt: bytes  # Derives this run's tags from the cached, run-independent record keys.
+    test_tag: bytes  # The tag of the fixed test record.
+
+
+class TensorSpec(msgspec.Struct, frozen=True):
+    dtype: str  # As safetensors names it: "F32", "I64", ...
+    shape: list[int]
+
+
+class RunManifest(msgspec.Struct, frozen=True):
+    run_id: str
+    shard_count: int
+    tags: TagManifest
+    aggregation: Aggregation
+    lease_seconds: float = 30.0
+    progress_timeout_seconds: float = 3600.0

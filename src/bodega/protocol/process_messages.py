@@ -1,0 +1,37 @@
+"""Requests that every server process answers by itself."""
+
+from typing import Any
+
+import msgspec
+
+from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Request
+from bodega.protocol.topology import Topology
+
+
+class GetTopology(Request[Topology]):
+    roles = EVERYONE
+
+
+class GroupStatus(msgspec.Struct):
+    replica: dict[str, Any]  # The fields of raft's ReplicaStatus.
+    metrics: dict[str, float]
+
+
+class ProcessStatus(msgspec.Struct):
+    pid: int
+    cpu_seconds: float
+    free_disk_bytes: int
+    topology_version: int
+    metrics: dict[str, float]  # A name that ends in _total is a counter; the others are gauges.
+    groups: dict[str, GroupStatus] = {}
+
+
+class GetProcessStatus(Request[ProcessStatus]):
+    roles = NODES | OPERATORS
+
+
+class DeliverRaftPayload(Request[None]):
+    """Sent as a notification."""
+
+    roles = NODES
+    payload: bytes

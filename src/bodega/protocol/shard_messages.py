@@ -1,0 +1,102 @@
+"""Requests to the leader of a shard. Arrays are packed and little-endian; `tags` has 16 bytes per tag."""
+
+import enum
+
+import msgspec
+
+from bodega.protocol.request import MEMBERS, Count, GroupRequest, ResponseT, WaitSeconds
+from bodega.protocol.topology import format_shard_group
+
+
+class TagState(enum.IntEnum):
+    UNCLAIMED = 0  # Only from LookUpTags.
+    WON = 1  # Only from ClaimTags: held by the asking session.
+    CONTESTED = 2  # Held by another session; from LookUpTags, by any session.
+    DONE = 3
+
+
+class Sharing(enum.IntEnum):
+    UNIQUE = 0  # No other member has registered the tag so far.
+    SHARED = 1
+    DONE = 3
+
+
+class ShardRequest(GroupRequest[ResponseT]):
+    shard: Count
+
+    @property
+    def group(self) -> str:
+        return format_shard_group(self.shard)
+
+
+class ClaimReceipt(msgspec.Struct, frozen=True):
+    granted_count: Count  # The session has been granted offsets 0 to granted_count - 1 on this shard.
+    mac: bytes
+
+
+class ClaimResult(msgspec.Struct):
+    states: bytes  # One TagState byte per tag.
+    offsets: bytes  # One uint32 per WON tag, in order. A repeated tag repeats its offset.
+    claim_ids: bytes  # One uint64 per CONTESTED tag, in order: the claim that holds it.
+    receipt: ClaimReceipt
+    ledger_position: int  # The shard has saved every ledger event up to here.
+
+
+class ClaimTags(ShardRequest[ClaimResult]):
+    """Compare-and-swap each tag from unclaimed to claimed. Fails with SessionExpiredError."""
+
+    roles = MEMBERS
+    session_id: Count
+    tags: bytes
+
+
+class LookupResult(msgspec.Struct):
+    states: bytes  # One TagState byte per tag.
+
+
+class LookUpTags(ShardRequest[LookupResult]):
+    """Read each tag's state linearizably, without changing anything."""
+
+    roles = MEMBERS
+    tags: bytes
+
+
+class RegisterResult(msgspec.Struct):
+    sharing: bytes  # One Sharing byte per tag.
+
+
+class RegisterTags(ShardRequest[RegisterResult]):
+    """Record that the calling member holds the tags. DONE is exact; UNIQUE and SHARED are hints."""
+
+    roles = MEMBERS
+    tags: bytes
+
+
+class EndedClaims(msgspec.Struct):
+    claim_ids: bytes  # uint64
+
+
+class WatchClaims(ShardRequest[EndedClaims]):
+    """Wait for claims to end: each of a claim's tags has become done, or its session has expired.
+
+    Claim ids survive a change of leader. The reply lists the ended ones and is only a hint to claim
+    those tags again. An expiry is answered at once. Claims that ended by becoming done cut the wait
+    short only with `wake_on_done`.
+    """
+
+    roles = MEMBERS
+    claim_ids: bytes  # Distinct uint64 values in ascending order.
+    wake_on_done: bool
+    wait_seconds: WaitSeconds
+
+
+class SavedPosition(msgspec.Struct):
+    ledger_position: int
+
+
+class WaitUntilSaved(ShardRequest[SavedPosition]):
+    """Wait until the shard has saved the ledger events up to `ledger_position`; return how far it has."""
+
+    roles = MEMBERS
+    ledger_position: Count
+    wait_seconds: WaitSeconds

@@ -1,0 +1,69 @@
+"""Which processes exist and which of them hold each group and blob. The ledger keeps the newest copy."""
+
+import enum
+import hashlib
+
+import msgspec
+
+LEDGER_GROUP = "ledger"
+BLOB_REPLICA_COUNT = 3
+
+
+class ProcessRole(enum.StrEnum):
+    REGISTRY = "registry"
+    STORE = "store"
+    AGGREGATOR = "aggregator"
+    KEY_SERVICE = "key-service"
+
+
+class ProcessInfo(msgspec.Struct, frozen=True):
+    name: str
+    node: str  # Also the DNS name in the node's certificate.
+    role: ProcessRole
+    address: str  # host:port
+    http_address: str = ""  # Health, metrics and the dashboard; empty for none.
+    zone: str = ""
+
+
+class Topology(msgspec.Struct, frozen=True):
+    version: int
+    processes: dict[str, ProcessInfo]
+    # Group name -> the processes that should be its voters, the preferred leader first.
+    replicas: dict[str, list[str]]
+    # Group name -> processes that keep their replica until the group has committed their removal.
+    retiring_replicas: dict[str, list[str]] = {}
+    # Stores that get no new blobs, and serve their old ones until those have been copied.
+    retiring_stores: list[str] = []
+
+    def get_process_names(self, role: ProcessRole) -> list[str]:
+        return [process.name for process in self.processes.values() if process.role == role]
+
+    def get_group_hosts(self, group: str) -> list[str]:
+        return self.replicas[group] + self.retiring_replicas.get(group, [])
+
+    def get_blob_stores(self, blob_name: str) -> list[str]:
+        """Return the stores that should hold a blob, by rendezvous hashing. A node has one store."""
+        stores = [
+            name for name in self.get_process_names(ProcessRole.STORE) if name not in self.retiring_stores
+        ]
+        stores.sort(key=lambda store: hashlib.sha256(f"{store}/{blob_name}".encode()).digest())
+        return stores[:BLOB_REPLICA_COUNT]
+
+
+class ControlState(msgspec.Struct, frozen=True):
+    """What every server process follows from the ledger."""
+
+    topology: Topology
+    revoked_members: list[int] = []
+
+    @property
+    def version(self) -> int:
+        return self.topology.version + len(self.revoked_members)  # Both only grow.
+
+
+def format_shard_group(shard: int) -> str:
+    return f"shard-{shard}"
+
+
+def parse_shard_group(group: str) -> int:
+    return int(group.removeprefix("shard-"))

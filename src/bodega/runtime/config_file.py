@@ -1,0 +1,34 @@
+"""Reading and writing the TOML files of credentials and node configuration."""
+
+import tomllib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from bodega.protocol.config import CONFIG_FORMAT_VERSION
+from bodega.protocol.errors import InputError, check_format_version
+from bodega.runtime.disk import Disk
+
+ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
+
+
+def read_config_file(path: Path, config_type: type[ConfigT]) -> ConfigT:
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        check_format_version(
+            str(path), document.get("format_version", CONFIG_FORMAT_VERSION), CONFIG_FORMAT_VERSION
+        )
+        return msgspec.convert(document, config_type)
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InputError(f"{path} is not a valid {config_type.__name__} file: {error}") from error
+
+
+def write_config_file(path: Path, config: msgspec.Struct) -> None:
+    """Write atomically, with mode 0600."""
+    try:
+        Disk().replace_file(path, msgspec.toml.encode(config))
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error

@@ -1,0 +1,21 @@
+"""The bundle of side effects that a process is given."""
+
+import dataclasses
+import random
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+from bodega.protocol.request import Request
+from bodega.runtime.disk import Disk
+from bodega.runtime.network import Network
+
+# Called with each outgoing request. The callback that it returns gets the response or the exception.
+CallObserver: TypeAlias = Callable[[Request[Any]], Callable[[object], None]]
+
+
+@dataclasses.dataclass
+class Runtime:
+    network: Network
+    disk: Disk
+    random: random.Random  # Not for secrets.
+    observe_call: CallObserver | None = None

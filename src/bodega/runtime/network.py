@@ -1,0 +1,25 @@
+"""The byte-stream network below the RPC layer."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Protocol
+
+from bodega.protocol.identity import Peer
+from bodega.protocol.topology import ProcessInfo
+
+ProtocolFactory = Callable[[], asyncio.Protocol]
+
+
+class Listener(Protocol):
+    def close(self) -> None: ...
+
+
+class Network(Protocol):
+    """Authenticated, ordered streams. Each `write` to a transport carries exactly one frame."""
+
+    async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
+        """Raise OSError if `process` is unreachable, or AccessDeniedError if it fails authentication."""
+
+    async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener: ...
+
+    def get_peer(self, transport: asyncio.BaseTransport) -> Peer: ...

@@ -1,0 +1,101 @@
+"""The cluster's certificate authority. A certificate's subject states the holder's role and name."""
+
+import datetime
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Peer, Role, TlsIdentity
+
+_AUTHORITY_VALIDITY = datetime.timedelta(days=3650)
+_CERTIFICATE_VALIDITY = datetime.timedelta(days=730)
+_CLOCK_SKEW_MARGIN = datetime.timedelta(days=7)
+
+
+class CertificateAuthority(msgspec.Struct, frozen=True):
+    certificate: str
+    private_key: str
+
+    def __repr__(self) -> str:
+        return "CertificateAuthority(...)"
+
+
+def create_authority(run_id: str) -> CertificateAuthority:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"Bodega {run_id}")])
+    usage = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = (
+        _start_certificate(name, name, key, _AUTHORITY_VALIDITY)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+    )
+    return CertificateAuthority(_sign_certificate(builder, key), _encode_private_key(key))
+
+
+def issue_identity(authority: CertificateAuthority, peer: Peer) -> TlsIdentity:
+    """Only nodes and key services get certificates that are valid for a server."""
+    authority_key = serialization.load_pem_private_key(authority.private_key.encode(), password=None)
+    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
+        raise InputError("the certificate authority's private key is not an elliptic curve key")
+    key = ec.generate_private_key(ec.SECP256R1())
+    subject = x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, peer.role.value),
+            x509.NameAttribute(NameOID.GIVEN_NAME, peer.name),  # A common name holds only 64 bytes.
+            x509.NameAttribute(NameOID.SERIAL_NUMBER, str(peer.member_number)),
+        ]
+    )
+    issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
+    builder = _start_certificate(subject, issuer, key, _CERTIFICATE_VALIDITY)
+    usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+    if peer.role in (Role.NODE, Role.KEY_SERVICE):
+        usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+        builder = builder.add_extension(
+            x509.SubjectAlternativeName([x509.DNSName(peer.name)]), critical=False
+        )
+    builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+    return TlsIdentity(
+        authority.certificate, _sign_certificate(builder, authority_key), _encode_private_key(key)
+    )
+
+
+def _start_certificate(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, validity: datetime.timedelta
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _CLOCK_SKEW_MARGIN)
+        .not_valid_after(now + validity)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _sign_certificate(builder: x509.CertificateBuilder, authority_key: ec.EllipticCurvePrivateKey) -> str:
+    key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    certificate = builder.add_extension(key_identifier, critical=False).sign(authority_key, hashes.SHA256())
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _encode_private_key(key: ec.EllipticCurvePrivateKey) -> str:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    ).decode()

@@ -1,0 +1,213 @@
+"""Sends each request to the process that can answer it, through redirects, failures and moves."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from typing import Any
+
+from bodega.protocol.errors import (
+    BodegaError,
+    InputError,
+    NotLeaderError,
+    OutcomeUnknownError,
+    RequestRefusedError,
+    RetryableError,
+)
+from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.request import GroupRequest, Request, ResponseT
+from bodega.protocol.topology import ProcessRole, Topology
+from bodega.runtime.environment import Runtime
+from bodega.transport.channel import Channel
+
+logger = logging.getLogger(__name__)
+
+CALL_TIMEOUT_SECONDS = 5.0
+HEDGE_DELAY_SECONDS = 0.5
+_MIN_BACKOFF_SECONDS = 0.01
+_MAX_BACKOFF_SECONDS = 0.3
+_TOPOLOGY_REFRESH_SECONDS = 2.0
+
+
+class Router:
+    """One process's connections to the cluster. Use it from one event loop, and close it."""
+
+    def __init__(self, runtime: Runtime, topology: Topology) -> None:
+        self.runtime = runtime
+        self.topology = topology
+        self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
+        self._channels: dict[str, Channel] = {}
+        self._leaders: dict[str, str] = {}
+        self._refresh_task: asyncio.Task[None] | None = None
+        self._next_refresh_time = -math.inf
+
+    def update_topology(self, topology: Topology) -> None:
+        if topology.version > self.topology.version:
+            self.topology = topology
+            for name, channel in self._channels.items():
+                if topology.processes.get(name) != channel.process:
+                    channel.close(OutcomeUnknownError(f"{name} has moved or left the cluster"))
+
+    async def refresh_topology(self) -> None:
+        """Ask a few processes for a newer topology. Failures are ignored."""
+        names = self.topology.get_process_names(ProcessRole.REGISTRY)
+        sample = self.runtime.random.sample(names, min(3, len(names)))
+
+        async def ask_process(name: str) -> None:
+            with contextlib.suppress(BodegaError):
+                self.update_topology(await self.call_process(name, GetTopology(), _TOPOLOGY_REFRESH_SECONDS))
+
+        await asyncio.gather(*map(ask_process, sample))
+
+    def send_notification(self, process_name: str, request: Request[None]) -> None:
+        if process_name in self.topology.processes:
+            self._get_channel(process_name).send_notification(request)
+
+    def reset_connection(self, process_name: str) -> None:
+        if channel := self._channels.get(process_name):
+            channel.close(OutcomeUnknownError(f"{process_name} does not respond"))
+
+    async def call_process(
+        self, process_name: str, request: Request[ResponseT], timeout_seconds: float = CALL_TIMEOUT_SECONDS
+    ) -> ResponseT:
+        """Make one attempt. A long poll's `wait_seconds` is added to the timeout."""
+        return await self._start_attempt(process_name, request, timeout_seconds)
+
+    async def call_leader(
+        self,
+        request: GroupRequest[ResponseT],
+        timeout_seconds: float | None = None,
+        hedge_delay_seconds: float = HEDGE_DELAY_SECONDS,
+    ) -> ResponseT:
+        """Retry until the group's leader answers. Raise OutcomeUnknownError after `timeout_seconds`.
+
+        A slow attempt is not abandoned: after `hedge_delay_seconds` the other replicas are asked too.
+        They redirect to the same leader if it is only busy, so load is not duplicated, and to its
+        successor if it is paused or cut off.
+        """
+        if request.group not in self.topology.replicas:
+            raise InputError(f"the cluster has no group {request.group}")
+        if timeout_seconds is None:
+            return await self._call_until_answered(request, hedge_delay_seconds)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await self._call_until_answered(request, hedge_delay_seconds)
+        except TimeoutError:
+            raise OutcomeUnknownError(
+                f"{request.group} did not answer {type(request).__name__} within {timeout_seconds:g} s"
+                + (f": {self.last_error}" if self.last_error else "")
+            ) from None
+
+    async def close(self) -> None:
+        for channel in self._channels.values():
+            channel.close(OutcomeUnknownError("the router was closed"))
+        if self._refresh_task is not None:
+            self._refresh_task.cancel()
+            await asyncio.wait([self._refresh_task])
+
+    async def _call_until_answered(self, request: GroupRequest[ResponseT], hedge_delay: float) -> ResponseT:
+        group = request.group
+        target = self._leaders.get(group) or self.topology.replicas[group][0]
+        attempts: dict[str, asyncio.Future[ResponseT]] = {}
+        delay = hedge_delay + getattr(request, "wait_seconds", 0.0)
+        failure_count = 0
+        try:
+            while True:
+                if target not in attempts:
+                    attempts[target] = self._start_attempt(target, request, CALL_TIMEOUT_SECONDS)
+                await _wait_for_any(attempts, delay)
+                delay = hedge_delay
+                finished_name = next((name for name, attempt in attempts.items() if attempt.done()), None)
+                if finished_name is None:
+                    target = self._choose_next_host(group, target, attempts)
+                    continue
+                try:
+                    response = attempts.pop(finished_name).result()
+                except RetryableError as error:
+                    self.last_error = error
+                    failure_count += 1
+                    target = self._choose_retry_target(group, finished_name, error, attempts)
+                    if backoff := self._compute_backoff(error, failure_count):
+                        await _wait_for_any(attempts, backoff)
+                else:
+                    self._leaders[group] = finished_name
+                    self.last_error = None
+                    return response
+        finally:
+            for attempt in attempts.values():
+                if not attempt.cancel() and not attempt.cancelled():
+                    attempt.exception()  # Marks it as retrieved.
+
+    def _choose_retry_target(
+        self, group: str, failed_name: str, error: RetryableError, attempts: dict[str, Any]
+    ) -> str:
+        if isinstance(error, RequestRefusedError) and error.retry_after_seconds:
+            return failed_name
+        if isinstance(error, NotLeaderError) and error.leader in self.topology.processes:
+            self._leaders[group] = error.leader
+            return error.leader
+        self._schedule_topology_refresh()
+        return self._choose_next_host(group, failed_name, attempts)
+
+    def _choose_next_host(self, group: str, previous_name: str, attempts: dict[str, Any]) -> str:
+        hosts = self.topology.get_group_hosts(group)
+        start = hosts.index(previous_name) + 1 if previous_name in hosts else 0
+        return next((name for name in hosts[start:] + hosts[:start] if name not in attempts), previous_name)
+
+    def _compute_backoff(self, error: RetryableError, failure_count: int) -> float:
+        if error.retry_after_seconds:
+            return error.retry_after_seconds * self.runtime.random.uniform(1.0, 1.5)
+        if failure_count <= 2:  # Enough to pass a dead replica and follow a redirect.
+            return 0.0
+        ceiling = min(_MAX_BACKOFF_SECONDS, _MIN_BACKOFF_SECONDS * 2 ** min(failure_count - 3, 16))
+        return ceiling * self.runtime.random.uniform(0.5, 1.0)
+
+    def _schedule_topology_refresh(self) -> None:
+        loop = asyncio.get_running_loop()
+        if loop.time() >= self._next_refresh_time and (not self._refresh_task or self._refresh_task.done()):
+            self._next_refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
+            self._refresh_task = loop.create_task(self.refresh_topology())
+
+    def _get_channel(self, process_name: str) -> Channel:
+        channel = self._channels.get(process_name)
+        if channel is None or channel.is_closed:
+            channel = Channel(self.runtime.network, self.topology.processes[process_name])
+            self._channels[process_name] = channel
+        return channel
+
+    def _start_attempt(
+        self, process_name: str, request: Request[ResponseT], timeout_seconds: float
+    ) -> asyncio.Future[ResponseT]:
+        loop = asyncio.get_running_loop()
+        if process_name not in self.topology.processes:
+            refusal: asyncio.Future[ResponseT] = loop.create_future()
+            refusal.set_exception(RequestRefusedError(f"{process_name} is not in the cluster"))
+            return refusal
+        channel = self._get_channel(process_name)
+        report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
+        attempt = channel.start_call(request)
+        chunk_count = channel.received_chunk_count
+        timeout_seconds += getattr(request, "wait_seconds", 0.0)
+
+        def expire_attempt() -> None:
+            error = OutcomeUnknownError(f"{process_name} did not answer within {timeout_seconds:g} s")
+            if channel.received_chunk_count == chunk_count and timeout_seconds >= CALL_TIMEOUT_SECONDS:
+                channel.close(error)  # TCP may back off for minutes after a partition; reconnect instead.
+            elif not attempt.done():
+                attempt.set_exception(error)
+
+        def finish_attempt(_: object) -> None:
+            timer.cancel()
+            if report_outcome is not None and not attempt.cancelled():
+                report_outcome(attempt.exception() or attempt.result())
+
+        timer = loop.call_later(timeout_seconds, expire_attempt)
+        attempt.add_done_callback(finish_attempt)
+        return attempt
+
+
+async def _wait_for_any(attempts: dict[str, asyncio.Future[Any]], timeout_seconds: float) -> None:
+    if attempts:
+        await asyncio.wait(attempts.values(), timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
+    else:
+        await asyncio.sleep(timeout_seconds)

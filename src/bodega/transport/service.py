@@ -1,0 +1,48 @@
+"""What a server process gives to the service that it runs, and expects from it."""
+
+import dataclasses
+from pathlib import Path
+from typing import Any, Protocol
+
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.identity import Peer
+from bodega.protocol.request import GroupRequest
+from bodega.runtime.environment import Runtime
+from bodega.transport.router import Router
+from bodega.transport.server import Handlers
+
+INITIAL_MODEL_FILE_NAME = "initial-model.safetensors"  # In the directory of each node with an aggregator.
+
+
+@dataclasses.dataclass(frozen=True)
+class ServiceContext:
+    process_name: str
+    config: NodeConfig
+    runtime: Runtime
+    router: Router  # Its topology follows the ledger.
+    node_directory: Path  # Configuration. It survives the loss of data_directory.
+    data_directory: Path  # This process's own. It exists, and may be empty or old.
+
+
+class Service(Protocol):
+    """A store, an aggregator or a key service, constructed from a ServiceContext."""
+
+    def get_handlers(self) -> Handlers:
+        """Handlers may be called as soon as `run` has first been suspended."""
+
+    def get_metrics(self) -> dict[str, float]: ...
+
+    async def run(self) -> None:
+        """Work until cancelled."""
+
+
+class GroupService(Protocol):
+    """The request-handling side of a replicated state machine: the ledger or a shard."""
+
+    async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
+        """Raise NotLeaderError when not leading; the process adds the leader's name."""
+
+    def get_metrics(self) -> dict[str, float]: ...
+
+    async def compute_state_digest(self) -> tuple[int, bytes]:
+        """Return an applied index and a digest of the logical state there, equal on all replicas."""

@@ -1,0 +1,92 @@
+"""The production network: TCP with mutually authenticated TLS 1.3."""
+
+import asyncio
+import os
+import pkgutil
+import random
+import ssl
+import tempfile
+
+from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
+from bodega.protocol.topology import ProcessInfo
+from bodega.runtime.disk import Disk
+from bodega.runtime.environment import Runtime
+from bodega.runtime.network import Listener, ProtocolFactory
+
+# Names a `module:function` that modifies each new Runtime. `bodega simulate` injects faults and
+# records histories through it; child processes inherit it.
+RUNTIME_HOOK_VARIABLE = "BODEGA_RUNTIME_HOOK"
+
+_LISTEN_BACKLOG = 4096
+
+
+def create_runtime(identity: TlsIdentity) -> Runtime:
+    runtime = Runtime(TlsNetwork(identity), Disk(), random.Random())
+    if hook_name := os.environ.get(RUNTIME_HOOK_VARIABLE):
+        pkgutil.resolve_name(hook_name)(runtime)
+    return runtime
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+class TlsNetwork:
+    def __init__(self, identity: TlsIdentity) -> None:
+        self._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self._server_context.num_tickets = 0
+        for context in (self._client_context, self._server_context):
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.verify_mode = ssl.CERT_REQUIRED
+        self.load_identity(identity)
+
+    def load_identity(self, identity: TlsIdentity) -> None:
+        """Use `identity` for new connections; open ones are not affected."""
+        # The ssl module loads private keys only from a file. This one has mode 0600.
+        with tempfile.NamedTemporaryFile("w") as chain_file:
+            chain_file.write(f"{identity.certificate}\n{identity.private_key}")
+            chain_file.flush()
+            try:
+                for context in (self._client_context, self._server_context):
+                    context.load_verify_locations(cadata=identity.ca_certificate)
+                    context.load_cert_chain(chain_file.name)
+            except (ssl.SSLError, TypeError, ValueError) as error:
+                raise InputError(
+                    f"the credentials' certificate or private key is damaged: {error}"
+                ) from error
+
+    async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
+        host, port = split_address(process.address)
+        try:
+            await asyncio.get_running_loop().create_connection(
+                protocol_factory, host, port, ssl=self._client_context, server_hostname=process.node
+            )
+        except ssl.SSLCertVerificationError as error:
+            raise AccessDeniedError(
+                f"the server at {process.address} is not {process.node} of the cluster that issued these "
+                f"credentials: {error.verify_message}"
+            ) from error
+
+    async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
+        host, port = split_address(address)
+        try:
+            return await asyncio.get_running_loop().create_server(
+                protocol_factory,
+                host,
+                port,
+                ssl=self._server_context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+                backlog=_LISTEN_BACKLOG,
+            )
+        except OSError as error:
+            raise InputError(f"cannot listen on {address}: {error.strerror}") from error
+
+    def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
+        subject = dict(attribute for (attribute,) in transport.get_extra_info("peercert")["subject"])
+        return Peer(
+            Role(subject["organizationalUnitName"]), subject["givenName"], int(subject["serialNumber"])
+        )
