@@ -1,0 +1,102 @@
+"""Lease renewal. The client's event loop and its renewal process both run `renew_lease`.
+
+This module must not import NumPy, so that the renewal process starts quickly and stays small.
+"""
+
+import asyncio
+import contextlib
+import mmap
+from collections.abc import Callable
+
+from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import RenewSession
+from bodega.transport.router import HEDGE_DELAY_SECONDS, Router
+
+LEASE_STATE_BYTES = 64
+
+# Fractions of the lease. The renewal process waits longer, so it renews only if the event loop did not.
+EVENT_LOOP_RENEWAL_FRACTION = 0.2
+PROCESS_RENEWAL_FRACTION = 0.3
+_RETRY_FRACTION = 0.15
+_HEDGE_FRACTION = 0.05
+
+_SESSION_ID, _LEASE_SECONDS, _PROGRESS, _CONFIRMED_SEND_TIME = range(4)
+
+
+class LeaseState:
+    """One session's lease, as aligned doubles in a buffer that two processes may share."""
+
+    def __init__(self, get_time: Callable[[], float], buffer: mmap.mmap | None = None) -> None:
+        self.get_time = get_time
+        self._fields = memoryview(bytearray(LEASE_STATE_BYTES) if buffer is None else buffer).cast("d")
+
+    def start_lease(self, session_id: int, lease_seconds: float, send_time: float) -> None:
+        self._fields[_CONFIRMED_SEND_TIME] = send_time
+        self._fields[_LEASE_SECONDS] = lease_seconds
+        self._fields[_SESSION_ID] = session_id
+
+    @property
+    def session_id(self) -> int:
+        """0 until the session is open."""
+        return int(self._fields[_SESSION_ID])
+
+    @property
+    def lease_seconds(self) -> float:
+        return self._fields[_LEASE_SECONDS]
+
+    @property
+    def progress(self) -> int:
+        return int(self._fields[_PROGRESS])
+
+    @property
+    def age_seconds(self) -> float:
+        """The time since the last confirmed renewal was sent."""
+        return self.get_time() - self._fields[_CONFIRMED_SEND_TIME]
+
+    def report_progress(self) -> None:
+        self._fields[_PROGRESS] += 1
+
+    def confirm_renewal(self, send_time: float) -> None:
+        # A race between the two processes can only store the earlier time, which shortens the lease.
+        self._fields[_CONFIRMED_SEND_TIME] = max(self._fields[_CONFIRMED_SEND_TIME], send_time)
+
+
+async def renew_lease(
+    router: Router, lease: LeaseState, renewal_fraction: float, prepare_renewal: Callable[[], bool]
+) -> BodegaError:
+    """Renew until the ledger refuses for good, and return that refusal.
+
+    A renewal is due at `renewal_fraction` of the lease, and is skipped if `prepare_renewal` returns
+    False. Unanswered attempts overlap instead of timing out early, so that neither a lost message nor a
+    slow ledger costs the lease.
+    """
+    loop = asyncio.get_running_loop()
+    lease_seconds = lease.lease_seconds
+    hedge_delay_seconds = min(HEDGE_DELAY_SECONDS, _HEDGE_FRACTION * lease_seconds)
+    refusal: asyncio.Future[BodegaError] = loop.create_future()
+
+    async def attempt_renewal() -> None:
+        send_time = lease.get_time()
+        request = RenewSession(lease.session_id, lease.progress)
+        try:
+            # A session that is refused for lack of progress lasts until the ledger reports its expiry.
+            with contextlib.suppress(OutcomeUnknownError, NoProgressError):
+                await router.call_leader(request, lease_seconds, hedge_delay_seconds)
+                lease.confirm_renewal(send_time)
+        except BodegaError as error:
+            if not refusal.done():
+                refusal.set_result(error)
+
+    async with asyncio.TaskGroup() as attempts:
+        running_attempts: list[asyncio.Task[None]] = []
+        while not refusal.done():
+            delay_seconds = renewal_fraction * lease_seconds - lease.age_seconds
+            if delay_seconds < 0.001:
+                delay_seconds = _RETRY_FRACTION * lease_seconds
+                if prepare_renewal():
+                    running_attempts = [attempt for attempt in running_attempts if not attempt.done()]
+                    running_attempts.append(attempts.create_task(attempt_renewal()))
+            await asyncio.wait([refusal], timeout=delay_seconds)
+        for attempt in running_attempts:
+            attempt.cancel()
+    return refusal.result()

@@ -1,0 +1,204 @@
+"""One lease and the calls that it fences: claim, submit and close."""
+
+import asyncio
+import contextlib
+import dataclasses
+from collections.abc import Callable, Mapping
+from typing import Any, Self
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
+from bodega.client.renewal_process import RenewalProcess
+from bodega.protocol.blobs import format_update_blob_name
+from bodega.protocol.errors import BodegaError, ConflictError, SessionExpiredError
+from bodega.protocol.identity import TlsIdentity
+from bodega.protocol.ledger_messages import (
+    AcceptUpdate,
+    CloseSession,
+    OpenSession,
+    Rejection,
+    ShardClaims,
+    Verdict,
+)
+from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
+from bodega.protocol.tags import TagArray
+from bodega.transport.blobs import upload_blob
+from bodega.transport.router import Router
+
+CLOSE_TIMEOUT_SECONDS = 3.0
+_CONFLICT_DELAY_SECONDS = 0.1
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class ClaimOutcome:
+    states: npt.NDArray[np.uint8]  # One TagState per tag.
+    offsets: npt.NDArray[np.uint32]  # One per WON tag. A repeated tag repeats its offset.
+    claim_ids: npt.NDArray[np.uint64]  # One per CONTESTED tag.
+    ledger_position: int
+
+
+class Session:
+    """A session that is renewed from `open` to `close`. Use `async with Session(router, test_tag)`.
+
+    The event loop renews the lease. With `renewal_identity`, a subprocess does so whenever the event
+    loop is blocked. `is_waiting` tells whether the holder has no claims or is blocked by the service,
+    which counts as progress, as does each `report_progress`.
+    """
+
+    def __init__(
+        self,
+        router: Router,
+        test_tag: bytes,
+        *,
+        renewal_identity: TlsIdentity | None = None,
+        is_waiting: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self._router = router
+        self._test_tag = test_tag
+        self._is_waiting = is_waiting
+        self._process = RenewalProcess(renewal_identity, router.topology) if renewal_identity else None
+        self._lease = self._process.lease if self._process else LeaseState(asyncio.get_running_loop().time)
+        self._receipts: dict[int, ClaimReceipt] = {}
+        self._submission_count = 0
+        self._tasks: list[asyncio.Task[None]] = []
+        self._ended = asyncio.Event()
+        self._end_cause: BodegaError = SessionExpiredError("the session was closed")
+
+    async def __aenter__(self) -> Self:
+        await self.open()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    @property
+    def session_id(self) -> int:
+        return self._lease.session_id
+
+    @property
+    def has_ended(self) -> bool:
+        return self._ended.is_set()
+
+    @property
+    def is_lease_valid(self) -> bool:
+        """Whether the local deadline has not passed. Safe on any thread."""
+        return not self._ended.is_set() and self._lease.age_seconds < self._lease.lease_seconds
+
+    def report_progress(self) -> None:
+        """Safe on any thread."""
+        self._lease.report_progress()
+
+    async def open(self) -> None:
+        """Retry until the ledger answers."""
+        try:
+            if self._process:
+                await self._process.start()
+                self._tasks.append(asyncio.create_task(self._process.supervise()))
+            send_time = self._lease.get_time()
+            lease = await self._router.call_leader(OpenSession(self._test_tag))
+        except BaseException:
+            await self.close()
+            raise
+        self._lease.start_lease(lease.session_id, lease.lease_seconds, send_time)
+        self._tasks.append(asyncio.create_task(self._renew_lease()))
+
+    async def wait_until_ended(self) -> BodegaError:
+        """Return why the session ended: SessionExpiredError, or a refusal such as AccessDeniedError."""
+        await self._ended.wait()
+        return self._end_cause
+
+    async def claim(self, shard: int, tags: TagArray, timeout_seconds: float | None = None) -> ClaimOutcome:
+        """Raise SessionExpiredError, or OutcomeUnknownError after `timeout_seconds`.
+
+        After a timeout or cancellation the tags may be held: claim them again or close the session.
+        """
+        try:
+            request = ClaimTags(shard, self.session_id, tags.tobytes())
+            result = await self._router.call_leader(request, timeout_seconds)
+        except SessionExpiredError as error:
+            self._mark_ended(error)
+            raise
+        known_receipt = self._receipts.get(shard)
+        if known_receipt is None or result.receipt.granted_count > known_receipt.granted_count:
+            self._receipts[shard] = result.receipt
+        return ClaimOutcome(
+            np.frombuffer(result.states, np.uint8),
+            np.frombuffer(result.offsets, "<u4"),
+            np.frombuffer(result.claim_ids, "<u8"),
+            result.ledger_position,
+        )
+
+    async def submit(
+        self, update_id: str, base_version: int, offsets: Mapping[int, npt.NDArray[Any]], update: bytes
+    ) -> Verdict:
+        """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
+        claims = [
+            ShardClaims(shard, encode_offset_ranges(offsets[shard]), self._receipts[shard])
+            for shard in sorted(offsets)
+        ]
+        blob_name = format_update_blob_name(self.session_id, update_id)
+        request = None
+        self._submission_count += 1
+        try:
+            while True:
+                try:
+                    blob = await upload_blob(self._router, blob_name, update)
+                    request = AcceptUpdate(
+                        self.session_id, update_id, base_version, claims, blob.digest, blob.receipts
+                    )
+                except SessionExpiredError as error:
+                    self._mark_ended(error)
+                if request is None:  # Once the ledger has been asked, only it knows the verdict.
+                    return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
+                try:
+                    verdict = await self._router.call_leader(request)
+                except ConflictError:
+                    await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
+                    await self._router.refresh_topology()
+                    continue
+                if verdict.rejection == Rejection.SESSION_EXPIRED:
+                    self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
+                return verdict
+        finally:
+            self._submission_count -= 1
+            self.report_progress()
+
+    async def close(self, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS) -> None:
+        """Release every claim. If the ledger does not answer in time, the lease expires by itself."""
+        is_open = self.session_id and not self.has_ended
+        self._ended.set()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        if self._process:
+            await self._process.close()
+        if is_open:
+            with contextlib.suppress(BodegaError):
+                await self._router.call_leader(CloseSession(self.session_id), timeout_seconds)
+
+    async def _renew_lease(self) -> None:
+        def prepare_renewal() -> bool:
+            if self._submission_count or self._is_waiting():
+                self.report_progress()
+            return True
+
+        self._mark_ended(
+            await renew_lease(self._router, self._lease, EVENT_LOOP_RENEWAL_FRACTION, prepare_renewal)
+        )
+
+    def _mark_ended(self, cause: BodegaError) -> None:
+        if not self.has_ended:
+            self._end_cause = cause
+            self._ended.set()
+
+
+def encode_offset_ranges(offsets: npt.NDArray[Any]) -> bytes:
+    """Encode distinct offsets, in any order and at least one, as ShardClaims.ranges."""
+    ordered = np.sort(offsets, kind="stable")
+    gap_indexes = np.flatnonzero(np.diff(ordered) != 1)
+    ranges = np.empty((len(gap_indexes) + 1, 2), "<u4")
+    ranges[:, 0] = ordered[np.append(0, gap_indexes + 1)]
+    ranges[:, 1] = ordered[np.append(gap_indexes, -1)] + 1
+    return ranges.tobytes()
