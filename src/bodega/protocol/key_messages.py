@@ -1,0 +1,21 @@
+"""Requests to the key service."""
+
+from typing import Annotated
+
+import msgspec
+
+from bodega.protocol.limits import MAX_BLINDED_ELEMENTS
+from bodega.protocol.request import MEMBERS, Request
+
+ELEMENT_BYTES = 32
+
+
+class EvaluateElements(Request[bytes]):
+    """Multiply each blinded group element by the tag key. The response has the products, in order.
+
+    Each element counts against the member's quota, in a repeated request too. A request without
+    elements bypasses the queue, so it tells a busy process from an unresponsive one.
+    """
+
+    roles = MEMBERS
+    elements: Annotated[bytes, msgspec.Meta(max_length=MAX_BLINDED_ELEMENTS * ELEMENT_BYTES)]

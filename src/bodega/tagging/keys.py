@@ -1,0 +1,95 @@
+"""Tag keys, and the path from a record to its tag.
+
+    normalized text --(tag key)--> record key --(run_salt)--> tag
+
+A record key is expensive, secret and independent of the run, so clients cache it. Only tags leave a client.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Sequence
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+from bodega.protocol.errors import TagKeyMismatchError
+from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.tags import TagArray, decode_tags
+from bodega.tagging.normalization import UNICODE_VERSION, check_unicode_version, encode_test_record
+from bodega.tagging.oprf import RECORD_KEY_BYTES, load_suite
+
+_TAG_KEY_BYTES = 32
+_RUN_SALT_BYTES = 16
+
+
+def generate_tag_key(scheme: TagScheme) -> bytes:
+    if scheme == TagScheme.SHARED_KEY:
+        return secrets.token_bytes(_TAG_KEY_BYTES)
+    return load_suite(scheme).generate_key()
+
+
+def create_tag_manifest(scheme: TagScheme, tag_key: bytes) -> TagManifest:
+    """Pin `tag_key` for a new run, whose tags cannot be linked to those of any other run."""
+    public_key = _compute_public_key(scheme, tag_key)
+    run_salt = secrets.token_bytes(_RUN_SALT_BYTES)
+    test_tag = _compute_test_tag(scheme, tag_key, run_salt)
+    return TagManifest(scheme, public_key, UNICODE_VERSION, run_salt, test_tag)
+
+
+def check_tag_key(tag_manifest: TagManifest, tag_key: bytes) -> None:
+    """Raise TagKeyMismatchError unless this process, with `tag_key`, tags as `tag_manifest` specifies."""
+    check_unicode_version(tag_manifest)
+    scheme = tag_manifest.scheme
+    if _compute_public_key(scheme, tag_key) != tag_manifest.public_key:
+        raise TagKeyMismatchError(f"the {scheme} tag key does not match public_key of the run manifest")
+    if _compute_test_tag(scheme, tag_key, tag_manifest.run_salt) != tag_manifest.test_tag:
+        raise TagKeyMismatchError(f"the {scheme} tag of the test record is not test_tag of the run manifest")
+
+
+def get_cache_identity(tag_manifest: TagManifest) -> str:
+    """Return a file-name-safe string that differs between manifests whose record keys differ."""
+    return f"{tag_manifest.scheme}-{tag_manifest.unicode_version}-{tag_manifest.public_key.hex()}"
+
+
+def derive_tags(record_keys: bytes, run_salt: bytes) -> TagArray:
+    """Return AES(run_salt, record_key) XOR record_key for each record key (Matyas-Meyer-Oseas).
+
+    The registry knows `run_salt`. Without the XOR it could decrypt tags and link them across runs.
+    """
+    key_words = decode_tags(record_keys)
+    encryptor = Cipher(algorithms.AES(run_salt), modes.ECB()).encryptor()
+    tags: TagArray = np.bitwise_xor(decode_tags(encryptor.update(record_keys)), key_words)
+    return tags
+
+
+def compute_digests(texts: Sequence[bytes]) -> bytes:
+    """Return the OPRF inputs. RFC 9497 limits an input to 65,535 bytes, and a record may be longer."""
+    return b"".join([hashlib.sha256(text).digest() for text in texts])
+
+
+def compute_local_record_keys(scheme: TagScheme, tag_key: bytes, texts: Sequence[bytes]) -> bytes:
+    """Compute record keys without a key service, as only a holder of `tag_key` can."""
+    if scheme == TagScheme.SHARED_KEY:
+        keyed_state = hashlib.blake2b(key=tag_key, digest_size=RECORD_KEY_BYTES, person=b"bodega record")
+        record_keys = []
+        for text in texts:
+            state = keyed_state.copy()
+            state.update(text)
+            record_keys.append(state.digest())
+        return b"".join(record_keys)
+    suite = load_suite(scheme)
+    digests = compute_digests(texts)
+    elements, unblinding_scalars = suite.blind_digests(digests)
+    return suite.finalize_elements(digests, unblinding_scalars, suite.evaluate_elements(tag_key, elements))
+
+
+def _compute_public_key(scheme: TagScheme, tag_key: bytes) -> bytes:
+    if len(tag_key) != _TAG_KEY_BYTES:
+        raise TagKeyMismatchError(f"the {scheme} tag key has {len(tag_key)} bytes, expected {_TAG_KEY_BYTES}")
+    if scheme == TagScheme.SHARED_KEY:
+        return hashlib.blake2b(key=tag_key, digest_size=32, person=b"bodega key id").digest()
+    return load_suite(scheme).compute_public_key(tag_key)
+
+
+def _compute_test_tag(scheme: TagScheme, tag_key: bytes, run_salt: bytes) -> bytes:
+    return derive_tags(compute_local_record_keys(scheme, tag_key, [encode_test_record()]), run_salt).tobytes()
