@@ -35,3 +35,15 @@ class DeliverRaftPayload(Request[None]):
 
     roles = NODES
     payload: bytes
+
+
+class StateDigest(msgspec.Struct):
+    applied_index: int
+    digest: bytes
+
+
+class GetStateDigest(Request[StateDigest]):
+    """Read and hash one replica's whole state. Fails with CorruptionError if it is damaged."""
+
+    roles = OPERATORS
+    group: str

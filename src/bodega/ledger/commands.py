@@ -1,0 +1,72 @@
+"""The entries of the ledger's Raft log. The leader has checked their receipts and formats."""
+
+import msgspec
+
+from bodega.protocol.errors import check_format_version
+from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.topology import Topology
+
+COMMAND_FORMAT_VERSION = 1
+
+
+class Opening(msgspec.Struct, array_like=True, tag=0):
+    member_number: int
+    member_name: str
+
+
+class Renewal(msgspec.Struct, array_like=True, tag=1):
+    session_id: int
+    member_number: int
+    progress: int
+
+
+class TickCommand(msgspec.Struct, array_like=True, tag=0):
+    """Advances ledger time, then starts and renews leases, then expires the overdue ones.
+
+    Leases start only here, so none is charged for time that passed before its request arrived.
+    """
+
+    elapsed_ms: int
+    lease_requests: list[Opening | Renewal]
+    feed_cursors: dict[int, int]  # Shard -> the position that it has committed.
+
+
+class CloseCommand(msgspec.Struct, array_like=True, tag=1):
+    session_id: int
+    member_number: int
+
+
+class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
+    session_id: int
+    member_number: int
+    update_id: str
+    base_version: int
+    record_count: int
+    digest: bytes
+    shard_ranges: dict[int, bytes]
+
+
+class PublishCommand(msgspec.Struct, array_like=True, tag=3):
+    model: ModelVersion
+
+
+class TopologyCommand(msgspec.Struct, array_like=True, tag=4):
+    topology: Topology
+
+
+class RevokeCommand(msgspec.Struct, array_like=True, tag=5):
+    member_number: int
+
+
+Command = TickCommand | CloseCommand | AcceptCommand | PublishCommand | TopologyCommand | RevokeCommand
+
+_decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
+
+
+def encode_command(command: Command) -> bytes:
+    return bytes([COMMAND_FORMAT_VERSION]) + msgspec.msgpack.encode(command)
+
+
+def decode_command(data: bytes) -> Command:
+    check_format_version("a ledger log entry", data[0], COMMAND_FORMAT_VERSION)
+    return _decoder.decode(memoryview(data)[1:])

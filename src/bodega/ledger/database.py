@@ -1,0 +1,198 @@
+"""The ledger's SQLite file: the live state and the history, saved in one transaction.
+
+SQLite has no checksums, so every value carries its own, and a scrub checks the B-trees.
+"""
+
+import asyncio
+import contextlib
+import errno
+import hashlib
+import sqlite3
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from bodega.ledger.state import LiveState, UpdateEntry
+from bodega.protocol.errors import CorruptionError
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
+
+DATABASE_FORMAT_VERSION = 1
+DATABASE_FILE_NAME = "ledger.sqlite"
+
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+CREATE TABLE IF NOT EXISTS live_state (number INTEGER PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS models (number INTEGER PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS updates (
+    number INTEGER PRIMARY KEY, session_id INTEGER NOT NULL, update_id TEXT NOT NULL, value BLOB NOT NULL,
+    UNIQUE (session_id, update_id)
+);
+"""
+_SCAN_ROW_COUNT = 4096
+
+ValueT = TypeVar("ValueT")
+
+
+class LedgerDatabase:
+    """Implements `History`. New rows stay in memory until a checkpoint has written them."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / DATABASE_FILE_NAME
+        self._unsaved_updates: list[UpdateEntry] = []
+        self._unsaved_update_ids: dict[tuple[int, str], UpdateEntry] = {}
+        self._unsaved_models: list[ModelVersion] = []
+        self._thread_calls: dict[asyncio.Future[Any], None] = {}
+        with self._translate_errors():
+            self._reader = sqlite3.connect(self._path, check_same_thread=False)
+
+    async def load_live_state(self) -> LiveState | None:
+        def load_state(connection: sqlite3.Connection) -> LiveState | None:
+            connection.executescript(_SCHEMA)
+            row = connection.execute("SELECT value FROM live_state").fetchone()
+            return None if row is None else self._decode_value(row[0], LiveState)
+
+        return await self._run_in_thread(load_state)
+
+    def add_update(self, entry: UpdateEntry) -> None:
+        self._unsaved_updates.append(entry)
+        self._unsaved_update_ids[entry.update.session_id, entry.update.update_id] = entry
+
+    def add_model(self, model: ModelVersion) -> None:
+        self._unsaved_models.append(model)
+
+    def find_update(self, session_id: int, update_id: str) -> UpdateEntry | None:
+        if entry := self._unsaved_update_ids.get((session_id, update_id)):
+            return entry
+        with self._translate_errors():
+            query = "SELECT value FROM updates WHERE session_id = ? AND update_id = ?"
+            row = self._reader.execute(query, (session_id, update_id)).fetchone()
+        return None if row is None else self._decode_value(row[0], UpdateEntry)
+
+    def read_updates(self, numbers: range) -> list[AcceptedUpdate]:
+        unsaved = self._unsaved_updates
+        first_unsaved_number = unsaved[0].update.update_number if unsaved else numbers.stop
+        return [
+            entry.update
+            for entry in self._read_rows("updates", UpdateEntry, numbers, unsaved, first_unsaved_number)
+        ]
+
+    def read_models(self, versions: range) -> list[ModelVersion]:
+        unsaved = self._unsaved_models
+        return self._read_rows(
+            "models", ModelVersion, versions, unsaved, unsaved[0].version if unsaved else versions.stop
+        )
+
+    async def save_state(self, live: LiveState) -> None:
+        """Capture `live` and the new rows before the first suspension, then write them durably."""
+        encoded_state = _encode_value(live)
+        updates, models = list(self._unsaved_updates), list(self._unsaved_models)
+
+        def write_rows(connection: sqlite3.Connection) -> None:
+            with connection:
+                connection.execute("REPLACE INTO live_state VALUES (0, ?)", (encoded_state,))
+                connection.executemany(
+                    "REPLACE INTO updates VALUES (?, ?, ?, ?)",
+                    [
+                        (
+                            entry.update.update_number,
+                            entry.update.session_id,
+                            entry.update.update_id,
+                            _encode_value(entry),
+                        )
+                        for entry in updates
+                    ],
+                )
+                connection.executemany(
+                    "REPLACE INTO models VALUES (?, ?)",
+                    [(model.version, _encode_value(model)) for model in models],
+                )
+
+        await self._run_in_thread(write_rows)
+        del self._unsaved_updates[: len(updates)]
+        del self._unsaved_models[: len(models)]
+        for entry in updates:
+            del self._unsaved_update_ids[entry.update.session_id, entry.update.update_id]
+
+    async def copy_to(self, directory: Path) -> None:
+        await self._run_in_thread(
+            lambda connection: connection.execute("VACUUM INTO ?", (str(directory / DATABASE_FILE_NAME),))
+        )
+
+    async def check_structure(self) -> None:
+        result = await self._run_in_thread(
+            lambda connection: connection.execute("PRAGMA integrity_check(1)").fetchone()
+        )
+        if result != ("ok",):
+            raise CorruptionError(f"{self._path} is damaged: {result}")
+
+    async def compute_digest(self, live: LiveState) -> bytes:
+        """Hash `live` as it is at the call, and the history up to it. Verifies every row on the way."""
+        digest = hashlib.sha256(msgspec.msgpack.encode(live))
+        update_numbers = range(1, live.update_count + 1)
+        versions = range(0 if live.model is None else live.model.version + 1)
+        for read_rows, numbers in ((self.read_updates, update_numbers), (self.read_models, versions)):
+            for start in range(0, len(numbers), _SCAN_ROW_COUNT):
+                digest.update(msgspec.msgpack.encode(read_rows(numbers[start : start + _SCAN_ROW_COUNT])))
+                await asyncio.sleep(0.005)
+        return digest.digest()
+
+    async def close(self) -> None:
+        await asyncio.gather(*self._thread_calls, return_exceptions=True)
+        self._reader.close()
+
+    def _read_rows(
+        self,
+        table: str,
+        row_type: type[ValueT],
+        numbers: range,
+        unsaved: list[ValueT],
+        first_unsaved_number: int,
+    ) -> list[ValueT]:
+        saved_numbers = range(numbers.start, min(numbers.stop, first_unsaved_number))
+        values = []
+        if saved_numbers:
+            with self._translate_errors():
+                query = f"SELECT value FROM {table} WHERE number >= ? AND number < ? ORDER BY number"
+                rows = self._reader.execute(query, (saved_numbers.start, saved_numbers.stop)).fetchall()
+            if len(rows) != len(saved_numbers):
+                raise CorruptionError(f"{self._path} has {len(rows)} rows of {table} in {saved_numbers}")
+            values = [self._decode_value(value, row_type) for (value,) in rows]
+        return (
+            values
+            + unsaved[
+                max(0, numbers.start - first_unsaved_number) : max(0, numbers.stop - first_unsaved_number)
+            ]
+        )
+
+    def _decode_value(self, value: object, value_type: type[ValueT]) -> ValueT:
+        data = value if isinstance(value, bytes) else b""
+        return decode_checked_value(data, value_type, DATABASE_FORMAT_VERSION, f"a row of {self._path}")
+
+    async def _run_in_thread(self, function: Callable[[sqlite3.Connection], ValueT]) -> ValueT:
+        """Call `function` with a connection of its own. `close` waits for it even if it was cancelled."""
+
+        def call_function() -> ValueT:
+            with self._translate_errors(), contextlib.closing(sqlite3.connect(self._path)) as connection:
+                connection.execute("PRAGMA synchronous = FULL")
+                return function(connection)
+
+        call = asyncio.get_running_loop().run_in_executor(None, call_function)
+        self._thread_calls[call] = None
+        call.add_done_callback(self._thread_calls.pop)
+        return await asyncio.shield(call)
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL:
+                raise OSError(errno.ENOSPC, str(error), str(self._path)) from error
+            raise CorruptionError(f"{self._path}: {error}") from error
+
+
+def _encode_value(value: object) -> bytes:
+    return encode_checked_value(value, DATABASE_FORMAT_VERSION)

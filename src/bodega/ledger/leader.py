@@ -1,0 +1,302 @@
+"""One term of the ledger's leader: its clock, its request handlers and their long polls."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+from bodega.ledger import commands
+from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.settings import LedgerSettings
+from bodega.ledger.state import LedgerState
+from bodega.ledger.validation import build_accept_command, has_majority_of_stores
+from bodega.protocol import ledger_messages as messages
+from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import (
+    BodegaError,
+    ConflictError,
+    InputError,
+    NotLeaderError,
+    OutcomeUnknownError,
+    RequestRefusedError,
+    RetryableError,
+    SessionExpiredError,
+    TagKeyMismatchError,
+)
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.topology import ControlState, Topology
+from bodega.raft.interface import Leadership
+from bodega.runtime.waiting import ChangeSignal
+
+_MAX_LISTED_ROWS = 16_384
+
+
+class LedgerLeader:
+    """Acceptance, expiry and publication are final, so an applied one is answered without a barrier."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        settings: LedgerSettings,
+        state: LedgerState,
+        database: LedgerDatabase,
+        leadership: Leadership,
+    ) -> None:
+        self._config = config
+        self._settings = settings
+        self._state = state
+        self._live = state.live
+        self._database = database
+        self._leadership = leadership
+        self._is_leading = True
+        self._lease_requests: list[tuple[commands.Opening | commands.Renewal, asyncio.Future[Any]]] = []
+        self._feed_cursors: dict[int, int] = {}
+        self._feed_signals = [ChangeSignal() for _ in self._live.feeds]
+        self._update_signal = ChangeSignal()
+        self._model_signal = ChangeSignal()
+        self._control_signal = ChangeSignal()
+        self._notified_position = self._live.position
+
+    async def run(self) -> None:
+        """Advance ledger time until cancelled. One tick is in the log at a time."""
+        loop = asyncio.get_running_loop()
+        last_tick_time = loop.time()
+        try:
+            while True:
+                await asyncio.sleep(last_tick_time + self._settings.tick_seconds - loop.time())
+                elapsed_seconds = min(loop.time() - last_tick_time, self._settings.max_tick_advance_seconds)
+                last_tick_time = loop.time()
+                if self._live.sessions or self._lease_requests or self._feed_cursors:
+                    await self._commit_tick(round(elapsed_seconds * 1000))
+        finally:
+            self._is_leading = False
+            self._answer_lease_requests(
+                [OutcomeUnknownError("the ledger's leader changed")] * len(self._lease_requests)
+            )
+            for signal in (
+                *self._feed_signals,
+                self._update_signal,
+                self._model_signal,
+                self._control_signal,
+            ):
+                signal.notify_waiters()
+
+    def notify_applied(self, command: commands.Command) -> None:
+        if isinstance(command, commands.AcceptCommand):
+            self._update_signal.notify_waiters()
+            for shard in command.shard_ranges:
+                self._feed_signals[shard].notify_waiters()
+        elif isinstance(command, commands.PublishCommand):
+            self._model_signal.notify_waiters()
+        elif isinstance(command, commands.TopologyCommand | commands.RevokeCommand):
+            self._control_signal.notify_waiters()
+        elif self._live.position != self._notified_position:
+            for signal in self._feed_signals:
+                signal.notify_waiters()
+        self._notified_position = self._live.position
+
+    # Sessions
+
+    async def open_session(self, peer: Peer, request: messages.OpenSession) -> Any:
+        if request.test_tag != self._config.manifest.tags.test_tag:
+            raise TagKeyMismatchError(
+                "this client tags the test record differently from the run manifest: "
+                "its tag key, tag scheme or Unicode table is wrong"
+            )
+        session_count = sum(
+            session.member_number == peer.member_number for session in self._live.sessions.values()
+        )
+        if session_count >= self._settings.max_sessions_per_member:
+            message = f"member {peer.name!r} has {session_count} open sessions, which is its quota"
+            raise RequestRefusedError(message, retry_after_seconds=1.0)
+        return await self._request_lease(commands.Opening(peer.member_number, peer.name))
+
+    async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
+        return await self._request_lease(
+            commands.Renewal(request.session_id, peer.member_number, request.progress)
+        )
+
+    async def renew_relayed_session(self, peer: Peer, request: messages.RelayRenewal) -> Any:
+        renewal = request.renewal
+        return await self._request_lease(
+            commands.Renewal(renewal.session_id, request.member_number, renewal.progress)
+        )
+
+    async def close_session(self, peer: Peer, request: messages.CloseSession) -> None:
+        await self._commit_command(commands.CloseCommand(request.session_id, peer.member_number))
+
+    async def get_session_owner(self, peer: Peer, request: messages.GetSessionOwner) -> int:
+        if request.session_id > self._live.position:
+            await self._leadership.confirm_leadership()
+        if session := self._live.sessions.get(request.session_id):
+            return session.member_number
+        raise SessionExpiredError(f"session {request.session_id} is not open")
+
+    # Updates and model versions
+
+    async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
+        command = build_accept_command(self._config, peer.member_number, request)
+        blob_name = format_update_blob_name(request.session_id, request.update_id)
+        if has_majority_of_stores(
+            self._config, self._get_topology(), blob_name, request.digest, request.blob_receipts
+        ):
+            return await self._commit_command(command)
+        # An earlier attempt may have been accepted under an earlier topology.
+        await self._leadership.confirm_leadership()
+        verdict = self._state.find_verdict(request.session_id, peer.member_number, request.update_id)
+        return _raise_if_error(verdict or _create_minority_error(blob_name))
+
+    async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
+        first_number = request.after_update_number + 1
+        await self._wait_until(
+            self._update_signal, lambda: self._live.update_count >= first_number, request.wait_seconds
+        )
+        if not request.wait_seconds:
+            await self._leadership.confirm_leadership()
+        numbers = range(first_number, self._live.update_count + 1)
+        return self._database.read_updates(numbers[: min(request.max_count, _MAX_LISTED_ROWS)])
+
+    async def get_model_version(
+        self, peer: Peer, request: messages.GetModelVersion
+    ) -> messages.ModelVersion | None:
+        live = self._live
+        await self._wait_until(
+            self._model_signal,
+            lambda: live.model is not None and live.model.last_update_number >= request.min_update_number,
+            request.wait_seconds,
+        )
+        if peer.role != Role.MEMBER:  # Any published version is a valid start for a member's task.
+            await self._leadership.confirm_leadership()
+        return live.model
+
+    async def list_model_versions(
+        self, peer: Peer, request: messages.ListModelVersions
+    ) -> list[messages.ModelVersion]:
+        await self._leadership.confirm_leadership()
+        versions = range(
+            request.first_version, 0 if self._live.model is None else self._live.model.version + 1
+        )
+        return self._database.read_models(versions[: min(request.max_count, _MAX_LISTED_ROWS)])
+
+    async def publish_model_version(self, peer: Peer, request: messages.PublishModelVersion) -> Any:
+        model = request.model
+        blob_name = format_model_blob_name(model.version, model.digest)
+        if not has_majority_of_stores(
+            self._config, self._get_topology(), blob_name, model.digest, request.blob_receipts
+        ):
+            raise _create_minority_error(blob_name)
+        return await self._commit_command(commands.PublishCommand(model))
+
+    async def get_blob_retention(
+        self, peer: Peer, request: messages.GetBlobRetention
+    ) -> messages.BlobRetention:
+        await self._leadership.confirm_leadership()
+        expired_session_ids = list(filter(self._state.has_expired, request.session_ids))
+        return messages.BlobRetention(self._live.model, self._live.update_count, expired_session_ids)
+
+    # The event feed and control
+
+    async def read_events(self, peer: Peer, request: messages.ReadEvents) -> messages.EventBatch:
+        shard, after_position = request.shard, request.after_position
+        if shard >= len(self._live.feeds):
+            raise InputError(f"{shard=} is out of range for {len(self._live.feeds)} shards")
+        if after_position > self._live.position:
+            raise NotLeaderError(
+                f"{after_position=} is ahead of this replica's position {self._live.position}"
+            )
+        feed = self._live.feeds[shard]
+        if after_position > feed.cursor:
+            self._feed_cursors[shard] = after_position
+        await self._wait_until(
+            self._feed_signals[shard],
+            lambda: self._state.has_events(shard, after_position),
+            request.wait_seconds,
+        )
+        if after_position < feed.cursor:  # Only a deposed shard leader asks this.
+            message = f"{after_position=} is behind position {feed.cursor}, which shard {shard} has committed"
+            raise RequestRefusedError(message, retry_after_seconds=0.5)
+        return self._state.read_events(shard, after_position)
+
+    async def watch_control_state(
+        self, peer: Peer, request: messages.WatchControlState
+    ) -> ControlState | None:
+        def is_newer() -> bool:
+            return self._live.control is not None and self._live.control.version > request.known_version
+
+        if not request.wait_seconds:
+            await self._leadership.confirm_leadership()
+        await self._wait_until(self._control_signal, is_newer, request.wait_seconds)
+        return self._live.control if is_newer() else None
+
+    async def set_topology(self, peer: Peer, request: messages.SetTopology) -> None:
+        await self._commit_command(commands.TopologyCommand(request.topology))
+
+    async def revoke_member(self, peer: Peer, request: messages.RevokeMember) -> None:
+        await self._commit_command(commands.RevokeCommand(request.member_number))
+
+    async def get_summary(self, peer: Peer, request: messages.GetLedgerSummary) -> messages.LedgerSummary:
+        await self._leadership.confirm_leadership()
+        live = self._live
+        sessions = [
+            messages.SessionSummary(
+                session_id=session_id,
+                member_number=session.member_number,
+                member_name=session.member_name,
+                accepted_record_count=session.accepted_record_count,
+                remaining_lease_seconds=(session.deadline_ms - live.time_ms) / 1000,
+            )
+            for session_id, session in live.sessions.items()
+        ]
+        return messages.LedgerSummary(
+            ledger_position=live.position,
+            accepted_update_count=live.update_count,
+            accepted_record_count=live.record_count,
+            timed_out_session_count=live.timed_out_session_count,
+            model=live.model,
+            sessions=sessions,
+        )
+
+    def _get_topology(self) -> Topology:
+        return self._config.topology if self._live.control is None else self._live.control.topology
+
+    async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
+        result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+        self._lease_requests.append((request, result))
+        return _raise_if_error(await result)
+
+    async def _commit_tick(self, elapsed_ms: int) -> None:
+        tick = commands.TickCommand(
+            elapsed_ms, [request for request, _ in self._lease_requests], self._feed_cursors
+        )
+        self._feed_cursors = {}
+        try:
+            results = await self._commit_command(tick)
+        except RetryableError as error:
+            results = [error] * len(tick.lease_requests)
+        self._answer_lease_requests(results)
+
+    def _answer_lease_requests(self, results: list[Any]) -> None:
+        for (_, future), result in zip(self._lease_requests, results, strict=False):
+            if not future.done():
+                future.set_result(result)
+        del self._lease_requests[: len(results)]
+
+    async def _commit_command(self, command: commands.Command) -> Any:
+        return _raise_if_error(await self._leadership.propose_command(commands.encode_command(command)))
+
+    async def _wait_until(
+        self, signal: ChangeSignal, predicate: Callable[[], bool], wait_seconds: float
+    ) -> None:
+        await signal.wait_until(lambda: predicate() or not self._is_leading, wait_seconds)
+        if not self._is_leading:
+            raise NotLeaderError("the ledger's leader changed")
+
+
+def _raise_if_error(result: object) -> Any:
+    if isinstance(result, BodegaError):
+        raise result
+    return result
+
+
+def _create_minority_error(blob_name: str) -> ConflictError:
+    return ConflictError(f"the receipts for blob {blob_name} are not from a majority of its stores")

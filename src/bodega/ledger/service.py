@@ -1,0 +1,136 @@
+"""One replica of the ledger: joins its state, its database and, while it leads, its leader."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any, Self
+
+from bodega.ledger.commands import TopologyCommand, decode_command, encode_command
+from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.leader import LedgerLeader
+from bodega.ledger.settings import LedgerSettings
+from bodega.ledger.state import Feed, LedgerState, LiveState
+from bodega.protocol import ledger_messages as messages
+from bodega.protocol.errors import NotLeaderError, RetryableError
+from bodega.protocol.identity import Peer
+from bodega.protocol.request import GroupRequest
+from bodega.raft.interface import Leadership
+from bodega.transport.service import ServiceContext
+
+_HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awaitable[Any]]] = {
+    messages.OpenSession: LedgerLeader.open_session,
+    messages.RenewSession: LedgerLeader.renew_session,
+    messages.RelayRenewal: LedgerLeader.renew_relayed_session,
+    messages.CloseSession: LedgerLeader.close_session,
+    messages.GetSessionOwner: LedgerLeader.get_session_owner,
+    messages.AcceptUpdate: LedgerLeader.accept_update,
+    messages.ListUpdates: LedgerLeader.list_updates,
+    messages.GetModelVersion: LedgerLeader.get_model_version,
+    messages.ListModelVersions: LedgerLeader.list_model_versions,
+    messages.PublishModelVersion: LedgerLeader.publish_model_version,
+    messages.GetBlobRetention: LedgerLeader.get_blob_retention,
+    messages.ReadEvents: LedgerLeader.read_events,
+    messages.WatchControlState: LedgerLeader.watch_control_state,
+    messages.SetTopology: LedgerLeader.set_topology,
+    messages.RevokeMember: LedgerLeader.revoke_member,
+    messages.GetLedgerSummary: LedgerLeader.get_summary,
+}
+REQUEST_TYPES = tuple(_HANDLERS)
+
+
+class LedgerService:
+    """A raft StateMachine and a GroupService."""
+
+    def __init__(self, context: ServiceContext, database: LedgerDatabase, live: LiveState) -> None:
+        self._context = context
+        self._settings = context.config.get_settings("ledger", LedgerSettings)
+        self._database = database
+        self._state = LedgerState(context.config.manifest, live, database)
+        self._leader: LedgerLeader | None = None
+
+    @classmethod
+    async def open(cls, context: ServiceContext, directory: Path) -> Self:
+        async with contextlib.AsyncExitStack() as on_failure:
+            database = LedgerDatabase(directory)
+            on_failure.push_async_callback(database.close)
+            live = await database.load_live_state()
+            on_failure.pop_all()
+        return cls(
+            context, database, live or LiveState([Feed() for _ in range(context.config.manifest.shard_count)])
+        )
+
+    @property
+    def applied_index(self) -> int:
+        return self._state.live.applied_index
+
+    def apply_command(self, index: int, command: bytes) -> object:
+        decoded_command = decode_command(command)
+        result = self._state.apply_command(index, decoded_command)
+        if self._leader is not None:
+            self._leader.notify_applied(decoded_command)
+        return result
+
+    def is_checkpoint_due(self, log_byte_count: int) -> bool:
+        return log_byte_count >= self._settings.checkpoint_log_bytes
+
+    async def save_checkpoint(self) -> int:
+        applied_index = self.applied_index
+        await self._database.save_state(self._state.live)
+        return applied_index
+
+    async def export_snapshot(self, directory: Path) -> int:
+        applied_index = await self.save_checkpoint()
+        await self._database.copy_to(directory)
+        return applied_index
+
+    async def run_maintenance(self) -> None:
+        while True:
+            await self._database.check_structure()
+            await self.compute_state_digest()
+            await asyncio.sleep(self._settings.scrub_interval_seconds)
+
+    async def run_leader(self, leadership: Leadership) -> None:
+        while self._state.live.control is None:
+            try:
+                await leadership.propose_command(
+                    encode_command(TopologyCommand(self._context.config.topology))
+                )
+            except RetryableError:
+                await asyncio.sleep(self._settings.tick_seconds)
+        self._leader = LedgerLeader(
+            self._context.config, self._settings, self._state, self._database, leadership
+        )
+        try:
+            await self._leader.run()
+        finally:
+            self._leader = None
+
+    async def close(self) -> None:
+        await self._database.close()
+
+    async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
+        if self._leader is not None:
+            return await _HANDLERS[type(request)](self._leader, peer, request)
+        if isinstance(request, messages.RenewSession):
+            # The client may be unable to reach the leader. That must not cost it its lease.
+            relayed_request = messages.RelayRenewal(peer.member_number, request)
+            return await self._context.router.call_leader(
+                relayed_request, self._settings.relay_timeout_seconds
+            )
+        raise NotLeaderError("this replica does not lead the ledger")
+
+    def get_metrics(self) -> dict[str, float]:
+        live = self._state.live
+        return {
+            "ledger_position": live.position,
+            "session_count": len(live.sessions),
+            "accepted_updates_total": live.update_count,
+            "accepted_records_total": live.record_count,
+            "aggregated_updates_total": 0 if live.model is None else live.model.last_update_number,
+            "timed_out_sessions_total": live.timed_out_session_count,
+            "retained_event_count": sum(len(feed.events) for feed in live.feeds),
+        }
+
+    async def compute_state_digest(self) -> tuple[int, bytes]:
+        return self.applied_index, await self._database.compute_digest(self._state.live)

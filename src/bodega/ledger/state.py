@@ -1,0 +1,296 @@
+"""Every transition of the ledger: sessions, ledger time, acceptance, model versions and events.
+
+Time comes only from log entries, so all replicas expire the same sessions at the same index. A
+refused command returns its error instead of raising it, and changes nothing.
+"""
+
+import bisect
+import operator
+from typing import Protocol
+
+import msgspec
+
+from bodega.ledger.commands import (
+    AcceptCommand,
+    CloseCommand,
+    Command,
+    Opening,
+    PublishCommand,
+    Renewal,
+    RevokeCommand,
+    TickCommand,
+    TopologyCommand,
+)
+from bodega.ledger.ranges import merge_ranges
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    BodegaError,
+    ConflictError,
+    InputError,
+    NoProgressError,
+    SessionExpiredError,
+)
+from bodega.protocol.ledger_messages import (
+    AcceptedUpdate,
+    EventBatch,
+    Lease,
+    LedgerEvent,
+    ModelVersion,
+    Rejection,
+    SessionExpired,
+    SessionOpened,
+    UpdateAccepted,
+    Verdict,
+)
+from bodega.protocol.manifest import RunManifest
+from bodega.protocol.topology import ControlState, Topology
+
+_MAX_BATCH_EVENTS = 4096
+_MAX_BATCH_RANGE_BYTES = 2**19
+
+_get_position = operator.itemgetter(0)
+
+
+class Session(msgspec.Struct, array_like=True):
+    member_number: int
+    member_name: str
+    deadline_ms: int
+    progress_time_ms: int  # When `progress` last changed.
+    progress: int = 0
+    accepted_record_count: int = 0
+    accepted_ranges: dict[int, bytes] = {}  # By shard.
+
+
+class Feed(msgspec.Struct, array_like=True):
+    cursor: int = 0  # The shard has committed every event up to this position.
+    events: list[tuple[int, LedgerEvent]] = []  # Those after `cursor`, with their positions.
+
+
+class LiveState(msgspec.Struct):
+    """The part of the state that stays in memory. Its size does not grow with the run's length."""
+
+    feeds: list[Feed]
+    applied_index: int = 0
+    time_ms: int = 0
+    position: int = 0  # Of the last event.
+    sessions: dict[int, Session] = {}  # Unexpired ones. Any other id up to `position` has ended.
+    update_count: int = 0
+    record_count: int = 0
+    timed_out_session_count: int = 0
+    model: ModelVersion | None = None
+    control: ControlState | None = None
+
+
+class UpdateEntry(msgspec.Struct, array_like=True):
+    update: AcceptedUpdate
+    ledger_position: int
+
+
+class History(Protocol):
+    """The part of the state that only grows."""
+
+    def add_update(self, entry: UpdateEntry) -> None: ...
+
+    def add_model(self, model: ModelVersion) -> None: ...
+
+    def find_update(self, session_id: int, update_id: str) -> UpdateEntry | None: ...
+
+
+class LedgerState:
+    def __init__(self, manifest: RunManifest, live: LiveState, history: History) -> None:
+        self.live = live
+        self._history = history
+        self._lease_seconds = manifest.lease_seconds
+        self._lease_ms = int(manifest.lease_seconds * 1000) + 1
+        self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
+
+    def apply_command(self, index: int, command: Command) -> object:
+        self.live.applied_index = index
+        match command:
+            case AcceptCommand():
+                return self._accept_update(command)
+            case TickCommand():
+                return self._apply_tick(command)
+            case CloseCommand():
+                return self._close_session(command)
+            case PublishCommand():
+                return self._publish_model(command.model)
+            case TopologyCommand():
+                return self._set_topology(command.topology)
+            case RevokeCommand():
+                return self._revoke_member(command.member_number)
+
+    def has_expired(self, session_id: int) -> bool:
+        return session_id <= self.live.position and session_id not in self.live.sessions
+
+    def find_verdict(
+        self, session_id: int, member_number: int, update_id: str
+    ) -> Verdict | BodegaError | None:
+        """Return the final answer about an update, or None if it can still be accepted."""
+        if entry := self._history.find_update(session_id, update_id):
+            if entry.update.member_number != member_number:
+                return _create_ownership_error(session_id)
+            return Verdict(True, entry.update.update_number, entry.ledger_position)
+        if self.has_expired(session_id):
+            return Verdict(False, rejection=Rejection.SESSION_EXPIRED)
+        session = self.live.sessions.get(session_id)
+        if session is not None and session.member_number != member_number:
+            return _create_ownership_error(session_id)
+        return None
+
+    def has_events(self, shard: int, after_position: int) -> bool:
+        events = self.live.feeds[shard].events
+        return bool(events) and events[-1][0] > after_position
+
+    def read_events(self, shard: int, after_position: int) -> EventBatch:
+        """`after_position` must be between the shard's cursor and the ledger's position."""
+        events = self.live.feeds[shard].events
+        start = bisect.bisect_right(events, after_position, key=_get_position)
+        batch = EventBatch(self.live.position, [])
+        range_byte_count = 0
+        for position, event in events[start : start + _MAX_BATCH_EVENTS + 1]:
+            if len(batch.events) == _MAX_BATCH_EVENTS or range_byte_count >= _MAX_BATCH_RANGE_BYTES:
+                batch.ledger_position = position - 1
+                break
+            batch.events.append(event)
+            if isinstance(event, UpdateAccepted):
+                range_byte_count += len(event.ranges)
+        return batch
+
+    def _apply_tick(self, tick: TickCommand) -> list[Lease | BodegaError]:
+        live = self.live
+        live.time_ms += tick.elapsed_ms
+        results = [
+            self._open_session(request) if isinstance(request, Opening) else self._renew_session(request)
+            for request in tick.lease_requests
+        ]
+        for session_id in [
+            key for key, session in live.sessions.items() if session.deadline_ms < live.time_ms
+        ]:
+            live.timed_out_session_count += 1
+            self._expire_session(session_id)
+        for shard, cursor in tick.feed_cursors.items():
+            feed = live.feeds[shard]
+            feed.cursor = max(feed.cursor, cursor)
+            del feed.events[: bisect.bisect_right(feed.events, cursor, key=_get_position)]
+        return results
+
+    def _open_session(self, opening: Opening) -> Lease:
+        live = self.live
+        session_id = live.position + 1
+        live.sessions[session_id] = Session(
+            opening.member_number, opening.member_name, live.time_ms + self._lease_ms, live.time_ms
+        )
+        self._broadcast_event(SessionOpened(session_id, opening.member_number))
+        return Lease(session_id, self._lease_seconds)
+
+    def _renew_session(self, renewal: Renewal) -> Lease | BodegaError:
+        live = self.live
+        session = live.sessions.get(renewal.session_id)
+        if session is None:
+            return SessionExpiredError(f"session {renewal.session_id} has expired")
+        if session.member_number != renewal.member_number:
+            return _create_ownership_error(renewal.session_id)
+        if live.control is not None and session.member_number in live.control.revoked_members:
+            return AccessDeniedError(f"member {session.member_name!r} has been revoked")
+        if renewal.progress != session.progress:
+            session.progress = renewal.progress
+            session.progress_time_ms = live.time_ms
+        elif live.time_ms - session.progress_time_ms > self._progress_timeout_ms:
+            return NoProgressError(
+                f"session {renewal.session_id} holds claims but has finished no batch "
+                f"for {self._progress_timeout_ms / 1000:g} s"
+            )
+        session.deadline_ms = live.time_ms + self._lease_ms
+        return Lease(renewal.session_id, self._lease_seconds)
+
+    def _close_session(self, command: CloseCommand) -> BodegaError | None:
+        session = self.live.sessions.get(command.session_id)
+        if session is None:
+            return None
+        if session.member_number != command.member_number:
+            return _create_ownership_error(command.session_id)
+        self._expire_session(command.session_id)
+        return None
+
+    def _expire_session(self, session_id: int) -> None:
+        del self.live.sessions[session_id]
+        self._broadcast_event(SessionExpired(session_id))
+
+    def _broadcast_event(self, event: LedgerEvent) -> None:
+        self.live.position += 1
+        positioned_event = (self.live.position, event)
+        for feed in self.live.feeds:
+            feed.events.append(positioned_event)
+
+    def _accept_update(self, command: AcceptCommand) -> Verdict | BodegaError:
+        live = self.live
+        if verdict := self.find_verdict(command.session_id, command.member_number, command.update_id):
+            return verdict
+        session = live.sessions.get(command.session_id)
+        if session is None:
+            return InputError(f"session {command.session_id} was never opened")
+        merged_ranges = {}
+        for shard, ranges in command.shard_ranges.items():
+            merged = merge_ranges(session.accepted_ranges.get(shard, b""), ranges)
+            if merged is None:
+                return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
+            merged_ranges[shard] = merged
+
+        session.accepted_ranges.update(merged_ranges)
+        session.accepted_record_count += command.record_count
+        session.progress_time_ms = live.time_ms
+        live.position += 1
+        live.update_count += 1
+        live.record_count += command.record_count
+        for shard, ranges in command.shard_ranges.items():
+            event = UpdateAccepted(command.session_id, live.update_count, ranges)
+            live.feeds[shard].events.append((live.position, event))
+        update = AcceptedUpdate(
+            update_number=live.update_count,
+            session_id=command.session_id,
+            update_id=command.update_id,
+            member_number=command.member_number,
+            base_version=command.base_version,
+            record_count=command.record_count,
+            digest=command.digest,
+        )
+        self._history.add_update(UpdateEntry(update, live.position))
+        return Verdict(True, live.update_count, live.position)
+
+    def _publish_model(self, model: ModelVersion) -> ModelVersion | BodegaError:
+        newest = self.live.model
+        if newest is not None and model.version != newest.version + 1:
+            return newest
+        if newest is None:
+            is_valid = model.version == 0 and model.last_update_number == 0
+        else:
+            is_valid = newest.last_update_number < model.last_update_number <= self.live.update_count
+        if not is_valid:
+            return InputError(
+                f"{model} cannot follow {newest} with {self.live.update_count} accepted updates"
+            )
+        self.live.model = model
+        self._history.add_model(model)
+        return model
+
+    def _set_topology(self, topology: Topology) -> BodegaError | None:
+        control = self.live.control
+        if control is None:
+            self.live.control = ControlState(topology)
+        elif topology.version == control.topology.version + 1:
+            self.live.control = ControlState(topology, control.revoked_members)
+        elif topology != control.topology:
+            return ConflictError(
+                f"topology version {topology.version} does not follow version {control.topology.version}"
+            )
+        return None
+
+    def _revoke_member(self, member_number: int) -> None:
+        control = self.live.control
+        if control is not None and member_number not in control.revoked_members:
+            self.live.control = ControlState(control.topology, [*control.revoked_members, member_number])
+
+
+def _create_ownership_error(session_id: int) -> AccessDeniedError:
+    return AccessDeniedError(f"session {session_id} belongs to another member")

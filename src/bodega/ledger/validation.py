@@ -1,0 +1,51 @@
+"""The leader's checks of what clients and aggregators relay. They need the receipt key, not the log."""
+
+import hmac
+
+from bodega.ledger.commands import AcceptCommand
+from bodega.ledger.ranges import count_offsets
+from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.ledger_messages import AcceptUpdate
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.receipts import sign_blob, sign_claims
+from bodega.protocol.topology import Topology
+
+
+def build_accept_command(config: NodeConfig, member_number: int, request: AcceptUpdate) -> AcceptCommand:
+    """Check that receipts from the shards cover the update's ranges."""
+    shard_ranges: dict[int, bytes] = {}
+    record_count = 0
+    for claims in request.claims:
+        if claims.shard in shard_ranges:
+            raise InputError(f"update {request.update_id} lists shard {claims.shard} twice")
+        granted_count = claims.receipt.granted_count
+        expected_mac = sign_claims(config.receipt_key, request.session_id, claims.shard, granted_count)
+        if not hmac.compare_digest(claims.receipt.mac, expected_mac):
+            raise AccessDeniedError(f"the receipt of shard {claims.shard} is not valid for this session")
+        record_count += count_offsets(claims.ranges, granted_count)
+        shard_ranges[claims.shard] = claims.ranges
+    if not 1 <= record_count <= MAX_UPDATE_RECORDS:
+        raise InputError(f"update has {record_count} records, expected 1 to {MAX_UPDATE_RECORDS}")
+    return AcceptCommand(
+        session_id=request.session_id,
+        member_number=member_number,
+        update_id=request.update_id,
+        base_version=request.base_version,
+        record_count=record_count,
+        digest=request.digest,
+        shard_ranges=shard_ranges,
+    )
+
+
+def has_majority_of_stores(
+    config: NodeConfig, topology: Topology, blob_name: str, digest: bytes, receipts: list[BlobReceipt]
+) -> bool:
+    for receipt in receipts:
+        if not hmac.compare_digest(
+            receipt.mac, sign_blob(config.receipt_key, receipt.store, blob_name, digest)
+        ):
+            raise AccessDeniedError(f"a store's receipt is not valid for blob {blob_name}")
+    stores = topology.get_blob_stores(blob_name)
+    return 2 * len({receipt.store for receipt in receipts}.intersection(stores)) > len(stores)

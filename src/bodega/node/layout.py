@@ -1,0 +1,31 @@
+"""Where a node keeps its files."""
+
+from pathlib import Path
+
+CONFIG_FILE_NAME = "node.toml"
+GROUPS_DIRECTORY_NAME = "groups"  # Inside a registry's data directory.
+
+
+def get_config_path(node_directory: Path) -> Path:
+    return node_directory / CONFIG_FILE_NAME
+
+
+def get_data_directory(node_directory: Path, process_name: str) -> Path:
+    return node_directory / "data" / process_name
+
+
+def get_group_directory(node_directory: Path, process_name: str, group: str) -> Path:
+    return get_data_directory(node_directory, process_name) / GROUPS_DIRECTORY_NAME / group
+
+
+def get_log_path(node_directory: Path, process_name: str) -> Path:
+    return node_directory / "logs" / f"{process_name}.log"
+
+
+def get_pid_path(node_directory: Path, process_name: str) -> Path:
+    return node_directory / "run" / f"{process_name}.pid"
+
+
+def get_control_path(node_directory: Path, process_name: str) -> Path:
+    """The last control state that the process saw. It outlives the data, whose peers it names."""
+    return node_directory / "run" / f"{process_name}.control"

@@ -1,0 +1,41 @@
+"""A pid file counts only while its process holds a lock on it, so a reused pid is never reported."""
+
+import fcntl
+import os
+import time
+from pathlib import Path
+
+from bodega.protocol.errors import InputError
+
+_LOCK_ATTEMPT_COUNT = 50  # `read_running_pid` holds the lock for a moment too.
+_RETRY_SECONDS = 0.01
+
+
+def lock_pid_file(path: Path) -> None:
+    """Write this process's pid to `path` and hold the lock until the process exits."""
+    path.parent.mkdir(mode=0o700, exist_ok=True)
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    for _ in range(_LOCK_ATTEMPT_COUNT):
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            time.sleep(_RETRY_SECONDS)
+        else:
+            os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)
+            return
+    os.close(descriptor)
+    raise InputError(f"{path.stem} is already running with pid {read_running_pid(path)}")
+
+
+def read_running_pid(path: Path) -> int | None:
+    """Return the pid of the process that holds `path`, running or paused, or None."""
+    try:
+        with path.open("r+b", buffering=0) as pid_file:
+            try:
+                fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return int(pid_file.read() or 0) or None
+            pid_file.truncate(0)  # The next owner must not be mistaken for the last one.
+    except FileNotFoundError:
+        pass
+    return None

@@ -1,0 +1,67 @@
+"""The operating system's side of a server process: `python -m bodega.node.process NODE_DIR PROCESS_NAME`."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import resource
+import signal
+import sys
+from pathlib import Path
+
+import uvloop
+
+from bodega.node.layout import get_config_path, get_pid_path
+from bodega.node.pid_file import lock_pid_file
+from bodega.node.server import ServerProcess
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import BodegaError, InputError
+from bodega.runtime.config_file import read_config_file
+from bodega.transport.tls import create_runtime
+
+logger = logging.getLogger("bodega.node.process")
+
+_HANDOVER_TIMEOUT_SECONDS = 1.0
+_YOUNG_GENERATION_THRESHOLD = 50_000  # Servers allocate few cycles; frequent collections only add latency.
+
+
+async def serve_until_terminated(node_directory: Path, process_name: str) -> None:
+    config = read_config_file(get_config_path(node_directory), NodeConfig)
+    server = ServerProcess(node_directory, config, process_name, create_runtime(config.tls))
+    gc.freeze()
+    gc.set_threshold(_YOUNG_GENERATION_THRESHOLD)
+
+    terminated = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, terminated.set)
+    async with asyncio.TaskGroup() as tasks:
+        server_task = tasks.create_task(server.run())
+        logger.info("starting %s on %s", process_name, server.info.address)
+        await terminated.wait()
+        if server.registry:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(server.registry.host.hand_over_leadership(), _HANDOVER_TIMEOUT_SECONDS)
+        server_task.cancel()
+    logger.info("stopped %s", process_name)
+
+
+def main() -> None:
+    node_directory, process_name = Path(sys.argv[1]).resolve(), sys.argv[2]
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s %(message)s")
+    os.umask(0o077)
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    try:
+        lock_pid_file(get_pid_path(node_directory, process_name))
+        uvloop.run(serve_until_terminated(node_directory, process_name))
+    except* BodegaError as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        logger.error("%s", error)
+        sys.exit(2 if isinstance(error, InputError) else 1)
+
+
+if __name__ == "__main__":
+    main()

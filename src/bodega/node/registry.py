@@ -1,0 +1,116 @@
+"""A registry process: hosts its replicas of the ledger and the shards, and routes requests to them."""
+
+import asyncio
+import functools
+from pathlib import Path
+from typing import Any, cast
+
+import msgspec
+
+from bodega.ledger import service as ledger_service
+from bodega.node.admission import Admission, AdmissionSettings
+from bodega.node.layout import GROUPS_DIRECTORY_NAME
+from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
+from bodega.protocol.identity import Peer
+from bodega.protocol.process_messages import DeliverRaftPayload, GetStateDigest, GroupStatus, StateDigest
+from bodega.protocol.request import GroupRequest
+from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
+from bodega.raft.host import ReplicaHost
+from bodega.raft.interface import StateMachine
+from bodega.raft.settings import RaftSettings
+from bodega.runtime.waiting import ChangeSignal
+from bodega.shard import service as shard_service
+from bodega.transport.server import Handler, Handlers, NotificationHandlers
+from bodega.transport.service import GroupService, ServiceContext
+
+
+class RegistryService:
+    def __init__(self, context: ServiceContext) -> None:
+        self._context = context
+        self._admission = Admission(context.config.get_settings("admission", AdmissionSettings))
+        self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
+        self._groups_directory.mkdir(exist_ok=True)
+        self._topology_signal = ChangeSignal()
+        self.host = ReplicaHost(
+            name=context.process_name,
+            directory=self._groups_directory,
+            disk=context.runtime.disk,
+            random=context.runtime.random,
+            settings=context.config.get_settings("raft", RaftSettings),
+            send_payload=lambda name, payload: context.router.send_notification(
+                name, DeliverRaftPayload(payload)
+            ),
+        )
+
+    def get_handlers(self) -> Handlers:
+        shard_handler: Handler = functools.partial(self._admission.run_request, handler=self._call_group)
+        return {
+            **dict.fromkeys(ledger_service.REQUEST_TYPES, self._call_group),
+            **dict.fromkeys(shard_service.REQUEST_TYPES, shard_handler),
+            GetStateDigest: self._compute_state_digest,
+        }
+
+    def get_notification_handlers(self) -> NotificationHandlers:
+        return {DeliverRaftPayload: lambda _, request: self.host.receive_payload(request.payload)}
+
+    def get_metrics(self) -> dict[str, float]:
+        return self._admission.get_metrics()
+
+    def get_group_statuses(self) -> dict[str, GroupStatus]:
+        statuses = {}
+        for group, replica_status in self.host.get_status().items():
+            service = cast(GroupService | None, self.host.get_state_machine(group))
+            statuses[group] = GroupStatus(
+                msgspec.to_builtins(replica_status), service.get_metrics() if service else {}
+            )
+        return statuses
+
+    def notify_topology_change(self) -> None:
+        self._topology_signal.notify_waiters()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_topology())
+            tasks.create_task(self.host.run())
+
+    async def _follow_topology(self) -> None:
+        router = self._context.router
+        while True:
+            topology = router.topology
+            for group, voters in topology.replicas.items():
+                if self._context.process_name in topology.get_group_hosts(group):
+                    self.host.set_group(group, voters, functools.partial(self._open_state_machine, group))
+            for group in list(self.host.get_status()):
+                if self._context.process_name not in topology.get_group_hosts(group):
+                    await self.host.remove_group(group)
+            await self._topology_signal.wait_until(lambda: router.topology is not topology)  # noqa: B023
+
+    async def _open_state_machine(self, group: str, directory: Path) -> StateMachine:
+        if group == LEDGER_GROUP:
+            return await ledger_service.LedgerService.open(self._context, directory)
+        return await shard_service.ShardService.open(self._context, parse_shard_group(group), directory)
+
+    def _get_group_service(self, group: str) -> GroupService:
+        state_machine = self.host.get_state_machine(group)
+        if state_machine is None:
+            raise NotLeaderError(f"{self._context.process_name} has no running replica of {group}")
+        return cast(GroupService, state_machine)
+
+    async def _call_group(self, peer: Peer, request: GroupRequest[Any]) -> Any:
+        group = request.group
+        try:
+            return await self._get_group_service(group).handle_request(peer, request)
+        except NotLeaderError as error:
+            raise NotLeaderError(str(error), leader=self.host.get_leader(group)) from None
+        except CorruptionError as error:
+            self.host.report_corruption(group, error)
+            raise OutcomeUnknownError(
+                f"this replica of {group} found damaged data and is repairing"
+            ) from None
+
+    async def _compute_state_digest(self, peer: Peer, request: GetStateDigest) -> StateDigest:
+        try:
+            return StateDigest(*await self._get_group_service(request.group).compute_state_digest())
+        except CorruptionError as error:
+            self.host.report_corruption(request.group, error)
+            raise

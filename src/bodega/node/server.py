@@ -1,0 +1,99 @@
+"""One server process, independent of the operating system: its service, RPC server and control state."""
+
+import asyncio
+import os
+import pkgutil
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, cast
+
+from bodega.node.control import follow_control_state, load_control_state
+from bodega.node.layout import get_control_path, get_data_directory
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Peer
+from bodega.protocol.process_messages import GetProcessStatus, GetTopology, ProcessStatus
+from bodega.protocol.topology import ControlState, ProcessRole, Topology
+from bodega.runtime.environment import Runtime
+from bodega.transport.router import Router
+from bodega.transport.server import RpcServer
+from bodega.transport.service import Service, ServiceContext
+
+if TYPE_CHECKING:
+    from bodega.node.registry import RegistryService
+
+# Imported by name, so that a process loads only the code of its own role.
+_SERVICE_CLASSES = {
+    ProcessRole.REGISTRY: "bodega.node.registry:RegistryService",
+    ProcessRole.STORE: "bodega.aggregation.store_service:StoreService",
+    ProcessRole.AGGREGATOR: "bodega.aggregation.aggregator:Aggregator",
+    ProcessRole.KEY_SERVICE: "bodega.tagging.key_service:KeyService",
+}
+
+
+class ServerProcess:
+    """Construct it on the event loop."""
+
+    def __init__(self, node_directory: Path, config: NodeConfig, process_name: str, runtime: Runtime) -> None:
+        info = config.topology.processes.get(process_name)
+        if info is None or info.node != config.name:
+            raise InputError(f"node {config.name} has no process named {process_name!r}")
+        self.info = info
+        self._control_path = get_control_path(node_directory, process_name)
+        data_directory = get_data_directory(node_directory, process_name)
+        for directory in (self._control_path.parent, data_directory.parent, data_directory):
+            directory.mkdir(mode=0o700, exist_ok=True)
+            runtime.disk.sync_directory(directory.parent)
+
+        control = load_control_state(self._control_path, config.topology)
+        router = Router(runtime, control.topology)
+        self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
+        self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
+        self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
+        self.rpc_server = RpcServer(
+            runtime.network,
+            {
+                **self.service.get_handlers(),
+                GetTopology: self._get_topology,
+                GetProcessStatus: self._get_status,
+            },
+            self.registry.get_notification_handlers() if self.registry else None,
+        )
+        self.rpc_server.revoke_members(control.revoked_members)
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        router = self.context.router
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.service.run())
+                tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
+                tasks.create_task(follow_control_state(router, self._control_path, self._apply_control_state))
+        finally:
+            await router.close()
+
+    def get_listen_address(self, address: str) -> str:
+        listen_host = self.context.config.listen_host
+        return f"{listen_host}:{address.rpartition(':')[2]}" if listen_host else address
+
+    def get_status(self) -> ProcessStatus:
+        return ProcessStatus(
+            pid=os.getpid(),
+            cpu_seconds=time.process_time(),
+            free_disk_bytes=self.context.runtime.disk.get_free_bytes(self.context.data_directory),
+            topology_version=self.context.router.topology.version,
+            metrics={"connection_count": len(self.rpc_server.connections), **self.service.get_metrics()},
+            groups=self.registry.get_group_statuses() if self.registry else {},
+        )
+
+    def _apply_control_state(self, control: ControlState) -> None:
+        self.context.router.update_topology(control.topology)
+        self.rpc_server.revoke_members(control.revoked_members)
+        if self.registry:
+            self.registry.notify_topology_change()
+
+    async def _get_topology(self, peer: Peer, request: GetTopology) -> Topology:
+        return self.context.router.topology
+
+    async def _get_status(self, peer: Peer, request: GetProcessStatus) -> ProcessStatus:
+        return self.get_status()
