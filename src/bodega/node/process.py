@@ -18,7 +18,7 @@ from bodega.node.server import ServerProcess
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.runtime.config_file import read_config_file
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import TlsNetwork, create_network_runtime
 
 logger = logging.getLogger("bodega.node.process")
 
@@ -27,8 +27,23 @@ _YOUNG_GENERATION_THRESHOLD = 50_000  # Servers allocate few cycles; frequent co
 
 
 async def serve_until_terminated(node_directory: Path, process_name: str) -> None:
-    config = read_config_file(get_config_path(node_directory), NodeConfig)
-    server = ServerProcess(node_directory, config, process_name, create_runtime(config.tls))
+    config_path = get_config_path(node_directory)
+
+    def reload_config() -> None:
+        """Take over a renewed certificate and further revocations. Other changes need a restart."""
+        try:
+            new_config = read_config_file(config_path, NodeConfig)
+            server.rpc_server.revoke_members(new_config.revoked_members)
+            network.load_identity(new_config.tls)
+        except BodegaError as error:
+            logger.error("cannot reload %s: %s", config_path, error)
+        else:
+            logger.info("reloaded %s", config_path)
+
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
+    config = read_config_file(config_path, NodeConfig)
+    network = TlsNetwork(config.tls)
+    server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
     gc.freeze()
     gc.set_threshold(_YOUNG_GENERATION_THRESHOLD)
 
@@ -50,6 +65,7 @@ def main() -> None:
     node_directory, process_name = Path(sys.argv[1]).resolve(), sys.argv[2]
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s %(message)s")
     os.umask(0o077)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until there is a configuration to reload.
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     try:

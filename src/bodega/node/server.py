@@ -59,7 +59,7 @@ class ServerProcess:
             },
             self.registry.get_notification_handlers() if self.registry else None,
         )
-        self.rpc_server.revoke_members(control.revoked_members)
+        self.rpc_server.revoke_members([*control.revoked_members, *config.revoked_members])
 
     async def run(self) -> None:
         """Serve until cancelled."""

@@ -42,6 +42,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     tag_key: bytes = b""  # Only on key service nodes, which run nothing else.
     listen_host: str = ""  # Overrides the host of each process's address when binding.
     settings: dict[str, dict[str, Any]] = {}  # Section name -> overrides of that package's settings.
+    revoked_members: list[int] = []  # Revoked while the ledger was unreachable; refused like its own.
 
     def __repr__(self) -> str:
         return f"NodeConfig(name={self.name!r})"

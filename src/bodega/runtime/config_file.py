@@ -1,5 +1,6 @@
 """Reading and writing the TOML files of credentials and node configuration."""
 
+import os
 import tomllib
 from pathlib import Path
 from typing import TypeVar
@@ -30,5 +31,25 @@ def write_config_file(path: Path, config: msgspec.Struct) -> None:
     """Write atomically, with mode 0600."""
     try:
         Disk().replace_file(path, msgspec.toml.encode(config))
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def create_config_file(path: Path, config: msgspec.Struct) -> None:
+    """Write durably, with mode 0600, unless `path` exists."""
+    disk = Disk()
+    try:
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        try:
+            disk.write_at(descriptor, msgspec.toml.encode(config), 0)
+            disk.sync_file(descriptor)
+            disk.sync_directory(path.parent)
+        except OSError:
+            path.unlink()
+            raise
+        finally:
+            os.close(descriptor)
+    except FileExistsError as error:
+        raise InputError(f"{path} already exists; it was not overwritten") from error
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from error

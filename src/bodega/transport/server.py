@@ -69,7 +69,7 @@ class RpcServer:
             await asyncio.gather(*self.tasks, return_exceptions=True)
 
     def revoke_members(self, member_numbers: Collection[int]) -> None:
-        self.revoked_members = frozenset(member_numbers)
+        self.revoked_members |= frozenset(member_numbers)
         for connection in list(self.connections):
             connection.close_if_revoked()
 

@@ -23,7 +23,11 @@ _LISTEN_BACKLOG = 4096
 
 
 def create_runtime(identity: TlsIdentity) -> Runtime:
-    runtime = Runtime(TlsNetwork(identity), Disk(), random.Random())
+    return create_network_runtime(TlsNetwork(identity))
+
+
+def create_network_runtime(network: "TlsNetwork") -> Runtime:
+    runtime = Runtime(network, Disk(), random.Random())
     if hook_name := os.environ.get(RUNTIME_HOOK_VARIABLE):
         pkgutil.resolve_name(hook_name)(runtime)
     return runtime
