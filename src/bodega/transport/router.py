@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections.abc import Coroutine
 from typing import Any
 
 from bodega.protocol.errors import (
@@ -40,6 +41,7 @@ class Router:
         self._leaders: dict[str, str] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._next_refresh_time = -math.inf
+        self._background_tasks: dict[asyncio.Task[None], None] = {}
 
     def update_topology(self, topology: Topology) -> None:
         if topology.version > self.topology.version:
@@ -71,7 +73,7 @@ class Router:
         self, process_name: str, request: Request[ResponseT], timeout_seconds: float = CALL_TIMEOUT_SECONDS
     ) -> ResponseT:
         """Make one attempt. A long poll's `wait_seconds` is added to the timeout."""
-        return await self._start_attempt(process_name, request, timeout_seconds)
+        return await self.start_call(process_name, request, timeout_seconds)
 
     async def call_leader(
         self,
@@ -98,7 +100,17 @@ class Router:
                 + (f": {self.last_error}" if self.last_error else "")
             ) from None
 
+    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run calls that outlive their caller. `close` cancels them."""
+        task = asyncio.create_task(coroutine)
+        self._background_tasks[task] = None
+        task.add_done_callback(self._background_tasks.pop)
+        return task
+
     async def close(self) -> None:
+        for task in self._background_tasks:
+            task.cancel()
+        await asyncio.gather(*self._background_tasks, return_exceptions=True)
         for channel in self._channels.values():
             channel.close(OutcomeUnknownError("the router was closed"))
         if self._refresh_task is not None:
@@ -114,7 +126,7 @@ class Router:
         try:
             while True:
                 if target not in attempts:
-                    attempts[target] = self._start_attempt(target, request, CALL_TIMEOUT_SECONDS)
+                    attempts[target] = self.start_call(target, request, CALL_TIMEOUT_SECONDS)
                 await _wait_for_any(attempts, delay)
                 delay = hedge_delay
                 finished_name = next((name for name, attempt in attempts.items() if attempt.done()), None)
@@ -146,7 +158,7 @@ class Router:
         if isinstance(error, NotLeaderError) and error.leader in self.topology.processes:
             self._leaders[group] = error.leader
             return error.leader
-        self._schedule_topology_refresh()
+        self.schedule_topology_refresh()
         return self._choose_next_host(group, failed_name, attempts)
 
     def _choose_next_host(self, group: str, previous_name: str, attempts: dict[str, Any]) -> str:
@@ -162,7 +174,7 @@ class Router:
         ceiling = min(_MAX_BACKOFF_SECONDS, _MIN_BACKOFF_SECONDS * 2 ** min(failure_count - 3, 16))
         return ceiling * self.runtime.random.uniform(0.5, 1.0)
 
-    def _schedule_topology_refresh(self) -> None:
+    def schedule_topology_refresh(self) -> None:
         loop = asyncio.get_running_loop()
         if loop.time() >= self._next_refresh_time and (not self._refresh_task or self._refresh_task.done()):
             self._next_refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
@@ -175,9 +187,10 @@ class Router:
             self._channels[process_name] = channel
         return channel
 
-    def _start_attempt(
+    def start_call(
         self, process_name: str, request: Request[ResponseT], timeout_seconds: float
     ) -> asyncio.Future[ResponseT]:
+        """Send at once, as `call_process` does. Cancel the future to give up."""
         loop = asyncio.get_running_loop()
         if process_name not in self.topology.processes:
             refusal: asyncio.Future[ResponseT] = loop.create_future()

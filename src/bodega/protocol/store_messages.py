@@ -1,0 +1,67 @@
+"""Requests to an update store.
+
+A blob is addressed by its name and its SHA-256 digest together. Other bytes under the same name are
+another blob, so no upload can replace or shadow a copy that has a receipt.
+"""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Count, Digest, Request
+
+MAX_BATCH_BLOBS = 4096
+MAX_BATCH_BYTES = 4 * 2**20
+
+BlobName: TypeAlias = Annotated[str, msgspec.Meta(max_length=128)]
+BlobKey: TypeAlias = tuple[BlobName, Digest]
+_BlobKeys: TypeAlias = Annotated[list[BlobKey], msgspec.Meta(max_length=MAX_BATCH_BLOBS)]
+
+
+class UploadProgress(msgspec.Struct):
+    next_offset: int  # Continue from here. It falls back to 0 if the store lost the partial upload.
+    receipt: BlobReceipt | None = None  # Set once the whole blob is validated and durable.
+
+
+class UploadChunk(Request[UploadProgress]):
+    """Every chunk but the last has MAX_BLOB_CHUNK_BYTES. One that is not at `next_offset` is ignored.
+
+    A member may upload updates of its own unexpired sessions; a node may upload models.
+    """
+
+    roles = MEMBERS | NODES
+    blob_name: BlobName
+    digest: Digest
+    byte_count: Count  # Of the whole blob.
+    offset: Count
+    data: Annotated[bytes, msgspec.Meta(min_length=1, max_length=MAX_BLOB_CHUNK_BYTES)]
+
+
+class BlobChunk(msgspec.Struct):
+    byte_count: int  # Of the whole blob.
+    data: bytes
+
+
+class ReadChunk(Request[BlobChunk]):
+    """`offset` is a multiple of MAX_BLOB_CHUNK_BYTES. A member may read only models."""
+
+    roles = MEMBERS | NODES | OPERATORS
+    blob_name: BlobName
+    digest: Digest
+    offset: Count
+
+
+class ReadBlobs(Request[list[bytes | None]]):
+    """Read single-chunk blobs. None for one that is absent, larger, or past MAX_BATCH_BYTES in total."""
+
+    roles = NODES
+    keys: _BlobKeys
+
+
+class FindBlobs(Request[list[bool]]):
+    """Return for each key whether the store holds a durable copy."""
+
+    roles = NODES | OPERATORS
+    keys: _BlobKeys
