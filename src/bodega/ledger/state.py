@@ -45,6 +45,7 @@ from bodega.protocol.ledger_messages import (
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.topology import ControlState, Topology
 
+_LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
 _MAX_BATCH_EVENTS = 4096
 _MAX_BATCH_RANGE_BYTES = 2**19
 
@@ -101,7 +102,7 @@ class LedgerState:
         self.live = live
         self._history = history
         self._lease_seconds = manifest.lease_seconds
-        self._lease_ms = int(manifest.lease_seconds * 1000) + 1
+        self._lease_ms = round(manifest.lease_seconds * 1000) + _LEASE_MARGIN_MS
         self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
 
     def apply_command(self, index: int, command: Command) -> object:
@@ -118,7 +119,8 @@ class LedgerState:
             case TopologyCommand():
                 return self._set_topology(command.topology)
             case RevokeCommand():
-                return self._revoke_member(command.member_number)
+                self._revoke_member(command.member_number)
+                return None
 
     def has_expired(self, session_id: int) -> bool:
         return session_id <= self.live.position and session_id not in self.live.sessions

@@ -1,0 +1,1 @@
+"""Recording what clients send and get back, and checking that record against the promises."""

@@ -1,0 +1,66 @@
+"""Checks a run against the promises from what clients sent, got back and trained, and the final model."""
+
+import collections
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.fake_trainer import compute_fake_delta, create_fake_model
+from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.simulation.history.calls import Call
+from bodega.simulation.history.report import CheckReport, Promise
+from bodega.simulation.history.sessions import check_sessions, check_verdicts
+from bodega.simulation.history.tags import TagChecker
+
+
+def check_history(history: list[Call], outages: Sequence[tuple[float, float]] = ()) -> CheckReport:
+    """Check P1, P2, P4, P5 and P6.
+
+    `history` must use one clock, be ordered by start, and include ListUpdates calls that list every
+    accepted update. `outages` are disjoint intervals in which some group may have had no majority.
+    """
+    report = CheckReport()
+    sessions = check_sessions(history, report)
+    tag_checker = TagChecker(history, sessions, check_verdicts(history, sessions, report), report)
+    tag_checker.check_safety()
+    tag_checker.check_takeovers(outages)
+    return report
+
+
+def check_training(
+    report: CheckReport,
+    accepted_updates: Sequence[AcceptedUpdate],
+    trained_texts: Mapping[str, Sequence[str]],
+    required_texts: Collection[str],
+    model: Mapping[str, npt.NDArray[Any]],
+    fake_trainer_seed: bytes,
+) -> None:
+    """Check P1, P2 and P3 on the records themselves, without trusting tags or the registry.
+
+    `trained_texts` maps an update id to what the training step saw. `required_texts` are the distinct
+    records of the clients that were live at the end.
+    """
+    train_counts: collections.Counter[str] = collections.Counter()
+    for update in accepted_updates:
+        texts = trained_texts.get(update.update_id, ())
+        description = (
+            f"update {update.update_id} has {update.record_count} tags but {len(texts)} trained records"
+        )
+        report.require(Promise.P2, update.record_count == len(texts), description)
+        train_counts.update(texts)
+    repeated_count = sum(count > 1 for count in train_counts.values())
+    report.add_result(
+        Promise.P2, len(train_counts), repeated_count, f"{repeated_count} records were trained twice"
+    )
+    missing_count = sum(text not in train_counts for text in required_texts)
+    report.add_result(
+        Promise.P3, len(required_texts), missing_count, f"{missing_count} records were not trained"
+    )
+
+    delta = compute_fake_delta(fake_trainer_seed, list(train_counts))
+    is_exact = all(
+        np.array_equal(model[name], initial + delta[name]) for name, initial in create_fake_model().items()
+    )
+    report.require(Promise.P1, is_exact, "the model is not the sum over the distinct accepted records")

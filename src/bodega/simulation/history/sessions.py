@@ -1,0 +1,133 @@
+"""What a history proves about each session's lifetime and each update's fate."""
+
+import dataclasses
+import math
+from collections import defaultdict
+
+from bodega.protocol.errors import SessionExpiredError
+from bodega.protocol.ledger_messages import (
+    AcceptedUpdate,
+    AcceptUpdate,
+    CloseSession,
+    ListUpdates,
+    OpenSession,
+    Rejection,
+    RenewSession,
+)
+from bodega.protocol.shard_messages import ClaimTags
+from bodega.simulation.history.calls import Call
+from bodega.simulation.history.report import CheckReport, Promise
+
+
+@dataclasses.dataclass
+class SessionBounds:
+    lease_seconds: float = 0.0
+    last_confirmed_start: float = -math.inf  # Of an open or renewal that succeeded.
+    last_renewal_time: float = -math.inf  # The end, or else the start, of one that may have succeeded.
+    first_close_start: float = math.inf
+    first_expired_end: float = math.inf  # When a reply first showed that the session had ended.
+
+    @property
+    def earliest_expiry(self) -> float:
+        return min(self.first_close_start, self.last_confirmed_start + self.lease_seconds)
+
+    @property
+    def nominal_expiry(self) -> float:
+        """When the lease has run out, if ledger time kept up with real time."""
+        return min(self.first_expired_end, self.last_renewal_time + self.lease_seconds)
+
+
+@dataclasses.dataclass
+class UpdateFate:
+    request: AcceptUpdate
+    first_start: float
+    ledger_position: int | None = None  # Known if the client saw the acceptance.
+    is_accepted: bool = False
+
+
+def check_sessions(history: list[Call], report: CheckReport) -> dict[int, SessionBounds]:
+    sessions: dict[int, SessionBounds] = defaultdict(SessionBounds)
+    for call in history:
+        request = call.request
+        if isinstance(request, OpenSession | RenewSession) and call.has_succeeded:
+            session_id = call.response.session_id
+            if isinstance(request, OpenSession):
+                is_new = not sessions[session_id].lease_seconds
+                report.require(Promise.P6, is_new, f"session id {session_id} was given out twice")
+            session = sessions[session_id]
+            session.lease_seconds = call.response.lease_seconds
+            session.last_confirmed_start = max(session.last_confirmed_start, call.start)
+            session.last_renewal_time = max(session.last_renewal_time, call.effect_deadline)
+        elif isinstance(request, RenewSession) and call.is_unknown:
+            session = sessions[request.session_id]
+            session.last_renewal_time = max(session.last_renewal_time, call.start)
+        elif isinstance(request, CloseSession):
+            session = sessions[request.session_id]
+            session.first_close_start = min(session.first_close_start, call.start)
+        if isinstance(request, RenewSession | CloseSession | AcceptUpdate | ClaimTags) and _shows_expiry(
+            call
+        ):
+            session = sessions[request.session_id]
+            session.first_expired_end = min(session.first_expired_end, call.effect_deadline)
+
+    for session_id, session in sessions.items():
+        report.require(
+            Promise.P5,
+            session.first_expired_end >= max(session.earliest_expiry, session.last_confirmed_start),
+            f"session {session_id} was reported expired before its confirmed lease had ended: {session}",
+        )
+    return sessions
+
+
+def check_verdicts(
+    history: list[Call], sessions: dict[int, SessionBounds], report: CheckReport
+) -> list[UpdateFate]:
+    """Compare the verdicts that clients got with the ledger's list, which ends the history."""
+    listed_updates = {(update.session_id, update.update_id): update for update in get_listed_updates(history)}
+    fates: dict[tuple[int, str], UpdateFate] = {}
+    for call in history:
+        if not isinstance(request := call.request, AcceptUpdate):
+            continue
+        key = (request.session_id, request.update_id)
+        fate = fates.setdefault(key, UpdateFate(request, call.start, is_accepted=key in listed_updates))
+        if not call.has_succeeded:
+            continue
+        listed_number = listed_updates[key].update_number if key in listed_updates else 0
+        report.require(
+            Promise.P1,
+            call.response.accepted == (key in listed_updates)
+            and call.response.update_number == listed_number,
+            f"update {key} got {call.response}, but the ledger lists it under number {listed_number}",
+        )
+        if call.response.accepted:
+            fate.is_accepted = True
+            fate.ledger_position = call.response.ledger_position
+
+    for key in listed_updates:
+        report.require(Promise.P1, key in fates, f"the ledger lists update {key}, which no client submitted")
+    accepted_fates = [fate for fate in fates.values() if fate.is_accepted]
+    for fate in accepted_fates:
+        report.require(
+            Promise.P2,
+            fate.first_start <= sessions[fate.request.session_id].first_expired_end,
+            f"update {fate.request.update_id} was accepted after session {fate.request.session_id} had expired",
+        )
+    return accepted_fates
+
+
+def get_listed_updates(history: list[Call]) -> list[AcceptedUpdate]:
+    updates = {
+        update.update_number: update
+        for call in history
+        if isinstance(call.request, ListUpdates) and call.has_succeeded
+        for update in call.response
+    }
+    return list(updates.values())
+
+
+def _shows_expiry(call: Call) -> bool:
+    if call.error is not None:
+        return call.error.code == SessionExpiredError.code
+    if isinstance(call.request, AcceptUpdate) and call.has_succeeded:
+        return bool(call.response.rejection == Rejection.SESSION_EXPIRED)
+    return isinstance(call.request, CloseSession) and call.has_succeeded
