@@ -1,0 +1,50 @@
+"""Streams the content of an index back as tags, and digests it."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from bodega.index.kernel import MIX_MULTIPLIER, WordArray
+from bodega.index.manifest import SHARED_VALUE, IndexKind
+from bodega.index.memtable import Chunk, PartitionedChunks
+from bodega.index.run_file import RunDirectory, RunReader
+from bodega.index.run_format import PREFIX_COUNT
+from bodega.protocol.tags import TagArray
+
+
+def split_prefixes(entry_count: int, step_entry_count: int) -> Iterator[tuple[int, int]]:
+    """Cover all prefixes with ranges of about `step_entry_count` entries."""
+    step_count = -(-entry_count // step_entry_count)
+    for step in range(step_count):
+        yield step * PREFIX_COUNT // step_count, (step + 1) * PREFIX_COUNT // step_count
+
+
+def iter_entries(
+    directory: RunDirectory, reader: RunReader, chunks: list[Chunk]
+) -> Iterator[tuple[TagArray, WordArray]]:
+    memtable = PartitionedChunks(directory.kind, directory.seed, chunks)
+    entry_count = reader.entry_count + memtable.entry_count
+    for first_prefix, end_prefix in split_prefixes(entry_count, directory.settings.step_entry_count):
+        entries = np.vstack([source.read_entries(first_prefix, end_prefix) for source in (reader, memtable)])
+        prefixes = entries[:, 0] >> np.uint64(32)
+        keys, second_words, values = entries[(first_prefix <= prefixes) & (prefixes < end_prefix)].T
+        if directory.kind is IndexKind.HOLDERS:
+            keys, first_rows, groups = np.unique(keys, return_index=True, return_inverse=True)
+            conflicts = groups[values != values[first_rows][groups]]
+            values, second_words = values[first_rows], np.zeros_like(keys)
+            values[conflicts] = SHARED_VALUE
+        inverse_keys = _mix_words(keys, pow(MIX_MULTIPLIER, -1, 2**64))
+        first_words = inverse_keys ^ _mix_words(second_words ^ np.uint64(directory.seed))
+        yield np.column_stack([first_words, second_words]), np.ascontiguousarray(values)
+
+
+def compute_entry_digest(tags: TagArray, values: WordArray) -> int:
+    """The digest of a union of entries is the sum of the digests of its parts, modulo 2**64."""
+    return int(_mix_words(_mix_words(_mix_words(values) ^ tags[:, 1]) ^ tags[:, 0]).sum())
+
+
+def _mix_words(words: WordArray, multiplier: int = MIX_MULTIPLIER) -> WordArray:
+    """`kernel.mix_word` for arrays. With the inverse of the multiplier, it is the inverse function."""
+    for _ in range(2):
+        words = (words ^ (words >> np.uint64(32))) * np.uint64(multiplier)
+    return words ^ (words >> np.uint64(32))

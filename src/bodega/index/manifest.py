@@ -1,0 +1,63 @@
+"""The tunables of an index and the description of its files."""
+
+import enum
+
+import msgspec
+
+FORMAT_VERSION = 1
+SHARED_VALUE = 65535
+
+
+class IndexKind(enum.Enum):
+    DONE = "done"  # Exact tags. The caller adds a tag at most once.
+    HOLDERS = "holders"  # 56-bit fingerprints. Different values of one tag combine to SHARED_VALUE.
+
+    @property
+    def max_value(self) -> int:
+        return SHARED_VALUE if self is IndexKind.HOLDERS else 2**63 - 1
+
+
+class IndexSettings(msgspec.Struct, frozen=True):
+    # Tier 0 holds the runs with fewer than `tier_base_entry_count` entries, and each further tier
+    # runs that are `merge_fan_in` times larger. A tier is merged when it has `merge_fan_in` runs.
+    merge_fan_in: int = 8
+    tier_base_entry_count: int = 2**20
+    # A flush waits for merges while the index has more runs than this.
+    max_run_count: int = 40
+    # Entries that a flush, merge or scrub handles per call into a worker thread.
+    step_entry_count: int = 2**18
+    # A merge sleeps for this multiple of each step's duration.
+    merge_pause_ratio: float = 1.0
+    # Bounds the dirty pages that an fsync of the Raft log may have to wait for.
+    sync_interval_bytes: int = 32 * 2**20
+    scrub_interval_seconds: float = 5.0
+    # Entries per 64-byte filter line. Every run adds its false positives to a lookup, so small
+    # runs, which cost little memory, get the more accurate filter.
+    small_run_bucket_size: int = 32
+    large_run_bucket_size: int = 48
+    large_run_entry_count: int = 2**26
+    # Filter bytes read per step. `enable_lookups` waits for one step; maintenance does the rest.
+    filter_step_bytes: int = 16 * 2**20
+
+
+class RunDescriptor(msgspec.Struct, frozen=True):
+    number: int
+    entry_count: int
+    bucket_count: int
+    value_bytes: int
+
+
+class IndexManifest(msgspec.Struct, frozen=True):
+    format_version: int
+    kind: IndexKind
+    seed: int
+    generation: int  # Increases with each flush.
+    runs: tuple[RunDescriptor, ...]
+
+    @property
+    def file_names(self) -> list[str]:
+        return [format_run_name(self.kind, run.number) for run in self.runs]
+
+
+def format_run_name(kind: IndexKind, number: int) -> str:
+    return f"{kind.value}-{number:08d}.run"

@@ -1,0 +1,230 @@
+"""Opening, reading and writing run files. Everything here blocks, so it runs in worker threads."""
+
+import mmap
+import os
+import struct
+import weakref
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from bodega.index.filter_line import LINE_BYTES
+from bodega.index.kernel import WordArray
+from bodega.index.manifest import FORMAT_VERSION, IndexKind, IndexSettings, RunDescriptor, format_run_name
+from bodega.index.run_format import (
+    CHECKSUM_BYTES,
+    HEADER_BYTES,
+    LOW_HALF,
+    PADDING_BYTES,
+    compute_bucket_offset,
+    compute_first_prefix,
+    compute_layout,
+    compute_line_offset,
+    decode_buckets,
+    encode_buckets,
+    find_invalid_line,
+)
+from bodega.protocol.errors import CorruptionError
+from bodega.runtime.disk import Disk
+
+# Magic, format version, kind, seed, and the fields of the descriptor.
+_HEADER = struct.Struct("<8sQ8sQQQQQ")
+
+
+class RunDirectory(msgspec.Struct, frozen=True):
+    """What all runs of one index have in common."""
+
+    path: Path
+    kind: IndexKind
+    seed: int
+    disk: Disk
+    settings: IndexSettings
+
+    def get_run_path(self, number: int) -> Path:
+        return self.path / format_run_name(self.kind, number)
+
+    def encode_header(self, descriptor: RunDescriptor) -> bytes:
+        fields = msgspec.structs.astuple(descriptor)
+        return _HEADER.pack(b"BODEGARN", FORMAT_VERSION, self.kind.value.encode(), self.seed, *fields)
+
+
+class EntrySource(Protocol):
+    @property
+    def entry_count(self) -> int: ...
+
+    @property
+    def value_bytes(self) -> int: ...
+
+    def read_entries(self, first_prefix: int, end_prefix: int) -> WordArray:
+        """Return at least the entries in this range of prefixes. The next call may overwrite them."""
+
+
+class _ScratchBuffer:
+    """Reused between steps, because fresh memory costs page faults."""
+
+    def __init__(self) -> None:
+        self._bytes = np.empty(0, np.uint8)
+
+    def get_bytes(self, size: int) -> npt.NDArray[np.uint8]:
+        if size > len(self._bytes):
+            self._bytes = np.empty(size + size // 8, np.uint8)
+        return self._bytes[:size]
+
+    def get_rows(self, row_count: int, word_count: int) -> WordArray:
+        return self.get_bytes(8 * row_count * word_count).view(np.uint64).reshape(row_count, word_count)
+
+
+class _OpenFile:
+    """Closed with its last reference, so never while a worker thread of a cancelled task uses it."""
+
+    def __init__(self, path: Path, flags: int) -> None:
+        self.path = path
+        try:
+            self.descriptor = os.open(path, flags, 0o600)
+        except FileNotFoundError as error:
+            raise CorruptionError(f"run file {path} is missing") from error
+        weakref.finalize(self, os.close, self.descriptor)
+
+    def read_into(self, buffer: npt.NDArray[Any], offset: int) -> None:
+        if os.preadv(self.descriptor, [buffer.data], offset) != buffer.nbytes:
+            raise CorruptionError(f"run file {self.path} ends before offset {offset + buffer.nbytes}")
+
+
+class Run:
+    """An immutable run, mapped for lookups. It is unmapped with its last reference."""
+
+    def __init__(self, directory: RunDirectory, descriptor: RunDescriptor) -> None:
+        self.descriptor = descriptor
+        self.path = directory.get_run_path(descriptor.number)
+        self.layout = compute_layout(directory.kind, directory.seed, descriptor)
+        data_end = compute_bucket_offset(self.layout, descriptor.bucket_count, descriptor.entry_count)
+        self.size_bytes = data_end + PADDING_BYTES
+        file = _OpenFile(self.path, os.O_RDONLY)
+        if (size_bytes := os.fstat(file.descriptor).st_size) != self.size_bytes:
+            raise CorruptionError(f"run file {self.path} has {size_bytes} bytes, expected {self.size_bytes}")
+        if os.pread(file.descriptor, HEADER_BYTES, 0) != directory.encode_header(descriptor):
+            raise CorruptionError(f"the header of run file {self.path} does not match the manifest")
+        self._mapping = mmap.mmap(file.descriptor, 0, access=mmap.ACCESS_READ)
+        self._mapping.madvise(mmap.MADV_RANDOM)
+        address = np.frombuffer(self._mapping, np.uint8).ctypes.data
+        self.layout["lines_address"] = address + HEADER_BYTES
+        self.layout["buckets_address"] = address + compute_bucket_offset(self.layout, 0, 0)
+
+    def read_lines(self, file: _OpenFile, first_line: int, lines: WordArray) -> None:
+        file.read_into(lines, compute_line_offset(first_line))
+        if (line := find_invalid_line(self.layout, lines, first_line)) >= 0:
+            raise self.describe_corruption(line)
+
+    def describe_corruption(self, bucket: int) -> CorruptionError:
+        return CorruptionError(f"bucket {bucket} of run file {self.path} does not match its checksum")
+
+
+class ResidentFilter:
+    """A verified copy of a run's lines in anonymous memory, loaded in steps."""
+
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        line_count = run.descriptor.bucket_count + 1
+        memory = np.empty((line_count + 1) * LINE_BYTES, np.uint8)  # NumPy requests huge pages.
+        aligned = memory[-memory.ctypes.data % LINE_BYTES :][: line_count * LINE_BYTES]
+        self.lines = aligned.view(np.uint64).reshape(line_count, 8)
+        self.loaded_line_count = 0
+
+    @property
+    def is_loaded(self) -> bool:
+        return self.loaded_line_count == len(self.lines)
+
+    def load_lines(self, max_bytes: int) -> int:
+        """Return the number of bytes loaded."""
+        first_line = self.loaded_line_count
+        lines = self.lines[first_line : first_line + max(1, max_bytes // LINE_BYTES)]
+        self.run.read_lines(_OpenFile(self.run.path, os.O_RDONLY), first_line, lines)
+        self.loaded_line_count = first_line + len(lines)
+        return lines.nbytes
+
+
+class RunReader:
+    """The verified entries of several runs as one `EntrySource`."""
+
+    def __init__(self, runs: Sequence[Run]) -> None:
+        self.entry_count = sum(run.descriptor.entry_count for run in runs)
+        self.value_bytes = max((run.descriptor.value_bytes for run in runs), default=1)
+        self._inputs = [(run, _OpenFile(run.path, os.O_RDONLY), _ScratchBuffer()) for run in runs]
+        self._data = _ScratchBuffer()
+        self._entries = _ScratchBuffer()
+
+    def read_entries(self, first_prefix: int, end_prefix: int) -> WordArray:
+        extents = []
+        for run, file, line_buffer in self._inputs:
+            first_bucket = first_prefix * run.descriptor.bucket_count >> 32
+            last_bucket = (end_prefix - 1) * run.descriptor.bucket_count >> 32
+            lines = line_buffer.get_rows(last_bucket + 2 - first_bucket, 8)
+            run.read_lines(file, first_bucket, lines)
+            first_entry, end_entry = int(lines[0, 0] & LOW_HALF), int(lines[-1, 0] & LOW_HALF)
+            start = compute_bucket_offset(run.layout, first_bucket, first_entry)
+            end = compute_bucket_offset(run.layout, last_bucket + 1, end_entry) + PADDING_BYTES
+            extents.append((run, file, lines, first_bucket, start, end, end_entry - first_entry))
+        entries = remaining = self._entries.get_rows(sum(extent[-1] for extent in extents), 3)
+        for run, file, lines, first_bucket, start, end, entry_count in extents:
+            data = self._data.get_bytes(end - start)
+            file.read_into(data, start)
+            if (bucket := decode_buckets(run.layout, lines, first_bucket, data, remaining)) >= 0:
+                raise run.describe_corruption(bucket)
+            remaining = remaining[entry_count:]
+        return entries
+
+
+class RunWriter:
+    """Writes the entries of `source` as a new run, in steps of bounded time and memory."""
+
+    def __init__(self, directory: RunDirectory, number: int, source: EntrySource) -> None:
+        settings = directory.settings
+        is_large = source.entry_count >= settings.large_run_entry_count
+        bucket_size = settings.large_run_bucket_size if is_large else settings.small_run_bucket_size
+        self._directory = directory
+        self._source = source
+        # `entry_count` counts the entries written so far; repeats of a fingerprint become one entry.
+        self._descriptor = RunDescriptor(number, 0, -(-source.entry_count // bucket_size), source.value_bytes)
+        self._layout = compute_layout(directory.kind, directory.seed, self._descriptor)
+        self._step_bucket_count = max(1, settings.step_entry_count // bucket_size)
+        self._next_bucket = 0
+        self._unsynced_bytes = 0
+        self._lines = _ScratchBuffer()
+        self._data = _ScratchBuffer()
+        self._file = _OpenFile(directory.get_run_path(number), os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+
+    def write_step(self) -> Run | None:
+        """Return the run once it is complete and durable."""
+        disk, descriptor = self._directory.disk, self._file.descriptor
+        first_bucket, bucket_count = self._next_bucket, self._descriptor.bucket_count
+        end_bucket = min(first_bucket + self._step_bucket_count, bucket_count)
+        entries = self._source.read_entries(
+            compute_first_prefix(first_bucket, bucket_count), compute_first_prefix(end_bucket, bucket_count)
+        )
+        lines = self._lines.get_rows(end_bucket - first_bucket + 1, 8)
+        max_bytes = len(entries) * int(self._layout["entry_bytes"][0]) + len(lines) * CHECKSUM_BYTES
+        data = self._data.get_bytes(max_bytes + PADDING_BYTES)
+        first_entry = self._descriptor.entry_count
+        end_entry = encode_buckets(self._layout, entries, first_bucket, first_entry, lines, data)
+        start = compute_bucket_offset(self._layout, first_bucket, first_entry)
+        end = compute_bucket_offset(self._layout, end_bucket, end_entry)
+        # The next step overwrites the final line.
+        disk.write_at(descriptor, lines.data, compute_line_offset(first_bucket))
+        disk.write_at(descriptor, data[: end - start].data, start)
+        self._descriptor = msgspec.structs.replace(self._descriptor, entry_count=end_entry)
+        self._next_bucket = end_bucket
+        self._unsynced_bytes += end - start
+        if end_bucket < bucket_count:
+            if self._unsynced_bytes >= self._directory.settings.sync_interval_bytes:
+                disk.sync_file(descriptor)
+                self._unsynced_bytes = 0
+            return None
+        disk.write_at(descriptor, bytes(PADDING_BYTES), end)
+        disk.write_at(descriptor, self._directory.encode_header(self._descriptor), 0)
+        disk.sync_file(descriptor)
+        disk.sync_directory(self._directory.path)
+        return Run(self._directory, self._descriptor)

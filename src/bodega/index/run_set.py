@@ -1,0 +1,169 @@
+"""Batched lookups in a fixed set of runs.
+
+A lookup is a sequence of passes over the whole batch, so that its cache misses and disk reads
+overlap: probe one filter line per tag and run, then verify and scan the buckets that may hold a tag.
+"""
+
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from bodega.index.filter_line import LINE_BYTES, probe_line
+from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch_address
+from bodega.index.manifest import SHARED_VALUE
+from bodega.index.page_cache import ExtentArray
+from bodega.index.run_file import ResidentFilter, Run
+from bodega.index.run_format import (
+    CHECKSUM_BYTES,
+    LAYOUT_DTYPE,
+    LOW_HALF,
+    LayoutArray,
+    compute_bucket,
+    compute_key,
+    is_bucket_valid,
+    is_line_valid,
+)
+from bodega.protocol.tags import TagArray
+
+# The columns of a candidate: a bucket that may hold a tag.
+_ADDRESS, _SIZE, _TAG_INDEX, _RUN_INDEX, _BUCKET = range(5)
+_LINE_PREFETCH_DISTANCE = 48
+_BUCKET_PREFETCH_DISTANCE = 4
+
+
+@compile_kernel
+def compute_keys(tags: TagArray, seed: np.uint64, key_shift: np.uint64, keys: WordArray) -> None:
+    for index in range(len(tags)):
+        keys[index] = compute_key(tags[index, 0], tags[index, 1], seed, key_shift)
+
+
+@compile_kernel
+def list_mapped_lines(layouts: LayoutArray, keys: WordArray, extents: ExtentArray) -> int:
+    """List the lines that `find_candidates` will read from the files, and return their count."""
+    count = 0
+    for run_index in range(len(layouts)):
+        run: Any = layouts[run_index]
+        for index in range(len(keys)):
+            bucket = compute_bucket(keys[index], run.bucket_count)
+            if bucket + 1 >= run.loaded_line_count:
+                extents[count, _ADDRESS] = run.lines_address + bucket * LINE_BYTES
+                extents[count, _SIZE] = 2 * LINE_BYTES
+                count += 1
+    return count
+
+
+@compile_kernel
+def find_candidates(layouts: LayoutArray, keys: WordArray, candidates: ExtentArray) -> int:
+    """Return the number of candidates, or -1 if a line is damaged; candidate 0 then names it."""
+    count = 0
+    key_count = len(keys)
+    matches = np.empty(key_count, np.int64)
+    for run_index in range(len(layouts)):
+        run: Any = layouts[run_index]
+        bucket_count, filter_address = run.bucket_count, run.filter_address
+        match_count = np.uint64(0)
+        if run.loaded_line_count > bucket_count:
+            for index in range(min(_LINE_PREFETCH_DISTANCE, key_count)):
+                prefetch_address(filter_address + compute_bucket(keys[index], bucket_count) * LINE_BYTES)
+            for index in range(key_count):
+                later_key = keys[np.uint64(min(index + _LINE_PREFETCH_DISTANCE, key_count - 1))]
+                prefetch_address(filter_address + compute_bucket(later_key, bucket_count) * LINE_BYTES)
+                address = filter_address + compute_bucket(keys[index], bucket_count) * LINE_BYTES
+                matches[match_count] = index
+                match_count += np.uint64(probe_line(address, keys[index]))
+        else:
+            for index in range(key_count):
+                matches[index] = index
+            match_count = np.uint64(key_count)
+        for match in range(np.int64(match_count)):
+            index = matches[match]
+            bucket = compute_bucket(keys[index], bucket_count)
+            is_loaded = bucket + 1 < run.loaded_line_count
+            address = (filter_address if is_loaded else run.lines_address) + bucket * LINE_BYTES
+            first_entry = np.int64(load_word(address) & LOW_HALF)
+            end_entry = np.int64(load_word(address + LINE_BYTES) & LOW_HALF)
+            # The checksum of the bucket covers `end_entry`; the bounds keep the read inside the file.
+            is_valid = is_loaded or is_line_valid(address, bucket, run.salt)
+            if not (is_valid and first_entry <= end_entry <= run.entry_count):
+                candidates[0, _RUN_INDEX] = run_index
+                candidates[0, _BUCKET] = bucket
+                return -1
+            offset = first_entry * run.entry_bytes + bucket * CHECKSUM_BYTES
+            candidates[count, _ADDRESS] = run.buckets_address + offset
+            candidates[count, _SIZE] = (end_entry - first_entry) * run.entry_bytes + CHECKSUM_BYTES
+            candidates[count, _TAG_INDEX] = index
+            candidates[count, _RUN_INDEX] = run_index
+            candidates[count, _BUCKET] = bucket
+            count += probe_line(address, keys[index])
+    return count
+
+
+@compile_kernel
+def search_buckets(
+    layouts: LayoutArray, tags: TagArray, keys: WordArray, candidates: ExtentArray, values: WordArray
+) -> int:
+    """Combine the values found into `values`. Return the first damaged candidate, or -1."""
+    for row in range(-_BUCKET_PREFETCH_DISTANCE, len(candidates)):
+        if row + _BUCKET_PREFETCH_DISTANCE < len(candidates):
+            start = candidates[row + _BUCKET_PREFETCH_DISTANCE, _ADDRESS]
+            for address in range(start & -64, start + candidates[row + _BUCKET_PREFETCH_DISTANCE, _SIZE], 64):
+                prefetch_address(address)
+        if row < 0:
+            continue
+        run: Any = layouts[candidates[row, _RUN_INDEX]]
+        address, size = candidates[row, _ADDRESS], candidates[row, _SIZE] - CHECKSUM_BYTES
+        if not is_bucket_valid(address, size, candidates[row, _BUCKET], run.salt):
+            return row
+        index = candidates[row, _TAG_INDEX]
+        key_mask, entry_bytes, end = run.key_mask, run.entry_bytes, address + size
+        stored_key = (keys[index] >> run.key_shift) & key_mask
+        while address < end:
+            if load_word(address) & key_mask == stored_key and (
+                not run.is_exact or load_word(address + run.key_bytes) == tags[index, 1]
+            ):
+                value = load_word(address + run.value_offset) & run.value_mask
+                is_conflict = not run.is_exact and values[index] != 0 and values[index] != value
+                values[index] = np.uint64(SHARED_VALUE) if is_conflict else value
+                break
+            address += entry_bytes
+    return -1
+
+
+class RunSet:
+    """Holds references that keep every address in its layouts valid."""
+
+    def __init__(self, runs: Sequence[Run], filters: Mapping[Run, ResidentFilter], seed: int) -> None:
+        self.runs = tuple(runs)
+        self._seed = np.uint64(seed)
+        self._filters = [filters.get(run) for run in runs]
+        self._layouts = np.empty(len(runs), LAYOUT_DTYPE)
+        for index, (run, resident) in enumerate(zip(runs, self._filters, strict=True)):
+            self._layouts[index] = run.layout[0]
+            if resident is not None:
+                self._layouts["filter_address"][index] = resident.lines.ctypes.data
+                self._layouts["loaded_line_count"][index] = resident.loaded_line_count
+        self._is_loaded = bool((self._layouts["loaded_line_count"] > self._layouts["bucket_count"]).all())
+        self._key_shift = self._layouts["key_shift"].max(initial=0)
+
+    async def lookup_values(
+        self,
+        tags: TagArray,
+        values: WordArray,
+        ensure_cached: Callable[["RunSet", ExtentArray], Awaitable[None]],
+    ) -> int:
+        """Combine the values of read-only `tags` into `values`. Return the number of buckets read."""
+        keys = np.empty(len(tags), np.uint64)
+        compute_keys(tags, self._seed, self._key_shift, keys)
+        candidates = np.empty((len(tags) * len(self.runs), 5), np.int64)
+        if not self._is_loaded:
+            await ensure_cached(self, candidates[: list_mapped_lines(self._layouts, keys, candidates)])
+        count = find_candidates(self._layouts, keys, candidates)
+        damaged_row = 0 if count < 0 else -1
+        if count > 0:
+            await ensure_cached(self, candidates[:count])
+            damaged_row = search_buckets(self._layouts, tags, keys, candidates[:count], values)
+        if damaged_row >= 0:
+            run_index, bucket = candidates[damaged_row, [_RUN_INDEX, _BUCKET]].tolist()
+            raise self.runs[run_index].describe_corruption(bucket)
+        return count

@@ -1,0 +1,206 @@
+"""The life cycle of the runs of one index: creation, filter loading, merging, scrubbing, deletion.
+
+State changes only on the event loop. Worker threads operate on readers and writers that no other
+task uses.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar
+
+from bodega.index.audit import split_prefixes
+from bodega.index.manifest import FORMAT_VERSION, IndexManifest, RunDescriptor
+from bodega.index.memtable import Chunk, PartitionedChunks
+from bodega.index.merge_policy import plan_merges
+from bodega.index.run_file import EntrySource, ResidentFilter, Run, RunDirectory, RunReader, RunWriter
+from bodega.index.run_set import RunSet
+
+_logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+
+def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> list[Run]:
+    """Open the given runs, and only then delete all other runs of this kind. Blocks."""
+    directory.path.mkdir(parents=True, exist_ok=True)
+    runs = [Run(directory, descriptor) for descriptor in descriptors]
+    for path in sorted(
+        set(directory.path.glob(f"{directory.kind.value}-*.run")) - {run.path for run in runs}
+    ):
+        path.unlink()
+    directory.disk.sync_directory(directory.path.parent)
+    return runs
+
+
+class RunStore:
+    def __init__(self, directory: RunDirectory, runs: list[Run], generation: int) -> None:
+        self.run_set = RunSet(runs, {}, directory.seed)
+        self.filters: dict[Run, ResidentFilter] = {}
+        self.counters: Counter[str] = Counter()
+        # Inputs of finished merges, with the generation of the last manifest that may name them.
+        self.retired_runs: dict[Run, int] = {}
+        self._directory = directory
+        self._settings = directory.settings
+        self._generation = generation
+        self._last_run_number = max((run.descriptor.number for run in runs), default=0)
+        self._keeps_filters = False
+        self._merges: dict[int, tuple[list[Run], RunWriter]] = {}  # In progress, by tier.
+        self._merge_lock = asyncio.Lock()
+        self._filter_lock = asyncio.Lock()
+        self._has_work = asyncio.Event()
+        # Dropping the last reference to a deleted file frees its blocks and pages, which is slow.
+        self._unlinked_runs: list[Run] = []
+        self._workers: set[asyncio.Future[Any]] = set()
+
+    async def run_in_thread(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+        """A thread cannot be cancelled, so it is tracked until it ends and `close` waits for it."""
+        worker = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+        self._workers.add(worker)
+        worker.add_done_callback(self._workers.discard)
+        return await asyncio.shield(worker)
+
+    async def write_run(self, chunks: list[Chunk]) -> Run:
+        """Write a durable run, which `replace_runs` can then install."""
+        directory = self._directory
+        source = await self.run_in_thread(PartitionedChunks, directory.kind, directory.seed, chunks)
+        writer = await self._create_writer(source)
+        while (run := await self.run_in_thread(writer.write_step)) is None:
+            pass
+        self.counters["flushed_bytes"] += run.size_bytes
+        return run
+
+    def replace_runs(self, old_runs: Sequence[Run], new_runs: Sequence[Run]) -> None:
+        runs = [run for run in self.run_set.runs if run not in old_runs] + list(new_runs)
+        self.retired_runs |= dict.fromkeys(old_runs, self._generation)
+        self.filters = {
+            run: self.filters.get(run) or ResidentFilter(run) for run in runs if self._keeps_filters
+        }
+        self.run_set = RunSet(runs, self.filters, self._directory.seed)
+        self._has_work.set()
+
+    def keep_filters(self, is_enabled: bool) -> None:
+        self._keeps_filters = is_enabled
+        self.replace_runs([], [])
+
+    def issue_manifest(self) -> IndexManifest:
+        self._generation += 1
+        descriptors = tuple(run.descriptor for run in self.run_set.runs)
+        directory = self._directory
+        return IndexManifest(FORMAT_VERSION, directory.kind, directory.seed, self._generation, descriptors)
+
+    def release_files(self, manifest: IndexManifest) -> None:
+        for run, generation in list(self.retired_runs.items()):
+            if generation < manifest.generation:
+                run.path.unlink(missing_ok=True)
+                del self.retired_runs[run]
+                self._unlinked_runs.append(run)
+                self._has_work.set()
+
+    async def load_filters(self) -> bool:
+        """Load one step of filter lines, smallest run first. Return False if all were loaded before."""
+        async with self._filter_lock:
+            pending = [resident for resident in self.filters.values() if not resident.is_loaded]
+            if not pending:
+                return False
+            remaining_bytes = self._settings.filter_step_bytes
+            for resident in sorted(pending, key=lambda resident: len(resident.lines)):
+                if remaining_bytes > 0 and resident.run in self.filters:
+                    remaining_bytes -= await self.run_in_thread(resident.load_lines, remaining_bytes)
+            self.replace_runs([], [])
+            return True
+
+    async def limit_run_count(self) -> None:
+        while len(self.run_set.runs) >= self._settings.max_run_count and await self.advance_merges():
+            pass
+
+    async def advance_merges(self) -> bool:
+        """Do one step of the merge in the lowest tier. Return False if no merge is possible."""
+        async with self._merge_lock:
+            await self._start_merges()
+            if not self._merges:
+                return False
+            tier = min(self._merges)
+            # A cancelled step may still be running, so its writer must not be used again.
+            inputs, writer = self._merges.pop(tier)
+            if run := await self.run_in_thread(writer.write_step):
+                self.replace_runs(inputs, [run])
+                self.counters.update(merge_count=1, merged_bytes=run.size_bytes)
+            else:
+                self._merges[tier] = inputs, writer
+            return True
+
+    async def run_maintenance(self) -> None:
+        loop = asyncio.get_running_loop()
+        scrub_steps = self._iter_scrub_steps()
+        scrub_time = loop.time() + self._settings.scrub_interval_seconds
+        while True:
+            self._has_work.clear()
+            await self.close_unlinked_runs()
+            if await self.load_filters():
+                continue
+            start_time = loop.time()
+            if start_time >= scrub_time:
+                await self._scrub_range(*next(scrub_steps))
+                scrub_time = loop.time() + self._settings.scrub_interval_seconds
+            if await self.advance_merges():
+                await asyncio.sleep((loop.time() - start_time) * self._settings.merge_pause_ratio)
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(scrub_time):
+                    await self._has_work.wait()
+                    continue
+            scrub_time = loop.time()  # A timer may fire slightly early.
+
+    async def close_unlinked_runs(self) -> None:
+        if self._unlinked_runs:
+            runs, self._unlinked_runs = self._unlinked_runs, []
+            await self.run_in_thread(runs.clear)
+
+    async def close(self) -> None:
+        if self._workers:
+            await asyncio.wait(self._workers)
+        self._unlinked_runs += [*self.run_set.runs, *self.retired_runs]
+        self.run_set = RunSet([], {}, self._directory.seed)
+        self.filters, self.retired_runs, self._merges = {}, {}, {}
+        await self.close_unlinked_runs()
+
+    async def _create_writer(self, source: EntrySource) -> RunWriter:
+        self._last_run_number += 1
+        return await self.run_in_thread(RunWriter, self._directory, self._last_run_number, source)
+
+    async def _start_merges(self) -> None:
+        runs = self.run_set.runs
+        for tier, indexes in plan_merges([run.descriptor.entry_count for run in runs], self._settings):
+            if tier in self._merges:
+                continue
+            inputs = [runs[index] for index in indexes]
+            # A full disk would stop the replica, whereas a postponed merge only slows its lookups.
+            required_bytes = sum(run.size_bytes for run in inputs) * 5 // 4
+            if (free_bytes := self._directory.disk.get_free_bytes(self._directory.path)) >= required_bytes:
+                self._merges[tier] = inputs, await self._create_writer(RunReader(inputs))
+                continue
+            self.counters["postponed_merge_count"] += 1
+            if self.counters["postponed_merge_count"].bit_count() == 1:
+                _logger.warning(
+                    "postponing a merge in %s: it needs %d bytes, but %d are free",
+                    *(self._directory.path, required_bytes, free_bytes),
+                )
+
+    def _iter_scrub_steps(self) -> Iterator[tuple[int, int]]:
+        """Sweep the prefixes again and again. The position survives merges, unlike a position in a run."""
+        while True:
+            entry_count = sum(run.descriptor.entry_count for run in self.run_set.runs)
+            yield from split_prefixes(entry_count + 1, self._settings.step_entry_count)
+            self.counters["scrub_pass_count"] += 1
+
+    async def _scrub_range(self, first_prefix: int, end_prefix: int) -> None:
+        if not self.run_set.runs:
+            return
+        reader = RunReader(self.run_set.runs)
+        # The index may have grown since the sweep chose its range.
+        width = max(1, (self._settings.step_entry_count << 32) // reader.entry_count)
+        for prefix in range(first_prefix, end_prefix, width):
+            await self.run_in_thread(reader.read_entries, prefix, min(prefix + width, end_prefix))

@@ -1,0 +1,262 @@
+"""A grow-only map from tag to non-zero integer: memtables in front of immutable runs.
+
+The index has no log of its own. Its owner saves the manifest of each flush together with the
+position in its own log, and replays the later additions after a restart.
+"""
+
+import asyncio
+import os
+import secrets
+from collections.abc import Coroutine, Iterator
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+
+from bodega.index import audit
+from bodega.index.kernel import WordArray, view_read_only
+from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
+from bodega.index.memtable import Memtable
+from bodega.index.page_cache import ExtentArray, ResidencySampler, read_extents
+from bodega.index.run_file import RunDirectory, RunReader
+from bodega.index.run_set import RunSet
+from bodega.index.run_store import RunStore, open_runs
+from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
+from bodega.protocol.tags import TagArray
+from bodega.runtime.disk import Disk
+
+__all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIndex"]
+
+_LOOKUP_SLICE_TAG_COUNT = 4096
+_HASH_SLICE_TAG_COUNT = 2**16
+
+
+class TagIndex:
+    """All methods must be called on the event loop, except where noted."""
+
+    def __init__(self, directory: RunDirectory, store: RunStore) -> None:
+        self._directory = directory
+        self._store = store
+        # Oldest first. All but the last are frozen and wait for their flush.
+        self._memtables = [Memtable(directory.kind, directory.seed)]
+        self._are_lookups_enabled = False
+        self._flush_lock = asyncio.Lock()
+        self._sampler = ResidencySampler()
+
+    @classmethod
+    async def open(
+        cls,
+        directory: Path,
+        kind: IndexKind,
+        manifest: IndexManifest | None,
+        disk: Disk,
+        settings: IndexSettings,
+        seed: int | None = None,
+    ) -> Self:
+        """Open the runs that `manifest` names, and delete the other runs of this `kind`.
+
+        A new index hashes tags with `seed`, a 64-bit secret that is random by default.
+        """
+        if manifest is not None:
+            check_format_version(f"the index in {directory}", manifest.format_version, FORMAT_VERSION)
+            if manifest.kind is not kind:
+                raise CorruptionError(f"the manifest of {directory} has {manifest.kind}, expected {kind}")
+            seed = manifest.seed
+        elif seed is None:
+            seed = secrets.randbits(64)
+        run_directory = RunDirectory(directory, kind, seed, disk, settings)
+        runs = await asyncio.to_thread(open_runs, run_directory, manifest.runs if manifest else ())
+        return cls(run_directory, RunStore(run_directory, runs, manifest.generation if manifest else 0))
+
+    @property
+    def memtable_tag_count(self) -> int:
+        """The tags added since the last call of `flush_memtable`."""
+        return self._memtables[-1].tag_count
+
+    @property
+    def tag_count(self) -> int:
+        """Exact for DONE. For HOLDERS, a repeated tag may count several times."""
+        run_entry_count = sum(run.descriptor.entry_count for run in self._store.run_set.runs)
+        return run_entry_count + sum(memtable.tag_count for memtable in self._memtables)
+
+    @property
+    def needs_checkpoint(self) -> bool:
+        """Whether the inputs of a merge occupy the disk until a newer manifest is saved."""
+        return bool(self._store.retired_runs)
+
+    def add_tags(self, tags: TagArray, value: int) -> None:
+        """Map `tags` to `value`. The index retains the array, so the caller must not modify it."""
+        tags = self._validate_chunk(tags, value)
+        if len(tags):
+            self._memtables[-1].append_chunk(tags, value)
+            if self._are_lookups_enabled:
+                self._memtables[-1].hash_chunks(len(tags))
+
+    async def enable_lookups(self) -> None:
+        """Hash the memtables and load the small filters. `run_maintenance` loads the large ones."""
+        self._are_lookups_enabled = True
+        self._store.keep_filters(True)
+        await self._store.load_filters()
+        while self._are_lookups_enabled and not all(
+            memtable.hash_chunks(_HASH_SLICE_TAG_COUNT) for memtable in self._memtables
+        ):
+            await asyncio.sleep(0)
+
+    def disable_lookups(self) -> None:
+        """Free the memory that lookups need. Pending and later lookups raise NotLeaderError."""
+        self._are_lookups_enabled = False
+        self._store.keep_filters(False)
+        for memtable in self._memtables:
+            memtable.drop_table()
+
+    def lookup_recent(self, tags: TagArray) -> WordArray:
+        """Return each tag's value in the memtables alone, or 0."""
+        return self._combine_memtables(tags, None)
+
+    async def lookup_values(self, tags: TagArray) -> WordArray:
+        """Return each tag's value, or 0, as of the moment of return. Suspends only to read the disk."""
+        self._require_lookups()
+        run_set = self._store.run_set
+        if not run_set.runs:
+            return self._combine_memtables(tags, None)
+        tags = view_read_only(tags)
+        values = np.zeros(len(tags), np.uint64)
+        counters = self._store.counters
+        counters["lookup_count"] += len(tags)
+        while run_set.runs:
+            searched_runs = self._store.run_set.runs
+            for start in range(0, len(tags), _LOOKUP_SLICE_TAG_COUNT):
+                rows = slice(start, start + _LOOKUP_SLICE_TAG_COUNT)
+                read_count = await run_set.lookup_values(tags[rows], values[rows], self._ensure_cached)
+                counters["bucket_read_count"] += read_count
+            if self._store.run_set.runs is searched_runs:
+                break
+            # A flush during a disk read may have moved tags from a memtable to a new run.
+            new_runs = [run for run in self._store.run_set.runs if run not in searched_runs]
+            run_set = RunSet(new_runs, self._store.filters, self._directory.seed)
+        return self._combine_memtables(tags, values)
+
+    def flush_memtable(self) -> Coroutine[Any, Any, IndexManifest]:
+        """Freeze the memtable now. The result names durable runs with exactly the tags added so far.
+
+        Results must be awaited in the order of the calls. If a flush fails or is cancelled, the
+        next one writes its tags.
+        """
+        frozen = self._memtables[-1]
+        self._memtables.append(Memtable(self._directory.kind, self._directory.seed, frozen.tag_count))
+        return self._flush_through(frozen)
+
+    async def preload_tags(self, tags: TagArray, value: int) -> None:
+        """Write `tags` directly as one run, which the next manifest names. Needs 24 bytes of RAM per tag."""
+        tags = self._validate_chunk(tags, value)
+        if len(tags):
+            async with self._flush_lock:
+                await self._store.limit_run_count()
+                self._store.replace_runs([], [await self._store.write_run([(tags, value)])])
+
+    def release_files(self, manifest: IndexManifest) -> None:
+        """Delete the files that only manifests older than the durably saved `manifest` name."""
+        self._store.release_files(manifest)
+
+    def link_files(self, manifest: IndexManifest, directory: Path) -> None:
+        """Hard-link the runs of `manifest` into `directory`, without syncing it. Safe in any thread.
+
+        No newer manifest may have been passed to `release_files`.
+        """
+        directory.mkdir(parents=True, exist_ok=True)
+        for name in manifest.file_names:
+            os.link(self._directory.path / name, directory / name)
+
+    async def run_maintenance(self) -> None:
+        """Load filters, merge and scrub until cancelled. Raises CorruptionError for a damaged run."""
+        await self._store.run_maintenance()
+
+    def iter_entries(self) -> Iterator[tuple[TagArray, WordArray]]:
+        """Stream the content as of this call in (tags, values) chunks. Iteration blocks, in any thread.
+
+        HOLDERS keeps only fingerprints, so it yields for each one a substitute tag that has it.
+        """
+        chunks = [chunk for memtable in self._memtables for chunk in memtable.chunks]
+        return audit.iter_entries(self._directory, RunReader(self._store.run_set.runs), chunks)
+
+    def compute_digest(self) -> Coroutine[Any, Any, int]:
+        """Digest the content as of this call, independently of order, runs and, for DONE, the seed."""
+        digests = (audit.compute_entry_digest(tags, values) for tags, values in self.iter_entries())
+
+        async def sum_digests() -> int:
+            total = 0
+            while (digest := await self._store.run_in_thread(next, digests, None)) is not None:
+                total += digest
+            return total % 2**64
+
+        return sum_digests()
+
+    def get_metrics(self) -> dict[str, int]:
+        store = self._store
+        counter_names = (
+            *("lookup_count", "bucket_read_count", "disk_read_count", "flushed_bytes", "merged_bytes"),
+            *("merge_count", "postponed_merge_count", "scrub_pass_count"),
+        )
+        return {
+            "tag_count": self.tag_count,
+            "memtable_tag_count": self.memtable_tag_count,
+            "memtable_bytes": sum(memtable.memory_bytes for memtable in self._memtables),
+            "run_count": len(store.run_set.runs),
+            "disk_bytes": sum(run.size_bytes for run in (*store.run_set.runs, *store.retired_runs)),
+            "filter_bytes": sum(resident.lines.nbytes for resident in store.filters.values()),
+            "unloaded_filter_count": sum(not resident.is_loaded for resident in store.filters.values()),
+        } | {name: store.counters[name] for name in counter_names}
+
+    async def close(self) -> None:
+        """Discard the memtables and wait for worker threads. Cancel maintenance and flushes first."""
+        self.disable_lookups()
+        await self._store.close()
+
+    async def _flush_through(self, frozen: Memtable) -> IndexManifest:
+        async with self._flush_lock:
+            if frozen not in self._memtables:
+                raise InvariantError("a later call of flush_memtable was awaited before this one")
+            memtable_count = self._memtables.index(frozen) + 1
+            chunks = [chunk for memtable in self._memtables[:memtable_count] for chunk in memtable.chunks]
+            if chunks:
+                await self._store.limit_run_count()
+                self._store.replace_runs([], [await self._store.write_run(chunks)])
+            del self._memtables[:memtable_count]
+            manifest = self._store.issue_manifest()
+            await self._store.load_filters()
+            await self._store.close_unlinked_runs()
+            return manifest
+
+    async def _ensure_cached(self, run_set: RunSet, extents: ExtentArray) -> None:
+        uncached = self._sampler.find_uncached(extents)
+        if len(uncached):
+            self._store.counters["disk_read_count"] += len(uncached)
+            # The thread's reference keeps the runs mapped even if this task is cancelled.
+            await self._store.run_in_thread(lambda _: read_extents(uncached), run_set)
+
+    def _combine_memtables(self, tags: TagArray, values: WordArray | None) -> WordArray:
+        self._require_lookups()
+        for memtable in self._memtables:
+            recent = memtable.lookup_values(tags)
+            if values is None or recent is None:
+                values = recent if values is None else values
+            elif self._directory.kind is IndexKind.DONE:
+                np.maximum(values, recent, out=values)
+            else:
+                is_conflict = (values != recent) & (np.minimum(values, recent) != 0)
+                np.maximum(values, recent, out=values)
+                values[is_conflict] = SHARED_VALUE
+        return np.zeros(len(tags), np.uint64) if values is None else values
+
+    def _require_lookups(self) -> None:
+        if not self._are_lookups_enabled:
+            raise NotLeaderError(f"lookups in the {self._directory.kind.value} index are disabled")
+
+    def _validate_chunk(self, tags: TagArray, value: int) -> TagArray:
+        if not 0 < value <= (max_value := self._directory.kind.max_value):
+            raise InvariantError(f"{value=} is not between 1 and {max_value}")
+        if tags.dtype != np.uint64 or tags.shape[1:] != (2,):
+            raise InvariantError(
+                f"tags has dtype {tags.dtype} and shape {tags.shape}, expected uint64 (n, 2)"
+            )
+        return view_read_only(tags)

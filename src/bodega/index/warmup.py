@@ -1,0 +1,28 @@
+"""Compiles the kernels of the index, or loads them from the cache, before a process serves."""
+
+import numpy as np
+
+from bodega.index import page_cache, run_format, run_set
+from bodega.index.kernel import view_read_only
+from bodega.index.manifest import IndexKind
+from bodega.index.memtable import PartitionedChunks
+from bodega.index.tag_table import TagTable
+
+
+def compile_kernels() -> None:
+    """Call every kernel with its one signature, on inputs too small to touch a file."""
+    TagTable(seed=0).insert_values(np.zeros((64, 2), np.uint64), 1)
+    PartitionedChunks(IndexKind.DONE, seed=0, chunks=[])
+    layout = np.zeros(1, run_format.LAYOUT_DTYPE)
+    rows = np.zeros((0, 8), np.uint64)
+    data = np.zeros(64, np.uint8)
+    run_format.encode_buckets(layout, rows, 0, 0, np.zeros((1, 8), np.uint64), data)
+    run_format.decode_buckets(layout, rows, 0, data, rows)
+    run_format.find_invalid_line(layout, rows, 0)
+    tags, words = view_read_only(rows), np.zeros(0, np.uint64)
+    extents = np.zeros((0, 5), np.int64)
+    run_set.compute_keys(tags, np.uint64(0), np.uint64(0), words)
+    run_set.list_mapped_lines(layout, words, extents)
+    run_set.find_candidates(layout, words, extents)
+    run_set.search_buckets(layout, tags, words, extents, words)
+    page_cache.read_extents(page_cache.ResidencySampler().find_uncached(extents))
