@@ -9,12 +9,13 @@ from bodega.protocol.errors import BodegaError, InputError
 
 _COMMANDS = {
     "demo": "bodega.cli.demo:run_demo",
-    "init": "bodega.cli.lifecycle:init_cluster",
+    "init": "bodega.cli.init:init_cluster",
     "up": "bodega.cli.lifecycle:start_cluster",
     "down": "bodega.cli.lifecycle:stop_cluster",
     "serve": "bodega.cli.lifecycle:serve_node",
     "status": "bodega.cli.status:show_status",
     "member": "bodega.cli.member:manage_members",
+    "key": "bodega.cli.key:manage_keys",
     "model": "bodega.cli.model:manage_models",
     "train": "bodega.cli.train:train_records",
 }

@@ -34,6 +34,10 @@ class Topology(msgspec.Struct, frozen=True):
     retiring_replicas: dict[str, list[str]] = {}
     # Stores that get no new blobs, and serve their old ones until those have been copied.
     retiring_stores: list[str] = []
+    # Registries and stores that are given no data until they respond: new ones, and long dead ones.
+    inactive_processes: list[str] = []
+    # Processes that leave the topology as soon as their data has moved.
+    retiring_processes: list[str] = []
 
     def get_process_names(self, role: ProcessRole) -> list[str]:
         return [process.name for process in self.processes.values() if process.role == role]
