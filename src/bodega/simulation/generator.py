@@ -17,10 +17,7 @@ from bodega.simulation.workload import (
     write_schedule,
 )
 
-_WORDS = (
-    "archive atlas ballad café catalogue census chronicle codex diary edition folio gazette glossary index "
-    "journal ledger letter manuscript naïve pamphlet preface register résumé scroll sermon treatise volume 書籍"
-).split()
+_WORDS = ("archive", "café", "codex", "folio", "gazette", "naïve", "résumé", "scroll", "書籍", "volume")
 _SIZE_RATIO = 100.0
 _MIRROR_FRACTION = 0.08
 _SLOW_FRACTION = 0.1

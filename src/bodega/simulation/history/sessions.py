@@ -110,7 +110,7 @@ def check_verdicts(
         report.require(
             Promise.P2,
             fate.first_start <= sessions[fate.request.session_id].first_expired_end,
-            f"update {fate.request.update_id} was accepted after session {fate.request.session_id} had expired",
+            f"update {fate.request.update_id} was accepted after its session had expired",
         )
     return accepted_fates
 

@@ -1,0 +1,240 @@
+"""One ledger replica that commits its own proposals at once."""
+
+import asyncio
+import contextlib
+import sqlite3
+
+import msgspec
+import numpy as np
+import pytest
+
+from bodega.ledger import commands
+from bodega.ledger.database import DATABASE_FILE_NAME
+from bodega.ledger.service import LedgerService
+from bodega.protocol import errors
+from bodega.protocol import ledger_messages as messages
+from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
+from bodega.protocol.receipts import sign_blob, sign_claims
+from bodega.protocol.shard_messages import ClaimReceipt
+from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.transport.service import ServiceContext
+
+KEY = b"k" * 32
+DIGEST = b"d" * 32
+STORES = ["store-1", "store-2", "store-3"]
+OWNER, OTHER = Peer(Role.MEMBER, "owner", 1), Peer(Role.MEMBER, "other", 2)
+NODE = Peer(Role.NODE, "server-1")
+LEASE_MS = 3_600_000  # Long enough that only `advance_time` expires a session.
+CONFIG = NodeConfig(
+    format_version=1,
+    name="server-1",
+    manifest=RunManifest(
+        run_id="run",
+        shard_count=2,
+        tags=TagManifest(TagScheme.SHARED_KEY, b"", "", b"", b"test tag"),
+        aggregation=Aggregation.SUM,
+        lease_seconds=LEASE_MS / 1000,
+        progress_timeout_seconds=LEASE_MS / 1000,
+    ),
+    topology=Topology(1, {name: ProcessInfo(name, name, ProcessRole.STORE, "") for name in STORES}, {}),
+    tls=TlsIdentity("", "", ""),
+    receipt_key=KEY,
+    settings={"ledger": {"tick_seconds": 0.002}},
+)
+
+
+class LocalLedger:
+    def __init__(self, service):
+        self.service = service
+
+    def propose_command(self, command):
+        future = asyncio.get_running_loop().create_future()
+        future.set_result(self.service.apply_command(self.service.applied_index + 1, command))
+        return future
+
+    async def confirm_leadership(self):
+        pass
+
+    def advance_time(self, elapsed_ms):
+        self.propose_command(commands.encode_command(commands.TickCommand(int(elapsed_ms), [], {})))
+
+    async def call(self, request, peer=OWNER):
+        return await self.service.handle_request(peer, request)
+
+    async def open_session(self):
+        return (await self.call(messages.OpenSession(b"test tag"))).session_id
+
+
+@contextlib.asynccontextmanager
+async def run_ledger(directory):
+    service = await LedgerService.open(
+        ServiceContext("p", CONFIG, None, None, directory, directory), directory
+    )
+    ledger = LocalLedger(service)
+    leader = asyncio.create_task(service.run_leader(ledger))
+    await asyncio.sleep(0)
+    try:
+        yield ledger
+    finally:
+        leader.cancel()
+        await asyncio.wait([leader])
+        await service.close()
+
+
+@pytest.fixture
+def with_ledger(tmp_path):
+    async def run_scenario(scenario):
+        async with run_ledger(tmp_path) as ledger:
+            await scenario(ledger, await ledger.open_session())
+
+    return lambda scenario: asyncio.run(run_scenario(scenario))
+
+
+def sign_blob_receipts(blob_name, stores=STORES[:2]):
+    return [BlobReceipt(store, sign_blob(KEY, store, blob_name, DIGEST)) for store in stores]
+
+
+def build_update(session_id, update_id, start, stop, shard=0, stores=STORES[:2]):
+    receipt = ClaimReceipt(100, sign_claims(KEY, session_id, shard, 100))
+    claims = messages.ShardClaims(shard, np.array([start, stop], "<u4").tobytes(), receipt)
+    receipts = sign_blob_receipts(format_update_blob_name(session_id, update_id), stores)
+    return messages.AcceptUpdate(session_id, update_id, 0, [claims], DIGEST, receipts)
+
+
+def test_retry_gets_first_verdict_after_expiry_and_restart(tmp_path):
+    async def run_scenario():
+        async with run_ledger(tmp_path) as ledger:
+            session_id = await ledger.open_session()
+            verdict = await ledger.call(build_update(session_id, "a", 0, 10))
+            assert (verdict.accepted, verdict.update_number) == (True, 1)
+            ledger.advance_time(2 * LEASE_MS)
+            digest = await ledger.service.compute_state_digest()
+            await ledger.service.save_checkpoint()
+        async with run_ledger(tmp_path) as ledger:
+            assert await ledger.service.compute_state_digest() == digest
+            assert await ledger.call(build_update(session_id, "a", 0, 10)) == verdict
+            assert await ledger.call(build_update(session_id, "a", 0, 10, stores=[])) == verdict
+            late_verdict = await ledger.call(build_update(session_id, "b", 10, 20))
+            assert late_verdict == messages.Verdict(False, rejection=messages.Rejection.SESSION_EXPIRED)
+
+    asyncio.run(run_scenario())
+
+
+def test_overlapping_update_is_rejected_whole(with_ledger):
+    async def run_scenario(ledger, session_id):
+        await ledger.call(build_update(session_id, "a", 0, 10, shard=1))
+        overlapping = build_update(session_id, "b", 0, 5, shard=0)
+        overlapping.claims += build_update(session_id, "b", 9, 12, shard=1).claims
+        assert (await ledger.call(overlapping)).rejection == messages.Rejection.OFFSETS_ALREADY_ACCEPTED
+        assert (await ledger.call(build_update(session_id, "c", 0, 5, shard=0))).accepted
+
+    with_ledger(run_scenario)
+
+
+def test_update_needs_valid_receipts(with_ledger):
+    async def run_scenario(ledger, session_id):
+        with pytest.raises(errors.ConflictError):
+            await ledger.call(build_update(session_id, "a", 0, 10, stores=["store-1", "store-1"]))
+        with pytest.raises(errors.InputError, match="granted_count=100"):
+            await ledger.call(build_update(session_id, "a", 0, 101))
+        inflated = build_update(session_id, "a", 0, 101)
+        inflated.claims[0].receipt = ClaimReceipt(101, inflated.claims[0].receipt.mac)
+        other_blob = msgspec.structs.replace(build_update(session_id, "a", 0, 10), digest=b"x" * 32)
+        for request in (inflated, other_blob):
+            with pytest.raises(errors.AccessDeniedError, match="receipt"):
+                await ledger.call(request)
+        assert await ledger.call(messages.ListUpdates(0), NODE) == []
+
+    with_ledger(run_scenario)
+
+
+def test_member_cannot_use_another_members_session(with_ledger):
+    async def run_scenario(ledger, session_id):
+        update = build_update(session_id, "a", 0, 10)
+        for request in (messages.RenewSession(session_id, 1), messages.CloseSession(session_id), update):
+            with pytest.raises(errors.AccessDeniedError, match="another member"):
+                await ledger.call(request, OTHER)
+        assert (await ledger.call(update)).accepted
+
+    with_ledger(run_scenario)
+
+
+def test_session_with_wrong_test_tag_is_refused(with_ledger):
+    async def run_scenario(ledger, _):
+        with pytest.raises(errors.TagKeyMismatchError):
+            await ledger.call(messages.OpenSession(b"another tag"))
+
+    with_ledger(run_scenario)
+
+
+def test_stalled_session_keeps_its_confirmed_lease_and_then_stays_expired(with_ledger):
+    async def run_scenario(ledger, session_id):
+        ledger.advance_time(0.6 * LEASE_MS)
+        await ledger.call(messages.RenewSession(session_id, progress=0))
+        ledger.advance_time(0.6 * LEASE_MS)
+        with pytest.raises(errors.NoProgressError):
+            await ledger.call(messages.RenewSession(session_id, progress=0))
+        assert await ledger.call(messages.GetSessionOwner(session_id), NODE) == OWNER.member_number
+        ledger.advance_time(0.6 * LEASE_MS)
+        with pytest.raises(errors.SessionExpiredError):
+            await ledger.call(messages.RenewSession(session_id, progress=1))
+
+    with_ledger(run_scenario)
+
+
+def test_feed_keeps_each_shards_events_until_it_has_asked_past_them(with_ledger):
+    async def run_scenario(ledger, session_id):
+        update = build_update(session_id, "a", 0, 10, shard=1)
+        await ledger.call(update)
+        await ledger.call(messages.CloseSession(session_id))
+        opened, expired = messages.SessionOpened(session_id, 1), messages.SessionExpired(session_id)
+        assert await ledger.call(messages.ReadEvents(0, 0, 0), NODE) == messages.EventBatch(
+            3, [opened, expired]
+        )
+        await ledger.call(messages.ReadEvents(0, 3, 0), NODE)
+        while ledger.service.get_metrics()["retained_event_count"] != 3:
+            await asyncio.sleep(0.002)
+        accepted = messages.UpdateAccepted(session_id, 1, update.claims[0].ranges)
+        assert (await ledger.call(messages.ReadEvents(1, 0, 0), NODE)).events == [opened, accepted, expired]
+        with pytest.raises(errors.RequestRefusedError):
+            await ledger.call(messages.ReadEvents(0, 0, 0), NODE)
+
+    with_ledger(run_scenario)
+
+
+def test_second_publication_of_a_version_loses(with_ledger):
+    async def run_scenario(ledger, session_id):
+        async def publish_version(version, last_update_number):
+            receipts = sign_blob_receipts(format_model_blob_name(version, DIGEST))
+            model = messages.ModelVersion(version, DIGEST, last_update_number)
+            return await ledger.call(messages.PublishModelVersion(model, receipts), NODE)
+
+        await ledger.call(build_update(session_id, "a", 0, 1))
+        await ledger.call(build_update(session_id, "b", 1, 2))
+        await publish_version(0, 0)
+        winner = await publish_version(1, 1)
+        assert await publish_version(1, 2) == winner
+        with pytest.raises(errors.InputError):
+            await publish_version(2, 3)
+
+    with_ledger(run_scenario)
+
+
+def test_updates_are_listed_across_a_checkpoint_and_damage_is_detected(with_ledger, tmp_path):
+    async def run_scenario(ledger, session_id):
+        for number in range(6):
+            await ledger.call(build_update(session_id, f"u{number}", number, number + 1))
+            if number == 2:
+                await ledger.service.save_checkpoint()
+        for after_number in range(8):
+            updates = await ledger.call(messages.ListUpdates(after_number, max_count=2), NODE)
+            assert [update.update_number for update in updates] == list(range(after_number + 1, 7))[:2]
+        with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection, connection:
+            connection.execute("UPDATE updates SET value = substr(value, 2) WHERE number = 2")
+        with pytest.raises(errors.CorruptionError):
+            await ledger.service.compute_state_digest()
+
+    with_ledger(run_scenario)

@@ -1,0 +1,33 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from bodega.ledger.ranges import count_offsets, merge_ranges
+from bodega.protocol.errors import InputError
+
+offset_sets = st.sets(st.integers(0, 40), min_size=1)
+
+
+def pack_bounds(*bounds):
+    return np.array(bounds, "<u4").tobytes()
+
+
+def pack_offsets(offsets):
+    return pack_bounds(*sorted(offsets ^ {offset + 1 for offset in offsets}))
+
+
+@settings(derandomize=True, deadline=None)
+@given(offset_sets, offset_sets)
+def test_merge_matches_set_union(accepted, added):
+    assert count_offsets(pack_offsets(added), 41) == len(added)
+    if accepted & added:
+        assert merge_ranges(pack_offsets(accepted), pack_offsets(added)) is None
+    if disjoint := added - accepted:
+        assert merge_ranges(pack_offsets(accepted), pack_offsets(disjoint)) == pack_offsets(accepted | added)
+
+
+@pytest.mark.parametrize("bounds", [(), (1,), (3, 3), (4, 2), (0, 5, 4, 8), (5, 6, 0, 1), (0, 11)])
+def test_invalid_ranges_are_refused(bounds):
+    with pytest.raises(InputError):
+        count_offsets(pack_bounds(*bounds), granted_count=10)

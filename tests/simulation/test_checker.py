@@ -1,0 +1,174 @@
+"""The checker passes valid histories and names the broken promise in each invalid one."""
+
+import hashlib
+
+import numpy as np
+import pytest
+
+from bodega.client.fake_trainer import compute_fake_delta
+from bodega.protocol import ledger_messages as ledger
+from bodega.protocol import shard_messages as shard
+from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
+from bodega.protocol.shard_messages import TagState
+from bodega.simulation.history.calls import Call, CallRecorder, merge_recordings, read_history, write_history
+from bodega.simulation.history.checker import check_history, check_training
+from bodega.simulation.history.leaks import LeakScanner
+from bodega.simulation.history.report import CheckReport
+
+TAG = b"t" * 16
+LEASE_SECONDS = 10
+RECEIPT = shard.ClaimReceipt(1, b"")
+WON, CONTESTED, DONE, UNCLAIMED = TagState.WON, TagState.CONTESTED, TagState.DONE, TagState.UNCLAIMED
+
+
+def make_call(start, request, outcome, duration=0.1):
+    call = Call("client", request, start)
+    call.set_outcome(start + duration, outcome)
+    return call
+
+
+def renew(start, session_id, error=None):
+    return make_call(
+        start, ledger.RenewSession(session_id, 0), error or ledger.Lease(session_id, LEASE_SECONDS)
+    )
+
+
+def claim(start, session_id, state, offset=0, tag=TAG, duration=0.1):
+    offsets = np.array([offset] if state == WON else [], "<u4").tobytes()
+    outcome = (
+        OutcomeUnknownError("")
+        if state is None
+        else shard.ClaimResult(bytes([state]), offsets, b"", RECEIPT, 0)
+    )
+    return make_call(start, shard.ClaimTags(0, session_id, tag), outcome, duration)
+
+
+def look_up(start, state, duration=0.1):
+    return make_call(start, shard.LookUpTags(0, TAG), shard.LookupResult(bytes([state])), duration)
+
+
+def accept(start, session_id, number, outcome=None):
+    claims = [ledger.ShardClaims(0, np.array([0, 1], "<u4").tobytes(), RECEIPT)]
+    request = ledger.AcceptUpdate(session_id, f"u{number}", 0, claims, bytes(32), [])
+    return make_call(start, request, outcome or ledger.Verdict(True, number, 7))
+
+
+def list_updates(*session_ids):
+    updates = [ledger.AcceptedUpdate(n, key, f"u{n}", 1, 0, 1, b"") for n, key in enumerate(session_ids, 1)]
+    return make_call(999, ledger.ListUpdates(0), updates)
+
+
+def find_broken_promises(calls, outages=()):
+    history = sorted([renew(0, 1), renew(0, 2), *calls], key=lambda call: call.start)
+    report = check_history(history, outages)
+    return {promise.value for promise, verdict in report.promises.items() if verdict.violation_count}
+
+
+LONG_WAIT = [
+    claim(1, 1, WON),
+    claim(2, 2, CONTESTED),
+    claim(45, 2, WON),
+    *(renew(t, 2) for t in range(5, 50, 5)),
+]
+SAVED = make_call(3, shard.WaitUntilSaved(0, 7, 1.0), shard.SavedPosition(7))
+
+CASES = {
+    "no operations": ([], ""),
+    "claim, accept, done": ([claim(1, 1, WON), accept(2, 1, 1), claim(3, 2, DONE), list_updates(1)], ""),
+    "accepted but not yet saved": (
+        [claim(1, 1, WON), accept(2, 1, 1), claim(3, 2, CONTESTED), list_updates(1)],
+        "",
+    ),
+    "takeover after expiry": (
+        [claim(1, 1, WON), renew(8, 2), look_up(10.5, UNCLAIMED), claim(11, 2, WON)],
+        "",
+    ),
+    "takeover after close": (
+        [claim(1, 1, WON), make_call(2, ledger.CloseSession(1), None), claim(3, 2, WON)],
+        "",
+    ),
+    "timed-out claim took effect": ([claim(1, 1, None), claim(2, 2, CONTESTED)], ""),
+    "timed-out claim had no effect": ([claim(1, 1, None), claim(2, 2, WON)], ""),
+    "timed-out accept took effect": (
+        [claim(1, 1, WON), accept(2, 1, 1, OutcomeUnknownError("")), look_up(3, DONE), list_updates(1)],
+        "",
+    ),
+    "slow read overlaps the claim": ([look_up(0.5, UNCLAIMED, duration=3), claim(1, 1, WON)], ""),
+    "double grant": ([claim(1, 1, WON), claim(2, 2, WON)], "P6"),
+    "takeover within a renewed lease": (
+        [claim(1, 1, WON), renew(5, 1), renew(8, 2), claim(11, 2, WON)],
+        "P6",
+    ),
+    "grant after acceptance": (
+        [claim(1, 1, WON), accept(2, 1, 1), renew(9, 2), claim(15, 2, WON), list_updates(1)],
+        "P6",
+    ),
+    "stale unclaimed read": ([claim(1, 1, WON), look_up(2, UNCLAIMED)], "P5"),
+    "own claim contested": ([claim(0.5, 2, None), claim(1, 1, WON), claim(2, 1, CONTESTED)], "P5"),
+    "contested by nobody": ([claim(1, 1, CONTESTED), claim(2, 2, WON)], "P5"),
+    "done reverts": (
+        [claim(1, 1, WON), accept(2, 1, 1), look_up(3, DONE), look_up(4, CONTESTED), list_updates(1)],
+        "P5",
+    ),
+    "saved reverts": (
+        [claim(1, 1, WON), accept(2, 1, 1), SAVED, look_up(4, CONTESTED), list_updates(1)],
+        "P5",
+    ),
+    "lease cut short": ([renew(3, 1, SessionExpiredError(""))], "P5"),
+    "expired session revived": ([renew(11, 1, SessionExpiredError("")), renew(12, 1)], "P5"),
+    "done before acceptance": ([claim(1, 1, WON), look_up(2, DONE), accept(3, 1, 1), list_updates(1)], "P1"),
+    "accepted update lost": ([claim(1, 1, WON), accept(2, 1, 1), list_updates()], "P1"),
+    "tag accepted twice": ([claim(1, 1, WON), accept(2, 1, 1), accept(3, 1, 2), list_updates(1, 1)], "P2"),
+    "accepted after expiry": (
+        [claim(1, 1, WON), renew(11, 1, SessionExpiredError("")), accept(12, 1, 1), list_updates(1)],
+        "P2",
+    ),
+    "offset reused": ([claim(1, 1, WON), claim(2, 1, WON, tag=b"u" * 16)], "P2"),
+    "offset changed": ([claim(1, 1, WON), claim(2, 1, WON, offset=1)], "P2"),
+    "slow takeover": (LONG_WAIT, "P4"),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_history_verdict(name):
+    calls, expected_promises = CASES[name]
+    assert find_broken_promises(calls) == set(expected_promises.split())
+
+
+def test_outage_does_not_count_against_takeover():
+    assert find_broken_promises(LONG_WAIT, outages=[(12, 20)]) == set()
+
+
+@pytest.mark.parametrize(
+    ("update_texts", "model_texts", "expected_promises"),
+    [(["a", "b"], "ab", ""), (["a"], "a", "P3"), (["a", "b"], "a", "P1"), (["a", "b", "a"], "aba", "P1 P2")],
+)
+def test_training_verdict(update_texts, model_texts, expected_promises):
+    report = CheckReport()
+    updates = list_updates(*[1] * len(update_texts)).response
+    trained_texts = {update.update_id: [text] for update, text in zip(updates, update_texts, strict=True)}
+    check_training(
+        report, updates, trained_texts, {"a", "b"}, compute_fake_delta(b"seed", model_texts), b"seed"
+    )
+    broken_promises = {promise for promise, verdict in report.promises.items() if verdict.violation_count}
+    assert broken_promises == set(expected_promises.split())
+
+
+def test_recording_keeps_a_call_whose_outcome_was_cut_short(tmp_path):
+    recorder = CallRecorder(tmp_path / "calls", "client", iter(range(9)).__next__)
+    first, second = claim(0, 1, WON, duration=1), claim(2, 1, WON)
+    recorder(first.request)(first.response)
+    recorder(second.request)(second.response)
+    (tmp_path / "calls").write_bytes((tmp_path / "calls").read_bytes()[:-5])
+    write_history(tmp_path / "history", merge_recordings([tmp_path / "calls"]))
+    assert read_history(tmp_path / "history") == [first, Call("client", second.request, 2)]
+
+
+@pytest.mark.parametrize("padding", [0, 3, 2**18 - 4])
+def test_leak_scanner_finds_records_and_unkeyed_hashes(padding):
+    text = "The quick brown fox jumps over the lazy dog"
+    scanner = LeakScanner([text, ""])
+    digest = hashlib.sha256(text.encode())
+    for leak in (text.encode(), digest.digest()[:16], digest.hexdigest().encode()):
+        assert scanner.find_leak(bytes(padding) + leak) is not None
+    assert scanner.find_leak(bytes(padding) + hashlib.blake2b(text.encode(), key=b"key").digest()) is None
