@@ -1,11 +1,14 @@
 """Requests to the leader of a shard. Arrays are packed and little-endian; `tags` has 16 bytes per tag."""
 
 import enum
+from typing import Annotated
 
 import msgspec
 
-from bodega.protocol.request import MEMBERS, Count, GroupRequest, ResponseT, WaitSeconds
+from bodega.protocol.request import MEMBERS, OPERATORS, Count, GroupRequest, ResponseT, WaitSeconds
 from bodega.protocol.topology import format_shard_group
+
+MAX_COUNTED_UPDATES = 2**21
 
 
 class TagState(enum.IntEnum):
@@ -100,3 +103,17 @@ class WaitUntilSaved(ShardRequest[SavedPosition]):
     roles = MEMBERS
     ledger_position: Count
     wait_seconds: WaitSeconds
+
+
+class DoneCounts(msgspec.Struct):
+    ledger_position: int  # The counts cover exactly the updates accepted up to here.
+    counts: bytes  # One uint32 per update number, from `first_update_number`, without trailing zeros.
+    has_more: bool  # Whether some tag has an update number past this page.
+
+
+class CountDoneTags(ShardRequest[DoneCounts]):
+    """Count the done tags of each update. Every page scans the whole index, so use a long timeout."""
+
+    roles = OPERATORS
+    first_update_number: Count = 1
+    max_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNTED_UPDATES)] = MAX_COUNTED_UPDATES

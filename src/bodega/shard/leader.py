@@ -1,0 +1,261 @@
+"""What the leader of a shard does during one term: answers members and follows the ledger.
+
+A request is evaluated in one event-loop step against the end of the log. Its reply then waits until
+every earlier proposal is applied and a majority has confirmed the term.
+"""
+
+import asyncio
+import collections
+import math
+from collections.abc import Awaitable
+
+import numpy as np
+
+from bodega.index.tag_index import SHARED_VALUE
+from bodega.protocol import limits
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    BodegaError,
+    InputError,
+    NotLeaderError,
+    QuotaExceededError,
+    RequestRefusedError,
+    SessionExpiredError,
+)
+from bodega.protocol.identity import Peer
+from bodega.protocol.ledger_messages import EventBatch, SessionExpired
+from bodega.protocol.receipts import sign_claims
+from bodega.protocol.shard_messages import (
+    ClaimReceipt,
+    ClaimResult,
+    ClaimTags,
+    LookupResult,
+    LookUpTags,
+    RegisterResult,
+    RegisterTags,
+    SavedPosition,
+    Sharing,
+    TagState,
+    WaitUntilSaved,
+)
+from bodega.protocol.tags import TagArray, compute_shards, decode_tags
+from bodega.raft.interface import Leadership
+from bodega.runtime.waiting import ChangeSignal
+from bodega.shard.claim_table import ClaimTable, SessionTail
+from bodega.shard.feed import LedgerFeed
+from bodega.shard.settings import ShardSettings
+from bodega.shard.state import AddHolder, ApplyEvents, EventEffects, GrantTags, encode_command
+from bodega.shard.storage import ShardStorage
+from bodega.shard.watch import ClaimWatchers
+from bodega.transport.service import ServiceContext
+
+_MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
+_DISK_CHECK_SECONDS = 1.0
+_REFUSAL_RETRY_SECONDS = 1.0
+
+
+class ShardLeader:
+    def __init__(
+        self,
+        context: ServiceContext,
+        shard: int,
+        settings: ShardSettings,
+        storage: ShardStorage,
+        leadership: Leadership,
+        counters: collections.Counter[str],
+    ) -> None:
+        self._context = context
+        self._shard = shard
+        self._settings = settings
+        self._storage = storage
+        self._state = storage.state
+        self._leadership = leadership
+        self._counters = counters
+        self.claim_table = ClaimTable(context.runtime.random.getrandbits(64), self._state.sessions)
+        self.watchers = ClaimWatchers(self._state, settings)
+        self.is_ready = False
+        self._has_ended = False
+        self._progress_signal = ChangeSignal()  # Readiness, the ledger position and the end of the term.
+        self._expiring_session_ids: set[int] = set()  # Their expiry is in the log but not applied.
+        self._free_disk_bytes = 0
+        self._disk_check_time = -math.inf
+
+    async def run(self, feed: LedgerFeed) -> None:
+        try:
+            await self._storage.done.enable_lookups()
+            await self._storage.holders.enable_lookups()
+            await self._restore_claims()
+            self.is_ready = True
+            self._progress_signal.notify_waiters()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.watchers.run_wakeups())
+                tasks.create_task(self._purge_released_claims())
+                await feed.run(self._state.progress, self._commit_events, self._leadership.resign_leadership)
+        finally:
+            self.is_ready = False
+            self._has_ended = True
+            self._progress_signal.notify_waiters()
+            self._storage.done.disable_lookups()
+            self._storage.holders.disable_lookups()
+
+    def apply_effects(self, effects: EventEffects) -> None:
+        self.claim_table.apply_effects(effects)
+        self.watchers.apply_effects(effects)
+        self._expiring_session_ids.difference_update(effects.expired_sessions)
+        self._progress_signal.notify_waiters()
+
+    async def wait_until_ready(self) -> None:
+        await self._progress_signal.wait_until(
+            lambda: self.is_ready or self._has_ended, self._settings.readiness_timeout_seconds
+        )
+        self._check_term()
+        if not self.is_ready:
+            raise RequestRefusedError(
+                f"shard {self._shard} is loading its open claims", retry_after_seconds=0.05
+            )
+
+    async def claim_tags(self, peer: Peer, request: ClaimTags) -> ClaimResult:
+        tags = self._decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
+        session_id = request.session_id
+        if session_id > self._state.progress.ledger_position:
+            await self._wait_for_session(session_id)
+        done_values = await self._storage.done.lookup_values(tags)
+
+        # From here to the proposal is one event-loop step, in which `done_values` is current.
+        self._check_term()
+        claim_id = self._leadership.next_index
+        if session_id not in self._state.sessions or session_id in self._expiring_session_ids:
+            await self._leadership.confirm_leadership()
+            raise SessionExpiredError(f"session {session_id} has expired")
+        tail = self.claim_table.get_session_tail(session_id)
+        if tail.member_number != peer.member_number:
+            raise AccessDeniedError(f"session {session_id} belongs to another member")
+        commit: Awaitable[object] | None = None
+
+        def propose_grant(new_tags: bytes) -> None:
+            nonlocal commit
+            self._check_grant_allowed(tail)
+            commit = self._leadership.propose_command(encode_command(GrantTags(session_id, new_tags)))
+
+        decision = self.claim_table.claim_tags(tail, claim_id, tags, done_values, propose_grant)
+        granted_count = tail.granted_count
+        ledger_position = self._state.progress.ledger_position
+        await (commit or self._leadership.confirm_leadership())
+
+        contested_count = len(decision.claim_ids) // 8
+        self._counters["claim_requests_total"] += 1
+        self._counters["won_tags_total"] += decision.new_tag_count
+        self._counters["contested_tags_total"] += contested_count
+        self._counters["done_answers_total"] += len(tags) - contested_count - len(decision.offsets) // 4
+        mac = sign_claims(self._context.config.receipt_key, session_id, self._shard, granted_count)
+        receipt = ClaimReceipt(granted_count, mac)
+        return ClaimResult(decision.states, decision.offsets, decision.claim_ids, receipt, ledger_position)
+
+    async def lookup_tags(self, request: LookUpTags) -> LookupResult:
+        tags = self._decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
+        done_values = await self._storage.done.lookup_values(tags)
+        self._check_term()
+        states = self.claim_table.lookup_states(tags, done_values)
+        await self._leadership.confirm_leadership()
+        self._counters["done_answers_total"] += states.count(TagState.DONE)
+        return LookupResult(states)
+
+    async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
+        tags = self._decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
+        is_undone = await self._storage.done.lookup_values(tags) == 0
+        undone_tags = tags.compress(is_undone, axis=0)
+        holders = await self._storage.holders.lookup_values(undone_tags)
+        is_foreign = holders != peer.member_number
+        new_tags = undone_tags.compress(is_foreign & (holders != SHARED_VALUE), axis=0)
+        sharing = np.full(len(tags), Sharing.DONE, np.uint8)
+        sharing[is_undone] = is_foreign & (holders != 0)
+        if len(new_tags):
+            self._check_disk_space()
+            await self._leadership.propose_command(
+                encode_command(AddHolder(peer.member_number, new_tags.tobytes()))
+            )
+        else:
+            await self._leadership.confirm_leadership()
+        self._counters["registered_tags_total"] += len(tags)
+        self._counters["done_answers_total"] += len(tags) - len(undone_tags)
+        return RegisterResult(sharing.tobytes())
+
+    async def wait_until_saved(self, request: WaitUntilSaved) -> SavedPosition:
+        await self._wait_for_position(request.ledger_position, request.wait_seconds)
+        return SavedPosition(self._state.progress.ledger_position)
+
+    async def _restore_claims(self) -> None:
+        """No command is applied meanwhile, because only this leader proposes and it is not ready."""
+        tag_count = 0
+        for session in self._state.sessions.values():
+            for claim in session.claims:
+                self.claim_table.restore_claim(claim)
+                tag_count += max(claim.tag_count, 256)
+                if tag_count >= self._settings.slice_tag_count:
+                    tag_count = 0
+                    await asyncio.sleep(0)
+
+    async def _purge_released_claims(self) -> None:
+        while True:
+            await self._progress_signal.wait_until(lambda: self.claim_table.released_claims)
+            self.claim_table.purge_released_claims(self._settings.slice_tag_count)
+            await asyncio.sleep(0)
+
+    def _commit_events(self, batch: EventBatch) -> Awaitable[object]:
+        commit = self._leadership.propose_command(encode_command(ApplyEvents(batch)))
+        self._expiring_session_ids.update(
+            event.session_id for event in batch.events if isinstance(event, SessionExpired)
+        )
+        return commit
+
+    async def _wait_for_position(self, ledger_position: int, timeout_seconds: float) -> None:
+        await self._progress_signal.wait_until(
+            lambda: self._state.progress.ledger_position >= ledger_position or self._has_ended,
+            timeout_seconds,
+        )
+        self._check_term()
+
+    async def _wait_for_session(self, session_id: int) -> None:
+        await self._wait_for_position(session_id, self._settings.readiness_timeout_seconds)
+        if session_id > (position := self._state.progress.ledger_position):
+            raise RequestRefusedError(
+                f"shard {self._shard} is at ledger position {position}, before session {session_id} opened"
+            )
+
+    def _decode_own_tags(self, data: bytes, max_tag_count: int) -> TagArray:
+        tags = decode_tags(data)
+        if len(tags) > max_tag_count:
+            raise InputError(f"request has {len(tags)} tags, which exceeds the limit of {max_tag_count}")
+        is_foreign = compute_shards(tags, self._context.config.manifest.shard_count) != self._shard
+        if is_foreign.any():
+            raise InputError(f"the tag at index {is_foreign.argmax()} does not belong to shard {self._shard}")
+        return tags
+
+    def _check_term(self) -> None:
+        if self._has_ended:
+            raise NotLeaderError(f"this replica no longer leads shard {self._shard}")
+
+    def _check_grant_allowed(self, tail: SessionTail) -> None:
+        self._check_disk_space()
+        if tail.granted_count > _MAX_GRANTED_COUNT:
+            raise QuotaExceededError(f"the session has used {tail.granted_count} offsets; open a new session")
+        if (
+            cost := self.claim_table.member_costs[tail.member_number]
+        ) >= self._settings.max_open_tags_per_member:
+            raise self._create_refusal(
+                f"the member holds {cost} open claims on shard {self._shard}, and max_open_tags_per_member "
+                f"is {self._settings.max_open_tags_per_member}; submit an update or close a session"
+            )
+
+    def _check_disk_space(self) -> None:
+        if (now := asyncio.get_running_loop().time()) - self._disk_check_time >= _DISK_CHECK_SECONDS:
+            self._free_disk_bytes, self._disk_check_time = self._storage.get_free_bytes(), now
+        if self._free_disk_bytes < self._settings.min_free_disk_bytes:
+            raise self._create_refusal(
+                f"{self._context.process_name} is low on disk space: {self._free_disk_bytes} bytes are free, "
+                f"and min_free_disk_bytes is {self._settings.min_free_disk_bytes}"
+            )
+
+    def _create_refusal(self, message: str) -> BodegaError:
+        self._counters["refused_requests_total"] += 1
+        return RequestRefusedError(message, retry_after_seconds=_REFUSAL_RETRY_SECONDS)

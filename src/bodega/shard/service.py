@@ -1,0 +1,147 @@
+"""A replica of a shard, as a Raft state machine and as a request handler."""
+
+import asyncio
+import collections
+import hashlib
+from pathlib import Path
+from typing import Any, Self
+
+from bodega.index.tag_index import IndexSettings
+from bodega.protocol.errors import InputError, NotLeaderError
+from bodega.protocol.identity import Peer
+from bodega.protocol.request import GroupRequest
+from bodega.protocol.shard_messages import (
+    ClaimTags,
+    CountDoneTags,
+    LookUpTags,
+    RegisterTags,
+    WaitUntilSaved,
+    WatchClaims,
+)
+from bodega.raft.interface import Leadership
+from bodega.shard.feed import LedgerFeed
+from bodega.shard.leader import ShardLeader
+from bodega.shard.settings import ShardSettings
+from bodega.shard.state import decode_command
+from bodega.shard.storage import ShardStorage
+from bodega.transport.service import ServiceContext
+
+REQUEST_TYPES = (ClaimTags, LookUpTags, RegisterTags, WatchClaims, WaitUntilSaved, CountDoneTags)
+
+_COUNTER_NAMES = (
+    "claim_requests_total",
+    "won_tags_total",
+    "contested_tags_total",
+    "done_answers_total",
+    "registered_tags_total",
+    "refused_requests_total",
+)
+
+
+class ShardService:
+    def __init__(
+        self, context: ServiceContext, shard: int, settings: ShardSettings, storage: ShardStorage
+    ) -> None:
+        self._context = context
+        self._shard = shard
+        self._settings = settings
+        self._storage = storage
+        self._feed = LedgerFeed(context.router, shard, settings)
+        self._leader: ShardLeader | None = None
+        self._counters = collections.Counter(dict.fromkeys(_COUNTER_NAMES, 0))
+
+    @classmethod
+    async def open(cls, context: ServiceContext, shard: int, directory: Path) -> Self:
+        config = context.config
+        settings = config.get_settings("shard", ShardSettings)
+        # Unknown to members and equal on all replicas, whose fingerprints therefore agree.
+        seed = hashlib.blake2b(b"index seed %d" % shard, key=config.receipt_key, digest_size=8).digest()
+        storage = await ShardStorage.open(
+            directory,
+            context.runtime.disk,
+            settings,
+            config.get_settings("index", IndexSettings),
+            int.from_bytes(seed),
+        )
+        return cls(context, shard, settings, storage)
+
+    @property
+    def applied_index(self) -> int:
+        return self._storage.state.progress.applied_index
+
+    def apply_command(self, index: int, command: bytes) -> None:
+        effects = self._storage.state.apply_command(index, decode_command(command))
+        if effects is not None and self._leader is not None:
+            self._leader.apply_effects(effects)
+
+    def is_checkpoint_due(self, log_byte_count: int) -> bool:
+        return self._storage.is_checkpoint_due(log_byte_count)
+
+    async def save_checkpoint(self) -> int:
+        return await self._storage.save_checkpoint()
+
+    async def export_snapshot(self, directory: Path) -> int:
+        return await self._storage.export_snapshot(directory)
+
+    async def run_maintenance(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._storage.done.run_maintenance())
+                tasks.create_task(self._storage.holders.run_maintenance())
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+
+    async def run_leader(self, leadership: Leadership) -> None:
+        self._leader = ShardLeader(
+            self._context, self._shard, self._settings, self._storage, leadership, self._counters
+        )
+        try:
+            await self._leader.run(self._feed)
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        finally:
+            self._leader = None
+
+    async def close(self) -> None:
+        await self._storage.close()
+
+    async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
+        leader = self._leader
+        if leader is None:
+            raise NotLeaderError(f"{self._context.process_name} does not lead shard {self._shard}")
+        if not leader.is_ready:
+            await leader.wait_until_ready()
+        match request:
+            case ClaimTags():
+                return await leader.claim_tags(peer, request)
+            case RegisterTags():
+                return await leader.register_tags(peer, request)
+            case LookUpTags():
+                return await leader.lookup_tags(request)
+            case WatchClaims():
+                return await leader.watchers.watch_claims(request)
+            case WaitUntilSaved():
+                return await leader.wait_until_saved(request)
+            case CountDoneTags():
+                return await self._storage.count_done_tags(request)
+        raise InputError(f"a shard does not handle {type(request).__name__}")
+
+    def get_metrics(self) -> dict[str, float]:
+        storage = self._storage
+        state = storage.state
+        return {
+            "done_tag_count": state.progress.done_tag_count,
+            "released_tags_total": state.progress.released_tag_count,
+            "ledger_position": state.progress.ledger_position,
+            "open_claim_tag_count": state.open_tag_count,
+            "open_claim_count": len(state.claim_owners),
+            "session_count": len(state.sessions),
+            "watcher_count": self._leader.watchers.watcher_count if self._leader else 0,
+            "claim_table_bytes": self._leader.claim_table.memory_bytes if self._leader else 0,
+            **self._counters,
+            **{f"done_index_{name}": value for name, value in storage.done.get_metrics().items()},
+            **{f"holders_index_{name}": value for name, value in storage.holders.get_metrics().items()},
+        }
+
+    async def compute_state_digest(self) -> tuple[int, bytes]:
+        return await self._storage.compute_state_digest()

@@ -1,0 +1,26 @@
+"""Tunables of a shard: the `[settings.shard]` section of a node's configuration."""
+
+import msgspec
+
+
+class ShardSettings(msgspec.Struct, frozen=True):
+    # Per shard. A claim counts with all of its tags, and at least 16, until it ends.
+    max_open_tags_per_member: int = 8_000_000
+    min_free_disk_bytes: int = 512 * 2**20  # Below this, new claims and registrations are refused.
+    checkpoint_log_bytes: int = 32 * 2**20  # The least log growth between two checkpoints.
+    merge_checkpoint_seconds: float = (
+        60.0  # After a merge, a checkpoint this old is renewed to free the disk.
+    )
+    slice_tag_count: int = 65_536  # Claim table work between two yields to the event loop.
+    readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.
+
+    feed_wait_seconds: float = 1.0  # Of each ReadEvents long poll.
+    feed_interval_seconds: float = 0.02  # The least time between two polls, so that events form batches.
+    position_commit_seconds: float = 3.0  # The least time between two commits without events.
+    min_stale_feed_seconds: float = 4.0  # Resign after this long without an answer from the ledger.
+    max_stale_feed_seconds: float = 16.0  # The timeout doubles up to here while resigning does not help.
+
+    wake_interval_seconds: float = 0.01  # Between two stages of a wake-up.
+    min_wake_count: int = 4  # Watchers per stage.
+    max_wake_spread_seconds: float = 1.0  # Stages grow so that every watcher wakes within this time.
+    max_remembered_releases: int = 262_144  # Ids of released claims, kept for watchers that come late.

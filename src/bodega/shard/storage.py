@@ -1,0 +1,162 @@
+"""A shard's files: the runs of its two indexes, and one checkpoint that names them."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Self
+
+import msgspec
+import numpy as np
+import xxhash
+
+from bodega.index.kernel import WordArray
+from bodega.index.tag_index import IndexKind, IndexManifest, IndexSettings, TagIndex
+from bodega.protocol.shard_messages import CountDoneTags, DoneCounts
+from bodega.protocol.tags import TAG_BYTES, TagArray
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
+from bodega.shard.settings import ShardSettings
+from bodega.shard.state import Progress, Session, ShardState
+
+CHECKPOINT_FILE_NAME = "checkpoint"
+FORMAT_VERSION = 1
+
+
+class Checkpoint(msgspec.Struct):
+    progress: Progress
+    sessions: dict[int, Session]
+    done: IndexManifest | None
+    holders: IndexManifest | None
+
+
+class ShardStorage:
+    def __init__(
+        self,
+        directory: Path,
+        disk: Disk,
+        settings: ShardSettings,
+        checkpoint: Checkpoint,
+        done: TagIndex,
+        holders: TagIndex,
+    ) -> None:
+        self._directory = directory
+        self._disk = disk
+        self._settings = settings
+        self.done = done
+        self.holders = holders
+        self._record_checkpoint(checkpoint)
+        self.state = ShardState(done, holders, checkpoint.progress, checkpoint.sessions)
+        self._write: asyncio.Future[None] | None = None
+
+    @classmethod
+    async def open(
+        cls, directory: Path, disk: Disk, settings: ShardSettings, index_settings: IndexSettings, seed: int
+    ) -> Self:
+        try:
+            checkpoint = await asyncio.to_thread(
+                read_checked_file, directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION
+            )
+        except FileNotFoundError:
+            checkpoint = Checkpoint(Progress(), {}, None, None)
+        done = await TagIndex.open(directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed)
+        holders = await TagIndex.open(
+            directory, IndexKind.HOLDERS, checkpoint.holders, disk, index_settings, seed
+        )
+        return cls(directory, disk, settings, checkpoint, done, holders)
+
+    def get_free_bytes(self) -> int:
+        return self._disk.get_free_bytes(self._directory)
+
+    def is_checkpoint_due(self, log_byte_count: int) -> bool:
+        """A checkpoint rewrites the open claims, so it waits for at least their size in new data."""
+        memtable_bytes = TAG_BYTES * (self.done.memtable_tag_count + self.holders.memtable_tag_count)
+        if max(log_byte_count, memtable_bytes) >= max(
+            self._settings.checkpoint_log_bytes, self._saved_claim_bytes
+        ):
+            return True
+        return (self.done.needs_checkpoint or self.holders.needs_checkpoint) and (
+            asyncio.get_running_loop().time() - self._save_time >= self._settings.merge_checkpoint_seconds
+        )
+
+    async def save_checkpoint(self) -> int:
+        progress = msgspec.structs.replace(self.state.progress)
+        sessions = self.state.copy_sessions()
+        with (
+            contextlib.closing(self.done.flush_memtable()) as done_flush,
+            contextlib.closing(self.holders.flush_memtable()) as holders_flush,
+        ):
+            done_manifest, holders_manifest = await done_flush, await holders_flush
+        checkpoint = Checkpoint(progress, sessions, done_manifest, holders_manifest)
+        self._write = asyncio.get_running_loop().run_in_executor(
+            None,
+            write_checked_file,
+            self._disk,
+            self._directory / CHECKPOINT_FILE_NAME,
+            checkpoint,
+            FORMAT_VERSION,
+        )
+        await asyncio.shield(self._write)
+        self._record_checkpoint(checkpoint)
+        self.done.release_files(done_manifest)
+        self.holders.release_files(holders_manifest)
+        return progress.applied_index
+
+    async def export_snapshot(self, directory: Path) -> int:
+        if self._saved_manifests[0] is None:
+            await self.save_checkpoint()
+        os.link(self._directory / CHECKPOINT_FILE_NAME, directory / CHECKPOINT_FILE_NAME)
+        for index, manifest in zip((self.done, self.holders), self._saved_manifests, strict=True):
+            if manifest is not None:
+                index.link_files(manifest, directory)
+        return self._saved_index
+
+    async def compute_state_digest(self) -> tuple[int, bytes]:
+        progress = msgspec.structs.replace(self.state.progress)
+        sessions = self.state.copy_sessions()
+        with (
+            contextlib.closing(self.done.compute_digest()) as done_digest,
+            contextlib.closing(self.holders.compute_digest()) as holders_digest,
+        ):
+            digest = xxhash.xxh3_128(
+                msgspec.msgpack.encode((progress, await done_digest, await holders_digest))
+            )
+        for item in sessions.items():  # In ledger order on every replica.
+            digest.update(msgspec.msgpack.encode(item))
+            await asyncio.sleep(0)
+        return progress.applied_index, digest.digest()
+
+    async def count_done_tags(self, request: CountDoneTags) -> DoneCounts:
+        ledger_position = self.state.progress.ledger_position
+        entries = self.done.iter_entries()
+        counts = np.zeros(request.max_count + 2, np.uint32)  # The two ends count tags outside the page.
+        while await asyncio.to_thread(_count_next_chunk, entries, request.first_update_number, counts):
+            pass
+        return DoneCounts(ledger_position, np.trim_zeros(counts[1:-1], "b").tobytes(), bool(counts[-1]))
+
+    async def close(self) -> None:
+        if self._write is not None:
+            await asyncio.wait([self._write])  # Its thread outlives a cancelled save.
+        await self.done.close()
+        await self.holders.close()
+
+    def _record_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self._saved_index = checkpoint.progress.applied_index
+        self._saved_manifests = (checkpoint.done, checkpoint.holders)
+        self._saved_claim_bytes = sum(
+            len(claim.tags) for session in checkpoint.sessions.values() for claim in session.claims
+        )
+        self._save_time = asyncio.get_running_loop().time()
+
+
+def _count_next_chunk(
+    entries: Iterator[tuple[TagArray, WordArray]],
+    first_update_number: int,
+    counts: np.typing.NDArray[np.uint32],
+) -> bool:
+    if (chunk := next(entries, None)) is None:
+        return False
+    rows = np.clip(chunk[1].view(np.int64) - (first_update_number - 1), 0, len(counts) - 1)
+    np.add.at(counts, rows, np.uint32(1))
+    return True
