@@ -7,10 +7,12 @@ import importlib
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol, cast
 
+from bodega.protocol.errors import InputError
 from bodega.protocol.key_messages import ELEMENT_BYTES
 from bodega.protocol.manifest import TagScheme
 
 RECORD_KEY_BYTES = 16
+LANE_COUNT = 8  # Elements per multi-buffer multiplication.
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493  # Of both suites' prime-order group.
 
 
@@ -38,6 +40,12 @@ class OprfSuite(Protocol):
 def load_suite(scheme: TagScheme) -> OprfSuite:
     """Import a suite on first use: each loads native libraries that the other schemes do not need."""
     return cast(OprfSuite, importlib.import_module(f"bodega.tagging.{scheme.value}"))
+
+
+def check_batch_lengths(scalars: bytes, elements: bytes) -> None:
+    """Native code reads both batches through raw pointers."""
+    if len(scalars) != len(elements) or len(elements) % ELEMENT_BYTES:
+        raise InputError(f"{len(scalars)} bytes of scalars do not match {len(elements)} bytes of elements")
 
 
 def split_batch(batch: bytes, item_bytes: int = ELEMENT_BYTES) -> list[bytes]:

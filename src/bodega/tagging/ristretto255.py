@@ -14,6 +14,7 @@ from bodega.tagging.oprf import (
     GROUP_ORDER,
     RECORD_KEY_BYTES,
     BlindedBatch,
+    check_batch_lengths,
     encode_scalars,
     invert_scalars,
     split_batch,
@@ -80,8 +81,7 @@ def finalize_inputs(inputs: Sequence[bytes], unblinding_scalars: bytes, elements
 
 def multiply_elements(scalars: bytes, elements: bytes) -> bytes:
     """Multiply pairwise, without Python bytecode per element."""
-    if len(scalars) != len(elements) or len(elements) % ELEMENT_BYTES:
-        raise InputError(f"{len(scalars)} bytes of scalars do not match {len(elements)} bytes of elements")
+    check_batch_lengths(scalars, elements)
     # libsodium 1.0.18 ignores the top bit, which RFC 9496 requires to be zero.
     if not elements[ELEMENT_BYTES - 1 :: ELEMENT_BYTES].isascii():
         raise InputError("elements has a non-canonical ristretto255 encoding")

@@ -21,14 +21,12 @@ from bodega.tagging.keys import (
     get_cache_identity,
 )
 from bodega.tagging.normalization import check_unicode_version, encode_test_record
-from bodega.tagging.oprf import RECORD_KEY_BYTES
+from bodega.tagging.oprf import LANE_COUNT, RECORD_KEY_BYTES
 from bodega.tagging.worker import BlindJob, FinalizeJob
 from bodega.tagging.worker_pool import WorkerPool
 from bodega.transport.router import Router
 
 __all__ = ["Tagger", "TaggerSettings", "derive_tags", "get_cache_identity"]
-
-_LANE_COUNT = 8  # Of a multi-buffer multiplication. A batch has a test record in each lane.
 
 
 class TaggerSettings(msgspec.Struct, frozen=True):
@@ -70,7 +68,7 @@ class Tagger:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        await self._pool.close()
+        await asyncio.gather(self._key_client.close(), self._pool.close())
 
     @property
     def wait_reason(self) -> str | None:
@@ -140,8 +138,8 @@ class Tagger:
 
 
 def _choose_test_indexes(record_count: int) -> list[int]:
-    """Return ascending secret indexes into a batch of `record_count` records and its test records."""
-    test_count = min(_LANE_COUNT, record_count)
+    """Return ascending secret indexes of the test records in a batch, one in each multi-buffer lane."""
+    test_count = min(LANE_COUNT, record_count)
     element_count = record_count + test_count
     return sorted(secrets.choice(range(lane, element_count, test_count)) for lane in range(test_count))
 

@@ -1,10 +1,12 @@
-"""A tagging worker: `python -m bodega.tagging.worker SCHEME`, with a socket as standard input.
+"""A tagging worker: `python -m bodega.tagging.worker SCHEME PARENT_PID`, with a socket as standard input.
 
 It keeps no state between jobs, so any worker can repeat the job of one that died. Each message is a
-length and a MessagePack value. It exits at the end of its input, which includes the parent's death.
+length and a MessagePack value. It exits at the end of its input, or when its parent has died.
 """
 
 import contextlib
+import os
+import select
 import signal
 import socket
 import struct
@@ -17,6 +19,7 @@ from bodega.protocol.manifest import TagScheme
 from bodega.tagging.oprf import OprfSuite, load_suite
 
 LENGTH_HEADER = struct.Struct("<I")
+_PARENT_CHECK_SECONDS = 1.0
 
 
 class BlindJob(msgspec.Struct, tag=True):
@@ -47,11 +50,15 @@ def encode_message(value: object) -> bytes:
     return LENGTH_HEADER.pack(len(body)) + body
 
 
-def serve_jobs(scheme: TagScheme, connection: socket.socket) -> None:
+def serve_jobs(scheme: TagScheme, connection: socket.socket, parent_pid: int) -> None:
     suite = load_suite(scheme)
     decoder = msgspec.msgpack.Decoder(BlindJob | FinalizeJob)
     with connection.makefile("rb") as reader, contextlib.suppress(ConnectionError):
-        while len(header := reader.read(LENGTH_HEADER.size)) == LENGTH_HEADER.size:
+        while os.getppid() == parent_pid:  # A process that the parent forked may keep the socket open.
+            if not select.select([connection], [], [], _PARENT_CHECK_SECONDS)[0]:
+                continue
+            if len(header := reader.read(LENGTH_HEADER.size)) < LENGTH_HEADER.size:
+                return
             (body_length,) = LENGTH_HEADER.unpack(header)
             if len(body := reader.read(body_length)) < body_length:
                 return
@@ -60,4 +67,4 @@ def serve_jobs(scheme: TagScheme, connection: socket.socket) -> None:
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the process group; the parent decides.
-    serve_jobs(TagScheme(sys.argv[1]), socket.socket(fileno=sys.stdin.fileno()))
+    serve_jobs(TagScheme(sys.argv[1]), socket.socket(fileno=sys.stdin.fileno()), int(sys.argv[2]))

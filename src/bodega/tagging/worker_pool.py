@@ -1,6 +1,7 @@
 """Runs blinding and unblinding in worker subprocesses, or in a thread while the input is small."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import socket
@@ -27,6 +28,7 @@ class WorkerPool:
     def __init__(self, scheme: TagScheme) -> None:
         self.worker_limit = 0  # At 0, jobs run one at a time in a thread.
         self._scheme = scheme
+        self._is_closed = False
         self._slots = asyncio.Semaphore(1)
         self._workers: list[_Worker] = []
         self._idle_workers: list[_Worker] = []
@@ -41,7 +43,7 @@ class WorkerPool:
             if not self.worker_limit:
                 return await asyncio.to_thread(lambda: run_job(load_suite(self._scheme), job))
             failure_count = 0
-            while True:
+            while not self._is_closed:
                 is_new_worker = not self._idle_workers
                 worker = self._start_worker() if is_new_worker else self._idle_workers.pop()
                 try:
@@ -59,8 +61,10 @@ class WorkerPool:
                 else:
                     self._idle_workers.append(worker)
                     return result
+        raise BodegaError("the tagger is closed")
 
     async def close(self) -> None:
+        self._is_closed = True
         self._idle_workers.clear()
         await asyncio.gather(*map(self._stop_worker, list(self._workers)))
 
@@ -81,8 +85,8 @@ class _Worker:
         with child_connection:
             # -P and PYTHONPATH give the worker this process's modules, whatever the working directory has.
             self.process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "bodega.tagging.worker", scheme],
-                stdin=child_connection,
+                [sys.executable, "-P", "-m", "bodega.tagging.worker", scheme, str(os.getpid())],
+                stdin=child_connection.fileno(),
                 stdout=subprocess.DEVNULL,
                 env={**os.environ, "PYTHONPATH": os.pathsep.join(map(str, sys.path))},
             )
@@ -95,12 +99,14 @@ class _Worker:
 
     async def stop_process(self) -> None:
         """Let the worker exit by itself first: SIGKILL while it imports rbcl would leave a temporary file."""
-        self._connection.close()
+        with contextlib.suppress(OSError):  # Unlike close, this works while a forked child has a copy.
+            self._connection.shutdown(socket.SHUT_RDWR)
         try:
             await asyncio.to_thread(self.process.wait, _EXIT_TIMEOUT_SECONDS)
         except subprocess.TimeoutExpired:
             self.process.kill()
             await asyncio.to_thread(self.process.wait)
+        self._connection.close()
 
     async def _read_exactly(self, byte_count: int) -> bytearray:
         data = bytearray()

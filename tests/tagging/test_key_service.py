@@ -1,0 +1,163 @@
+"""The key service's start-up check, queues and quota."""
+
+import asyncio
+import errno
+
+import msgspec
+import pytest
+
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    CorruptionError,
+    FormatVersionError,
+    InputError,
+    QuotaExceededError,
+    RequestRefusedError,
+    TagKeyMismatchError,
+)
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.key_messages import EvaluateElements
+from bodega.protocol.limits import MAX_BLINDED_ELEMENTS
+from bodega.runtime.checked_file import write_checked_file
+from bodega.runtime.disk import Disk
+from bodega.tagging import ristretto255
+from bodega.tagging.key_service import QUOTA_FILE_NAME
+from bodega.tagging.quota import QUOTA_FORMAT_VERSION, EvaluationQuota
+from tests.tagging.key_cluster import KeyCluster, wait_until
+from tests.transport.loopback import MEMBER
+
+OTHER_MEMBER = Peer(Role.MEMBER, "archive", 2)
+ELEMENT = ristretto255.blind_digests(bytes(32)).elements
+
+
+def evaluate_elements(service, member, element_count):
+    handler = service.get_handlers()[EvaluateElements]
+    return asyncio.ensure_future(handler(member, EvaluateElements(ELEMENT * element_count)))
+
+
+def test_service_refuses_to_start_with_another_key(tmp_path):
+    with pytest.raises(TagKeyMismatchError, match="does not match public_key"):
+        KeyCluster(tmp_path).create_service(tag_key=ristretto255.generate_key())
+
+
+def test_bad_requests_are_refused_and_the_service_continues(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with cluster.run_service() as service, cluster.open_router() as router:
+            for elements, message in [
+                (ELEMENT + b"x", "33 bytes, not a multiple of 32"),
+                (ELEMENT * 200 + bytes(32), "identity"),
+                (ELEMENT * (MAX_BLINDED_ELEMENTS + 1), "length <= 524288"),
+            ]:
+                with pytest.raises(InputError, match=message):
+                    await router.call_process("key-1", EvaluateElements(elements), 60)
+            products = await router.call_process("key-1", EvaluateElements(ELEMENT * 300), 60)
+            assert products == ristretto255.evaluate_elements(cluster.tag_key, ELEMENT) * 300
+            assert service.get_metrics()["queued_elements"] == 0
+            assert service.get_metrics()["invalid_requests_total"] == 2
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("role", [Role.NODE, Role.OPERATOR])
+def test_only_members_get_evaluations(tmp_path, role):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with cluster.run_service(), cluster.open_router(Peer(role, "server-1")) as router:
+            with pytest.raises(AccessDeniedError):
+                await router.call_process("key-1", EvaluateElements(ELEMENT), 60)
+
+    asyncio.run(run_scenario())
+
+
+def test_small_member_is_served_before_the_backlog_of_a_large_one(tmp_path):
+    async def run_scenario():
+        service = KeyCluster(tmp_path).create_service(slice_elements=8)
+        large_calls = [evaluate_elements(service, MEMBER, 200) for _ in range(5)]
+        small_call = evaluate_elements(service, OTHER_MEMBER, 16)
+        await wait_until(lambda: service.get_metrics()["queued_members"] == 2)
+        task = asyncio.create_task(service.run())
+        await small_call
+        assert not any(call.done() for call in large_calls)
+        assert [len(products) for products in await asyncio.gather(*large_calls)] == [200 * 32] * 5
+        task.cancel()
+
+    asyncio.run(run_scenario())
+
+
+def test_full_queue_admits_only_members_without_queued_work_up_to_its_bound(tmp_path):
+    async def run_scenario():
+        service = KeyCluster(tmp_path).create_service(busy_queue_elements=20, max_queue_elements=30)
+        admitted_calls = [evaluate_elements(service, MEMBER, 10) for _ in range(2)]
+        with pytest.raises(RequestRefusedError, match="20 elements queued") as refusal:
+            await evaluate_elements(service, MEMBER, 1)
+        assert refusal.value.retry_after_seconds > 0
+        admitted_calls.append(evaluate_elements(service, OTHER_MEMBER, 10))
+        with pytest.raises(RequestRefusedError, match="30 elements queued"):
+            await evaluate_elements(service, Peer(Role.MEMBER, "publisher", 3), 1)
+        assert await evaluate_elements(service, MEMBER, 0) == b""
+        await wait_until(lambda: service.get_metrics()["queued_members"] == 2)
+        admitted_calls.pop(0).cancel()
+        task = asyncio.create_task(service.run())
+        await asyncio.gather(*admitted_calls)
+        assert service.get_metrics()["evaluations_total"] == 20
+        assert service.get_metrics()["queued_elements"] == 0
+        task.cancel()
+
+    asyncio.run(run_scenario())
+
+
+def test_quota_is_per_member_and_survives_a_restart(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with cluster.run_service(max_evaluations_per_member=1000) as service:
+            await evaluate_elements(service, MEMBER, 600)
+            await evaluate_elements(service, MEMBER, 4)  # Within the reservation of 10, so not written.
+        async with cluster.run_service(max_evaluations_per_member=1000) as service:
+            with pytest.raises(QuotaExceededError, match="'library' has used 610 of its 1000"):
+                await evaluate_elements(service, MEMBER, 397)
+            await evaluate_elements(service, MEMBER, 390)
+            await evaluate_elements(service, OTHER_MEMBER, 397)
+            assert service.get_metrics()["quota_refusals_total"] == 1
+
+    asyncio.run(run_scenario())
+
+
+def test_processes_of_one_node_divide_its_quota(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        processes = cluster.topology.processes
+        processes["key-2"] = msgspec.structs.replace(processes["key-2"], node="key-1")
+        service = cluster.create_service(max_evaluations_per_member=100)
+        with pytest.raises(QuotaExceededError, match="of its 50 evaluations"):
+            await evaluate_elements(service, MEMBER, 51)
+
+    asyncio.run(run_scenario())
+
+
+def test_nothing_is_evaluated_or_charged_while_the_disk_is_full(tmp_path, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def run_scenario():
+        async with KeyCluster(tmp_path).run_service(max_evaluations_per_member=10) as service:
+            with monkeypatch.context() as patch:
+                patch.setattr(Disk, "write_at", fail_write)
+                with pytest.raises(RequestRefusedError, match="No space left"):
+                    await evaluate_elements(service, MEMBER, 10)
+            assert service.get_metrics()["evaluations_total"] == 0
+            assert len(await evaluate_elements(service, MEMBER, 10)) == 320
+
+    asyncio.run(run_scenario())
+
+
+def test_unreadable_quota_file_is_refused_and_left_untouched(tmp_path):
+    path = tmp_path / QUOTA_FILE_NAME
+    write_checked_file(Disk(), path, {1: 5}, QUOTA_FORMAT_VERSION + 1)
+    with pytest.raises(FormatVersionError):
+        EvaluationQuota(Disk(), path, 0)
+    truncated_content = path.read_bytes()[:-1]
+    path.write_bytes(truncated_content)
+    with pytest.raises(CorruptionError, match="delete it to reset"):
+        EvaluationQuota(Disk(), path, 0)
+    assert path.read_bytes() == truncated_content

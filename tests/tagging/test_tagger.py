@@ -1,0 +1,241 @@
+"""The tagger against real and faulty key service processes."""
+
+import asyncio
+import unicodedata
+
+import msgspec
+import pytest
+
+from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, TagKeyMismatchError
+from bodega.protocol.manifest import TagScheme
+from bodega.tagging import normalization, ristretto255
+from bodega.tagging.keys import compute_digests, generate_tag_key
+from bodega.tagging.oprf import split_batch
+from bodega.tagging.tagger import Tagger, TaggerSettings
+from tests.tagging.key_cluster import KeyCluster, create_texts, wait_until
+
+SMALL_BATCHES = TaggerSettings(min_batch_records=24, max_batch_records=24)
+TEXTS = create_texts(100)
+
+
+def create_handler(tag_key, transform_products=lambda products: products):
+    async def handle_request(peer, request):
+        handle_request.requests.append(request.elements)
+        return transform_products(ristretto255.evaluate_elements(tag_key, request.elements))
+
+    handle_request.requests = []
+    return handle_request
+
+
+def corrupt_one_lane(products):
+    elements = split_batch(products)
+    return b"".join(elements[0] if index % 8 == 5 else element for index, element in enumerate(elements))
+
+
+@pytest.mark.parametrize("scheme", [TagScheme.RISTRETTO255, TagScheme.X25519])
+def test_concurrent_calls_return_the_record_keys_in_order(tmp_path, scheme):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, scheme)
+        special_texts = [b"", b"x" * 100_000, normalization.encode_test_record(), b""]
+        inputs = [TEXTS, special_texts, *(TEXTS[:count] for count in (0, 1, 7, 8, 9, 24, 25))]
+        async with (
+            cluster.run_service("key-1") as first_service,
+            cluster.run_service("key-2") as second_service,
+            cluster.open_tagger(settings=SMALL_BATCHES) as tagger,
+        ):
+            results = await asyncio.gather(*map(tagger.compute_record_keys, inputs))
+            assert results == [cluster.compute_expected_keys(texts) for texts in inputs]
+            assert await tagger.compute_test_tag() == cluster.manifest.tags.test_tag
+            assert all(
+                service.get_metrics()["evaluations_total"] for service in (first_service, second_service)
+            )
+
+    asyncio.run(run_scenario())
+
+
+def test_shared_key_needs_no_key_service(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, TagScheme.SHARED_KEY, process_count=0)
+        async with cluster.open_tagger(worker_count=2) as tagger:
+            assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
+            assert await tagger.compute_test_tag() == cluster.manifest.tags.test_tag
+
+    asyncio.run(run_scenario())
+
+
+def test_wrong_shared_key_is_refused(tmp_path):
+    credentials = KeyCluster(tmp_path, TagScheme.SHARED_KEY).create_credentials()
+    credentials = msgspec.structs.replace(credentials, shared_tag_key=generate_tag_key(TagScheme.SHARED_KEY))
+    with pytest.raises(TagKeyMismatchError, match="shared-key tag key does not match"):
+        Tagger(credentials, None, 0)
+
+
+def test_manifest_with_another_unicode_table_is_refused(tmp_path, monkeypatch):
+    credentials = KeyCluster(tmp_path).create_credentials()
+    monkeypatch.setattr(normalization, "UNICODE_VERSION", "14.0.0")
+    with pytest.raises(TagKeyMismatchError, match="unicode_version"):
+        Tagger(credentials, None, 0)
+
+
+def test_client_that_normalizes_differently_gets_no_record_keys(tmp_path, monkeypatch):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, process_count=1)
+        async with cluster.run_service(), cluster.open_tagger() as tagger:
+            monkeypatch.setattr(normalization, "unicodedata2", unicodedata.ucd_3_2_0)
+            with pytest.raises(TagKeyMismatchError):
+                await tagger.compute_test_tag()
+
+    asyncio.run(run_scenario())
+
+
+def test_key_service_receives_only_fresh_blinded_elements(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, process_count=1)
+        handler = create_handler(cluster.tag_key)
+        async with cluster.serve_handler("key-1", handler), cluster.open_tagger() as tagger:
+            await tagger.compute_record_keys(TEXTS + TEXTS)
+        elements = split_batch(b"".join(handler.requests))
+        digests = split_batch(compute_digests(TEXTS))
+        unblinded_elements = split_batch(ristretto255.blind_inputs(digests, [1] * len(digests)).elements)
+        assert len(set(elements)) == len(elements) == 208
+        assert set(elements).isdisjoint(digests + unblinded_elements)
+
+    asyncio.run(run_scenario())
+
+
+FAULTY_HANDLERS = {
+    "another key": lambda tag_key: create_handler(ristretto255.generate_key()),
+    "one lane": lambda tag_key: create_handler(tag_key, corrupt_one_lane),
+    "identity": lambda tag_key: create_handler(tag_key, lambda products: bytes(len(products))),
+    "truncated": lambda tag_key: create_handler(tag_key, lambda products: products[:-32]),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTY_HANDLERS)
+def test_faulty_replica_is_skipped_once_another_is_correct(tmp_path, fault):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        handler = FAULTY_HANDLERS[fault](cluster.tag_key)
+        async with cluster.serve_handler("key-1", handler), cluster.open_tagger(0, SMALL_BATCHES) as tagger:
+            call = asyncio.create_task(tagger.compute_record_keys(TEXTS[:96]))
+            await wait_until(lambda: "key-1 does not match" in (tagger.wait_reason or ""))
+            async with cluster.run_service("key-2"):
+                assert await call == cluster.compute_expected_keys(TEXTS[:96])
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("fault", FAULTY_HANDLERS)
+def test_error_is_raised_when_every_replica_is_faulty(tmp_path, fault):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with (
+            cluster.serve_handler("key-1", FAULTY_HANDLERS[fault](cluster.tag_key)),
+            cluster.serve_handler("key-2", FAULTY_HANDLERS[fault](cluster.tag_key)),
+            cluster.open_tagger(settings=SMALL_BATCHES) as tagger,
+        ):
+            with pytest.raises(TagKeyMismatchError, match="does not match the tag key"):
+                await tagger.compute_record_keys(TEXTS[:96])
+
+    asyncio.run(run_scenario())
+
+
+def test_outage_is_waited_out_with_a_reason(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with cluster.open_tagger(settings=SMALL_BATCHES) as tagger:
+            for name in ("key-1", "key-2"):
+                call = asyncio.create_task(tagger.compute_record_keys(TEXTS))
+                await wait_until(lambda: "cannot reach key-1" in (tagger.wait_reason or ""))
+                async with cluster.run_service(name):
+                    assert await call == cluster.compute_expected_keys(TEXTS)
+                assert tagger.wait_reason is None
+
+    asyncio.run(run_scenario())
+
+
+def test_unresponsive_replica_gets_no_more_batches(tmp_path):
+    requests = []
+
+    async def ignore_request(peer, request):
+        requests.append(request.elements)
+        await asyncio.Event().wait()
+
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with (
+            cluster.serve_handler("key-1", ignore_request),
+            cluster.run_service("key-2"),
+            cluster.open_tagger(settings=SMALL_BATCHES) as tagger,
+        ):
+            while not requests:
+                assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
+            requests.clear()
+            while not requests:
+                await tagger.compute_record_keys(TEXTS)
+            await tagger.compute_record_keys(TEXTS)
+            assert set(requests) == {b""}
+
+    asyncio.run(run_scenario())
+
+
+def test_slow_replica_that_answers_probes_gets_each_batch_once(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, process_count=1)
+        handler = create_handler(cluster.tag_key)
+
+        async def answer_after_probe(peer, request):
+            products = await handler(peer, request)
+            await wait_until(lambda: b"" in handler.requests)
+            return products
+
+        async with cluster.serve_handler("key-1", answer_after_probe), cluster.open_tagger() as tagger:
+            assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
+        assert sum(map(bool, handler.requests)) == 1
+
+    asyncio.run(run_scenario())
+
+
+def test_refusals_of_a_full_queue_are_retried(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, process_count=1)
+        service = cluster.create_service(busy_queue_elements=32)
+        [handler] = service.get_handlers().values()
+        async with cluster.serve_handler("key-1", handler), cluster.open_tagger(0, SMALL_BATCHES) as tagger:
+            call = asyncio.create_task(tagger.compute_record_keys(TEXTS))
+            await wait_until(lambda: service.get_metrics()["queue_refusals_total"])
+            task = asyncio.create_task(service.run())
+            assert await call == cluster.compute_expected_keys(TEXTS)
+            task.cancel()
+
+    asyncio.run(run_scenario())
+
+
+def test_quota_error_is_raised_only_when_every_replica_is_exhausted(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path)
+        async with (
+            cluster.run_service("key-1", max_evaluations_per_member=108),
+            cluster.run_service("key-2", max_evaluations_per_member=216),
+            cluster.open_tagger() as tagger,
+        ):
+            for _ in range(3):
+                assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
+            with pytest.raises(QuotaExceededError, match="max_evaluations_per_member"):
+                await tagger.compute_record_keys(TEXTS)
+
+    asyncio.run(run_scenario())
+
+
+def test_revoked_member_gets_an_error_after_an_outage(tmp_path):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, process_count=1)
+        async with cluster.open_tagger() as tagger:
+            call = asyncio.create_task(tagger.compute_record_keys(TEXTS))
+            await wait_until(lambda: tagger.wait_reason)
+            async with cluster.serve_handler("key-1", create_handler(cluster.tag_key)) as server:
+                server.revoke_members([1])
+                with pytest.raises(AccessDeniedError, match="revoked"):
+                    await call
+
+    asyncio.run(run_scenario())
