@@ -1,0 +1,89 @@
+import asyncio
+
+import pytest
+
+from bodega.node.admission import Admission, AdmissionSettings
+from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.shard_messages import ClaimTags, RegisterTags, WaitUntilSaved
+from tests.shard.shard_harness import create_member, run_ready_tasks
+
+CLAIM = ClaimTags(0, 1, bytes(160))
+REGISTRATION = RegisterTags(0, bytes(160))
+
+
+class BlockedServer:
+    """Records the order in which requests start, and finishes them on demand."""
+
+    def __init__(self, **settings):
+        self.admission = Admission(AdmissionSettings(request_cost=0, **settings))
+        self.started_members = []
+        self._completions = asyncio.Semaphore(0)
+
+    async def start_request(self, member_number, request):
+        async def handle_request(peer, _):
+            self.started_members.append(peer.member_number)
+            await self._completions.acquire()
+
+        task = asyncio.create_task(
+            self.admission.run_request(create_member(member_number), request, handle_request)
+        )
+        await run_ready_tasks()
+        return task
+
+    async def finish_requests(self, request_count):
+        for _ in range(request_count):
+            self._completions.release()
+            await run_ready_tasks()
+
+
+def test_members_take_turns():
+    async def scenario():
+        server = BlockedServer(max_running_bulk_cost=10)
+        tasks = [await server.start_request(member, REGISTRATION) for member in (1, 1, 1, 1, 2, 2, 3)]
+        await server.finish_requests(len(tasks))
+        assert server.started_members == [1, 1, 2, 3, 1, 2, 1]
+        assert server.admission.get_metrics()["bulk_lane_running_cost"] == 0
+
+    asyncio.run(scenario())
+
+
+def test_claims_and_long_polls_pass_queued_registrations():
+    async def scenario():
+        server = BlockedServer(max_running_bulk_cost_during_claims=10, claim_activity_seconds=1000.0)
+        requests = [CLAIM, REGISTRATION, REGISTRATION, CLAIM, WaitUntilSaved(0, 1, 1.0)]
+        tasks = [await server.start_request(member, request) for member, request in enumerate(requests)]
+        assert server.started_members == [0, 1, 3, 4]
+        await server.finish_requests(len(tasks))
+        assert all(task.done() for task in tasks)
+
+    asyncio.run(scenario())
+
+
+def test_full_queue_refuses_the_member_that_filled_it():
+    async def scenario():
+        server = BlockedServer(max_running_claim_cost=10, max_queued_cost=40)
+        tasks = [await server.start_request(member, CLAIM) for member in (1, 1, 1, 1, 2)]
+        with pytest.raises(RequestRefusedError, match="claim queue is full") as refusal:
+            await tasks[3]
+        assert refusal.value.retry_after_seconds > 0
+        await server.finish_requests(4)
+        assert server.started_members == [1, 1, 2, 1]
+
+    asyncio.run(scenario())
+
+
+def test_cancelled_requests_return_their_capacity():
+    async def scenario():
+        server = BlockedServer(max_running_claim_cost=10)
+        tasks = [await server.start_request(member, CLAIM) for member in (1, 2, 3, 4)]
+        tasks[1].cancel()  # While queued.
+        tasks[0].cancel()  # While running.
+        await asyncio.sleep(0)
+        tasks[2].cancel()  # Admitted, but not yet started.
+        await run_ready_tasks()
+        assert server.started_members == [1, 4]
+        await server.finish_requests(1)
+        metrics = server.admission.get_metrics()
+        assert metrics["claim_lane_running_cost"] == metrics["claim_lane_queued_cost"] == 0
+
+    asyncio.run(scenario())

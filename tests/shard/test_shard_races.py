@@ -1,0 +1,274 @@
+"""Fixed scenarios for the races and refusals of the claim path."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from bodega.protocol import limits
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    CorruptionError,
+    FormatVersionError,
+    InputError,
+    InvariantError,
+    NotLeaderError,
+    OutcomeUnknownError,
+    RequestRefusedError,
+    SessionExpiredError,
+)
+from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionOpened, UpdateAccepted
+from bodega.protocol.receipts import sign_claims
+from bodega.protocol.shard_messages import ClaimTags, Sharing, TagState
+from bodega.runtime.checked_file import write_checked_file
+from bodega.shard.state import ApplyEvents, encode_command
+from bodega.shard.storage import CHECKPOINT_FILE_NAME, FORMAT_VERSION
+from tests.shard.shard_harness import RECEIPT_KEY, create_tags, run_ready_tasks, run_scenario, wait_until
+
+WON, CONTESTED, DONE, UNCLAIMED = TagState.WON, TagState.CONTESTED, TagState.DONE, TagState.UNCLAIMED
+
+
+def test_no_reply_reflects_an_uncommitted_grant(tmp_path):
+    async def scenario(harness):
+        first, second = await harness.open_session(), await harness.open_session(2)
+        harness.leadership.is_paused = True
+        calls = [
+            asyncio.create_task(harness.claim_tags(session, [1, 2])) for session in (first, first, second)
+        ]
+        lookup = asyncio.create_task(harness.lookup_tags([1, 3]))
+        await run_ready_tasks()
+        assert not any(call.done() for call in [*calls, lookup])
+        log_length = len(harness.log)
+        harness.leadership.resume_commits()
+        winner, retry, loser = await asyncio.gather(*calls)
+        assert len(harness.log) == log_length + 1
+        assert winner == retry
+        assert (winner.states, winner.offsets) == ([WON, WON], [0, 1])
+        assert winner.receipt.mac == sign_claims(RECEIPT_KEY, first, 0, 2)
+        assert (loser.states, loser.claim_ids) == ([CONTESTED, CONTESTED], [log_length + 1] * 2)
+        assert await lookup == [CONTESTED, UNCLAIMED]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_grant_that_was_lost_with_the_term_is_forgotten(tmp_path):
+    async def scenario(harness):
+        first, second = await harness.open_session(), await harness.open_session(2)
+        harness.leadership.is_paused = True
+        call = asyncio.create_task(harness.claim_tags(first, [1]))
+        await run_ready_tasks()
+        await harness.end_term()
+        with pytest.raises(OutcomeUnknownError):
+            await call
+        with pytest.raises(NotLeaderError):
+            await harness.claim_tags(second, [1])
+        await harness.start_term()
+        assert (await harness.claim_tags(second, [1])).states == [WON]
+        assert (await harness.claim_tags(first, [2])).offsets == [0]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_nothing_is_granted_behind_an_uncommitted_expiry(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        harness.leadership.is_paused = True
+        harness.ledger.append_event(SessionExpired(session))
+        await wait_until(lambda: harness.leadership.pending)
+        call = asyncio.create_task(harness.claim_tags(session, [1]))
+        await run_ready_tasks()
+        assert not call.done()
+        harness.leadership.resume_commits()
+        with pytest.raises(SessionExpiredError):
+            await call
+        assert await harness.lookup_tags([1]) == [UNCLAIMED]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_takeover_survives_the_purge_of_the_released_claim(tmp_path):
+    async def scenario(harness):
+        first, second = await harness.open_session(), await harness.open_session(2)
+        for number in range(200):
+            await harness.claim_tags(first, [number])
+        await harness.expire_session(first)
+        claim_table = harness.leader._leader.claim_table
+        assert (await harness.claim_tags(second, [199, 198])).states == [WON, WON]
+        assert claim_table.released_claims
+        await wait_until(lambda: not claim_table.released_claims)
+        assert await harness.lookup_tags([0, 197, 198, 199]) == [UNCLAIMED, UNCLAIMED, CONTESTED, CONTESTED]
+
+    run_scenario(tmp_path, scenario, slice_tag_count=1)
+
+
+def test_claim_waits_for_a_session_that_the_feed_has_not_delivered(tmp_path):
+    async def scenario(harness):
+        call = asyncio.create_task(harness.claim_tags(1, [1]))
+        await run_ready_tasks()
+        harness.ledger.append_event(SessionOpened(1, 1))
+        assert (await call).states == [WON]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_unknown_session_is_refused_and_not_reported_expired(tmp_path):
+    async def scenario(harness):
+        await wait_until(lambda: harness.leader._leader.is_ready)
+        with pytest.raises(RequestRefusedError, match="before session 7 opened"):
+            await harness.claim_tags(7, [1])
+
+    run_scenario(tmp_path, scenario, readiness_timeout_seconds=0.01)
+
+
+@pytest.mark.parametrize(
+    ("tags", "member_number", "error_type", "message"),
+    [
+        (create_tags([1]), 2, AccessDeniedError, "another member"),
+        (create_tags([1]) + b"\xff" * 16, 1, InputError, "index 1 does not belong to shard 0"),
+        (create_tags([1]) + b"x", 1, InputError, "not a multiple of 16"),
+        (create_tags(range(limits.MAX_CLAIM_TAGS + 1)), 1, InputError, "exceeds the limit"),
+    ],
+    ids=["foreign session", "foreign tag", "truncated tag", "too many tags"],
+)
+def test_invalid_claim_changes_nothing(tmp_path, tags, member_number, error_type, message):
+    async def scenario(harness):
+        session = await harness.open_session()
+        with pytest.raises(error_type, match=message):
+            await harness.send_request(ClaimTags(0, session, tags), member_number)
+        assert await harness.lookup_tags([1]) == [UNCLAIMED]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_largest_claim_gets_distinct_offsets(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        for _ in range(2):
+            result = await harness.claim_tags(session, range(limits.MAX_CLAIM_TAGS))
+            assert result.offsets == list(range(limits.MAX_CLAIM_TAGS))
+            await harness.change_leader()
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_quota_refuses_only_new_grants_of_that_member(tmp_path):
+    async def scenario(harness):
+        session, other = await harness.open_session(), await harness.open_session(2)
+        await harness.claim_tags(session, range(100))
+        await harness.change_leader()
+        with pytest.raises(RequestRefusedError, match="max_open_tags_per_member"):
+            await harness.claim_tags(session, [100, 101])
+        assert (await harness.claim_tags(session, [5])).offsets == [5]
+        assert (await harness.claim_tags(other, [100])).states == [WON]
+        await harness.accept_update(session, (0, 100))
+        assert (await harness.claim_tags(session, [101])).offsets == [100]
+
+    run_scenario(tmp_path, scenario, max_open_tags_per_member=100)
+
+
+def test_low_disk_space_refuses_new_work_but_saves_updates(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        await harness.claim_tags(session, [1])
+        harness.disk.free_bytes = 1000
+        await harness.change_leader()
+        with pytest.raises(RequestRefusedError, match="low on disk space: 1000 bytes"):
+            await harness.claim_tags(session, [2])
+        with pytest.raises(RequestRefusedError, match="low on disk space"):
+            await harness.register_tags(1, [2])
+        await harness.accept_update(session, (0, 1))
+        assert await harness.lookup_tags([1, 2]) == [DONE, UNCLAIMED]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_registration_writes_only_changes(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        await harness.claim_tags(session, [3])
+        await harness.accept_update(session, (0, 1))
+        assert await harness.register_tags(1, [1, 2, 3]) == [Sharing.UNIQUE, Sharing.UNIQUE, Sharing.DONE]
+        assert await harness.register_tags(2, [2]) == [Sharing.SHARED]
+        await harness.replicas[1].save_checkpoint()
+        await harness.change_leader()
+        log_length = len(harness.log)
+        assert await harness.register_tags(1, [1, 2, 3]) == [Sharing.UNIQUE, Sharing.SHARED, Sharing.DONE]
+        assert await harness.register_tags(3, [2, 3]) == [Sharing.SHARED, Sharing.DONE]
+        assert len(harness.log) == log_length
+        assert (
+            await harness.replicas[0].compute_state_digest()
+            == await harness.replicas[1].compute_state_digest()
+        )
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_long_session_keeps_only_its_open_claims(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        await harness.claim_tags(session, [0])
+        for number in range(1, 50):
+            await harness.claim_tags(session, [number])
+            await harness.accept_update(session, (number, number + 1))
+        assert harness.leader.get_metrics()["open_claim_count"] == 1
+        assert len(harness.leader._leader.claim_table.get_session_tail(session).first_offsets) == 1
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_update_of_offsets_that_are_not_open_stops_the_replica(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        await harness.claim_tags(session, range(4))
+        await harness.accept_update(session, (0, 2))
+        event = UpdateAccepted(session, 2, np.array([1, 3], "<u4").tobytes())
+        with pytest.raises(InvariantError, match="only 1 of them are open"):
+            harness.replicas[1].apply_command(100, encode_command(ApplyEvents(EventBatch(100, [event]))))
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_checkpoint_waits_for_the_size_of_the_open_claims(tmp_path):
+    async def scenario(harness):
+        await harness.claim_tags(await harness.open_session(), range(1000))
+        assert [harness.leader.is_checkpoint_due(count) for count in (99, 100)] == [False, True]
+        assert await harness.leader.save_checkpoint() == len(harness.log)
+        assert [harness.leader.is_checkpoint_due(count) for count in (15_999, 16_000)] == [False, True]
+
+    run_scenario(tmp_path, scenario, checkpoint_log_bytes=100)
+
+
+def test_damaged_or_newer_checkpoint_is_refused_and_left_untouched(tmp_path):
+    async def scenario(harness):
+        (tmp_path / "third").mkdir()
+        path = tmp_path / "third" / CHECKPOINT_FILE_NAME
+        write_checked_file(harness.disk, path, {}, FORMAT_VERSION + 1)
+        content = path.read_bytes()
+        with pytest.raises(FormatVersionError):
+            await harness.open_replica("third")
+        assert path.read_bytes() == content
+        path.write_bytes(content[:-1])
+        with pytest.raises(CorruptionError):
+            await harness.open_replica("third")
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_stale_feed_resigns_and_recovers(tmp_path):
+    async def scenario(harness):
+        harness.ledger.is_reachable = False
+        await wait_until(lambda: harness.leadership.resignation_count >= 2)
+        harness.ledger.is_reachable = True
+        assert (await harness.claim_tags(await harness.open_session(), [1])).states == [WON]
+
+    run_scenario(tmp_path, scenario, feed_wait_seconds=0.01, min_stale_feed_seconds=0.02)
+
+
+def test_position_without_events_is_committed_once(tmp_path):
+    async def scenario(harness):
+        harness.ledger.append_event(None)
+        await harness.wait_until_saved()
+        await asyncio.sleep(0.1)
+        assert len(harness.log) == 1
+
+    run_scenario(tmp_path, scenario, feed_wait_seconds=0.005, position_commit_seconds=0.01)
