@@ -18,6 +18,9 @@ _COMMANDS = {
     "key": "bodega.cli.key:manage_keys",
     "model": "bodega.cli.model:manage_models",
     "train": "bodega.cli.train:train_records",
+    "simulate": "bodega.cli.simulate:run_simulation",
+    "workload": "bodega.cli.simulate:write_workload",
+    "check": "bodega.cli.simulate:check_history_file",
 }
 
 

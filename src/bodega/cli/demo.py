@@ -1,0 +1,76 @@
+"""The demo command and its live progress view."""
+
+import asyncio
+import tempfile
+from pathlib import Path
+
+import click
+from rich.console import Console, Group, RenderableType
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.spinner import Spinner
+from rich.text import Text
+
+from bodega.cli.options import PATH, enable_progress_log, json_option
+from bodega.cli.simulate import interrupt_on_termination, report_summary
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.texts import iter_texts
+from bodega.cluster.initialize import ClusterOptions
+from bodega.simulation.demo import generate_demo_corpus, write_demo_workload
+from bodega.simulation.processes.runner import ScheduleRunner
+from bodega.simulation.processes.simulate import simulate_workload
+
+_VISIBLE_EVENT_COUNT = 8
+
+
+@click.command()
+@click.argument("files", metavar="[FILE]...", nargs=-1, type=PATH)
+@click.option(
+    "--text-field", default="text", show_default=True, help="The field or column that has the text."
+)
+@json_option
+def run_demo(files: tuple[Path, ...], text_field: str, as_json: bool) -> None:
+    """Run the main job on a temporary cluster, one client per FILE, kill processes, and check the model."""
+    interrupt_on_termination()
+    options = SourceOptions(text_field=text_field)
+    client_texts = [list(iter_texts([path], options)) for path in files] or generate_demo_corpus()
+    view = _ProgressView(len(set().union(*client_texts)))
+    console = Console(stderr=True)
+    console.print(f"Starting 3 servers, a key service and {len(client_texts)} clients.", highlight=False)
+    if not console.is_terminal:
+        enable_progress_log()
+    with tempfile.TemporaryDirectory(prefix="bodega-demo-") as name, Live(view, console=console):
+        write_demo_workload(Path(name), client_texts)
+        summary = asyncio.run(
+            simulate_workload(Path(name), Path(name) / "output", ClusterOptions(), view.set_runner)
+        )
+    report_summary(summary, as_json)
+
+
+class _ProgressView:
+    def __init__(self, distinct_record_count: int) -> None:
+        self._distinct_record_count = distinct_record_count
+        self._spinner = Spinner("dots", "starting the cluster; the first run also compiles its kernels")
+        self._runner: ScheduleRunner | None = None
+
+    def set_runner(self, runner: ScheduleRunner) -> None:
+        self._runner = runner
+
+    def __rich__(self) -> RenderableType:
+        if self._runner is None or (status := self._runner.status) is None:
+            return self._spinner
+        done_count = status.done_tag_count or 0
+        running_nodes = {process.node for process in status.processes if process.pid is not None}
+        servers = Text("servers: ")
+        for name in self._runner.schedule.get_server_names():
+            is_up = name in running_nodes
+            servers.append(f"{name} {'up' if is_up else 'down'}  ", style="green" if is_up else "red")
+        return Group(
+            ProgressBar(total=self._distinct_record_count, completed=done_count, width=60),
+            Text(f"\n{done_count:,} of {self._distinct_record_count:,} distinct records done"),
+            Text(
+                f"{status.accepted_update_count or 0:,} updates accepted, {status.session_count or 0} sessions open"
+            ),
+            servers,
+            Text("\n".join(self._runner.event_log[-_VISIBLE_EVENT_COUNT:]), style="dim"),
+        )

@@ -1,0 +1,1 @@
+"""Runs a workload on real processes, injects its faults and checks the result."""
