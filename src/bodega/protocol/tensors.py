@@ -109,7 +109,8 @@ def validate_update(schema: Mapping[str, TensorSpec], data: TensorBuffer) -> Non
             )
         if entry.dtype != spec.dtype:
             raise InputError(
-                f"tensor {name!r} of the update has dtype {entry.dtype}, but the model's has dtype {spec.dtype}"
+                f"tensor {name!r} of the update has dtype {entry.dtype}, "
+                f"but the model's has dtype {spec.dtype}"
             )
         if entry.dtype in FLOAT_DTYPE_NAMES and not _is_finite(_view_tensor(data, data_start, name, entry)):
             raise InputError(

@@ -104,15 +104,15 @@ class _Upload:
                         warning_time = loop.time()
                         logger.warning("still uploading %s: %s", self._blob_name, self._last_error)
         except BaseException:
-            _cancel_all(senders.values())
+            cancel_futures(senders.values())
             raise
         self._has_majority = True
         if all(sender.done() for sender in senders.values()):
-            _cancel_all(senders.values())
+            cancel_futures(senders.values())
         else:
             timeout_seconds = max(_MIN_STRAGGLER_SECONDS, loop.time() - start_time)
             task = self._router.start_background_task(self._await_stragglers(senders, timeout_seconds))
-            task.add_done_callback(lambda _: _cancel_all(senders.values()))
+            task.add_done_callback(lambda _: cancel_futures(senders.values()))
         return UploadedBlob(self._digest, receipts)
 
     async def _await_stragglers(
@@ -165,7 +165,7 @@ class _Upload:
                 offset = max(offset, progress.next_offset)
                 window_chunks = _WINDOW_CHUNKS
         finally:
-            _cancel_all(call for _, call in calls)
+            cancel_futures(call for _, call in calls)
 
 
 class BlobReader:
@@ -221,7 +221,7 @@ class BlobReader:
                     reads.append(asyncio.create_task(self._read_chunk(key, offsets.popleft(), sources)))
                 yield await reads.popleft()
         finally:
-            _cancel_all(reads)
+            cancel_futures(reads)
 
     async def _read_chunk(self, key: BlobKey, offset: int, sources: list[str]) -> BlobChunk:
         """`sources` holds the store that served the previous chunk, which is asked first."""
@@ -296,7 +296,7 @@ class BlobReader:
         finally:
             for store, _, _ in calls.values():
                 self._avoidance_deadlines[store] = loop.time() + _AVOIDANCE_SECONDS
-            _cancel_all(calls)
+            cancel_futures(calls)
 
 
 def _adapt_timeout(timeout_seconds: float, start_time: float, byte_count: int) -> float:
@@ -307,7 +307,7 @@ def _adapt_timeout(timeout_seconds: float, start_time: float, byte_count: int) -
     return min(2 * timeout_seconds, max(CALL_TIMEOUT_SECONDS, size_fraction * _MAX_CALL_TIMEOUT_SECONDS))
 
 
-def _cancel_all(futures: Iterable[asyncio.Future[Any]]) -> None:
+def cancel_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
     for future in futures:
         if not future.cancel() and not future.cancelled():
             future.exception()  # Marks it as retrieved.

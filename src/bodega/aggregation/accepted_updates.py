@@ -1,0 +1,52 @@
+"""Reading the ledger's list of accepted updates, and sizing batches of their blobs."""
+
+from collections.abc import Mapping
+
+from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
+from bodega.protocol.errors import InvariantError
+from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates, ModelVersion
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES, BlobKey
+from bodega.protocol.tensors import count_tensor_bytes
+from bodega.transport.router import Router
+
+LIST_PAGE_UPDATES = 4096
+
+_HEADER_BYTES_PER_TENSOR = 128
+_MAX_BATCHED_UPDATE_BYTES = 2**18
+
+
+def get_update_key(update: AcceptedUpdate) -> BlobKey:
+    return format_update_blob_name(update.session_id, update.update_id), update.digest
+
+
+def get_model_key(model: ModelVersion) -> BlobKey:
+    return format_model_blob_name(model.version, model.digest), model.digest
+
+
+def estimate_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
+    return count_tensor_bytes(schema) + _HEADER_BYTES_PER_TENSOR * (len(schema) + 1) + sum(map(len, schema))
+
+
+def compute_batch_size(update_byte_count: int) -> int:
+    """Return how many updates to fetch with one ReadBlobs, or 1 if they are too large for it."""
+    if update_byte_count > _MAX_BATCHED_UPDATE_BYTES:
+        return 1
+    return min(MAX_BATCH_BLOBS, MAX_BATCH_BYTES // update_byte_count)
+
+
+async def list_updates(
+    router: Router, after_update_number: int, max_count: int, wait_seconds: float = 0.0
+) -> list[AcceptedUpdate]:
+    """Return up to `max_count` consecutive updates, waiting up to `wait_seconds` for the first."""
+    updates: list[AcceptedUpdate] = []
+    while (page_size := min(LIST_PAGE_UPDATES, max_count - len(updates))) > 0:
+        last_number = after_update_number + len(updates)
+        page = await router.call_leader(ListUpdates(last_number, page_size, 0.0 if updates else wait_seconds))
+        for expected_number, update in enumerate(page, last_number + 1):
+            if update.update_number != expected_number:
+                raise InvariantError(f"the ledger listed {update.update_number=}, expected {expected_number}")
+        updates += page
+        if len(page) < page_size:
+            break
+    return updates

@@ -1,0 +1,123 @@
+"""The store's on-disk record. The functions that touch files block.
+
+A file is a sequence of records: many in a log segment, one for a blob of several chunks. A record is
+the metadata's length (uint32) and XXH3-64, the MessagePack metadata, padding to a multiple of 8
+bytes, then the blob. The file `format` in the data directory holds the format version.
+"""
+
+import errno
+import os
+import struct
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.store_messages import BlobKey
+
+STORE_FORMAT_VERSION = 1
+CHECKSUM_BYTES = 8
+
+_HEADER = struct.Struct("<IQ")
+_MAX_METADATA_BYTES = 2**24
+_MAX_READ_GAP_BYTES = 2**16
+
+
+class BlobInfo(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    name: str
+    digest: bytes
+    byte_count: int
+    session_id: int | None  # None for a model.
+    member_number: int
+    # Collection had passed this update number when the record was written. Deletions are not logged,
+    # so after a restart it resumes from the lowest of these.
+    collected_update_number: int
+
+    @property
+    def key(self) -> BlobKey:
+        return self.name, self.digest
+
+
+class StoredBlob(msgspec.Struct, gc=False, eq=False):
+    info: BlobInfo
+    checksums: bytes  # XXH3-64 of each chunk.
+    path: Path
+    data_offset: int
+    last_use_time: float | None = None  # Of a superseded model.
+
+
+_encode_metadata = msgspec.msgpack.Encoder().encode
+_decode_metadata = msgspec.msgpack.Decoder(tuple[BlobInfo, bytes]).decode
+compute_checksum = xxhash.xxh3_64_digest
+
+
+def encode_record_prefix(info: BlobInfo, checksums: bytes) -> bytes:
+    """Return the part of a record that precedes the blob."""
+    metadata = _encode_metadata((info, checksums))
+    prefix = _HEADER.pack(len(metadata), xxhash.xxh3_64_intdigest(metadata)) + metadata
+    return prefix + bytes(-len(prefix) % 8)
+
+
+def scan_records(path: Path) -> Iterator[StoredBlob]:
+    """Yield intact records up to the first damaged header. Blobs of several chunks are not verified."""
+    with path.open("rb") as file:
+        file_size = os.fstat(file.fileno()).st_size
+        while len(header := file.read(_HEADER.size)) == _HEADER.size:
+            metadata_length, metadata_checksum = _HEADER.unpack(header)
+            metadata = file.read(min(metadata_length, _MAX_METADATA_BYTES))
+            if xxhash.xxh3_64_intdigest(metadata) != metadata_checksum:
+                return
+            info, checksums = _decode_metadata(metadata)
+            data_offset = file.seek(-(_HEADER.size + metadata_length) % 8, os.SEEK_CUR)
+            if data_offset + info.byte_count > file_size:
+                return
+            if len(checksums) > CHECKSUM_BYTES or compute_checksum(file.read(info.byte_count)) == checksums:
+                yield StoredBlob(info, checksums, path, data_offset)
+            file.seek(data_offset + info.byte_count)
+
+
+def read_chunk(blob: StoredBlob, offset: int) -> bytes | None:
+    """Return the chunk at `offset`, or None if it is missing or corrupt."""
+    byte_count = min(MAX_BLOB_CHUNK_BYTES, blob.info.byte_count - offset)
+    data = _read_range(blob.path, blob.data_offset + offset, byte_count)
+    start = offset // MAX_BLOB_CHUNK_BYTES * CHECKSUM_BYTES
+    return data if compute_checksum(data) == blob.checksums[start : start + CHECKSUM_BYTES] else None
+
+
+def read_small_blobs(blobs: Sequence[StoredBlob]) -> dict[BlobKey, bytes]:
+    """Return the intact ones of single-chunk blobs. Neighbouring records share one read."""
+    spans: list[list[StoredBlob]] = []
+    end_offset = 0
+    for blob in sorted(blobs, key=lambda blob: (blob.path.name, blob.data_offset)):
+        if (
+            not spans
+            or blob.path is not spans[-1][0].path
+            or blob.data_offset > end_offset + _MAX_READ_GAP_BYTES
+        ):
+            spans.append([])
+        spans[-1].append(blob)
+        end_offset = blob.data_offset + blob.info.byte_count
+    intact_blobs = {}
+    for span in spans:
+        start_offset = span[0].data_offset
+        end_offset = span[-1].data_offset + span[-1].info.byte_count
+        span_data = _read_range(span[0].path, start_offset, end_offset - start_offset)
+        for blob in span:
+            start = blob.data_offset - start_offset
+            data = span_data[start : start + blob.info.byte_count]
+            if compute_checksum(data) == blob.checksums:
+                intact_blobs[blob.info.key] = data
+    return intact_blobs
+
+
+def _read_range(path: Path, offset: int, byte_count: int) -> bytes:
+    """Return no bytes for a lost file or sector. Other errors, such as EMFILE, say nothing of the copy."""
+    try:
+        with path.open("rb", buffering=0) as file:
+            return os.pread(file.fileno(), byte_count, offset)
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.EIO):
+            return b""
+        raise

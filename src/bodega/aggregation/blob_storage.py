@@ -1,0 +1,253 @@
+"""A store's local blobs: durable writes, verified reads, space reclamation and the scrub."""
+
+import asyncio
+import errno
+import hashlib
+import logging
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import msgspec
+
+from bodega.aggregation import blob_format
+from bodega.aggregation.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
+from bodega.aggregation.blob_index import BlobIndex
+from bodega.aggregation.blob_log import SEGMENT_SUFFIX, BlobLog
+from bodega.aggregation.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
+from bodega.aggregation.settings import StoreSettings
+from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
+from bodega.protocol.tensors import read_schema, validate_update
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+_COMPACTION_LIVE_FRACTION = 0.25
+
+
+class BlobStorage:
+    def __init__(
+        self, data_directory: Path, disk: Disk, schema: dict[str, TensorSpec], settings: StoreSettings
+    ) -> None:
+        self.index = BlobIndex()
+        self.partial_uploads: dict[tuple[BlobKey, int], PartialUpload] = {}  # By key and size.
+        self.free_byte_count = 0  # Less what admitted uploads will still write.
+        self.corrupt_blob_count = 0
+        self._directory = data_directory / "blobs"
+        self._disk = disk
+        self._schema = schema
+        self._settings = settings
+        self.log = BlobLog(self._directory, disk, self.index, settings)
+
+    async def load_files(self) -> None:
+        for path, blobs in (await asyncio.to_thread(self._scan_directory)).items():
+            self.index.add_file(path)
+            for blob in blobs:
+                self.index.add_blob(blob)
+        self._measure_free_space()
+
+    async def write_chunk(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> int:
+        """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable."""
+        try:
+            if info.byte_count > MAX_BLOB_CHUNK_BYTES:
+                return await self._write_large_chunk(info, offset, data, min_free_bytes)
+            check_digest(info, hashlib.sha256(data).digest())
+            self._validate_blob(info, data)
+            self._reserve_space(info, min_free_bytes)
+            await self.log.append_blob(info, data)
+        except OSError as error:
+            raise RequestRefusedError(
+                f"the update store cannot write {info.name}: {error.strerror}", retry_after_seconds=1.0
+            ) from error
+        return info.byte_count
+
+    async def read_chunk(self, blob: StoredBlob, offset: int) -> bytes | None:
+        """Return None, and drop the copy, if it is corrupt."""
+        data = await asyncio.get_running_loop().run_in_executor(None, blob_format.read_chunk, blob, offset)
+        if data is None:
+            self._drop_corrupt_blob(blob)
+        return data
+
+    async def read_small_blobs(self, keys: Iterable[BlobKey]) -> dict[BlobKey, bytes]:
+        """Return the intact single-chunk blobs among `keys`, up to MAX_BATCH_BYTES."""
+        blobs = []
+        byte_count = 0
+        for key in keys:
+            blob = self.index.blobs.get(key)
+            if blob is not None and blob.info.byte_count <= MAX_BLOB_CHUNK_BYTES:
+                byte_count += blob.info.byte_count
+                if byte_count > MAX_BATCH_BYTES:
+                    break
+                blobs.append(blob)
+        intact_blobs = await asyncio.to_thread(blob_format.read_small_blobs, blobs)
+        if len(intact_blobs) < len(blobs):
+            for blob in blobs:
+                if blob.info.key not in intact_blobs:
+                    self._drop_corrupt_blob(blob)
+        return intact_blobs
+
+    async def verify_blob(self, blob: StoredBlob, delay_seconds: float = 0.0) -> bool:
+        """Read every chunk, pausing `delay_seconds` after each. Return whether the copy is intact."""
+        for offset in range(0, blob.info.byte_count, MAX_BLOB_CHUNK_BYTES):
+            if await self.read_chunk(blob, offset) is None:
+                return False
+            await asyncio.sleep(delay_seconds)
+        return blob.info.key in self.index.blobs
+
+    async def discard_partial_uploads(self, predicate: Callable[[PartialUpload], bool]) -> None:
+        for upload in list(self.partial_uploads.values()):
+            if not upload.lock.locked() and predicate(upload):
+                await self._discard_upload(upload)
+
+    async def reclaim_space(self, collected_update_number: int) -> None:
+        """Delete files without blobs, and move the blobs out of the sparsest old segment."""
+        sealed_files = {
+            path: blobs for path, blobs in self.index.file_blobs.items() if path is not self.log.active_path
+        }
+        for path, blobs in sealed_files.items():
+            if not blobs:
+                await asyncio.to_thread(path.unlink, missing_ok=True)
+                del self.index.file_blobs[path]
+        self._measure_free_space()
+        # Most blobs are deleted within seconds, so the newest segments empty without being copied.
+        segments = [path for path, blobs in sealed_files.items() if blobs and path.suffix == SEGMENT_SUFFIX]
+        if len(segments) > 2:
+            path = min(segments[:-2], key=lambda path: len(sealed_files[path]))
+            live_byte_count = sum(blob.info.byte_count for blob in sealed_files[path].values())
+            if live_byte_count < _COMPACTION_LIVE_FRACTION * self._settings.segment_bytes:
+                await self._move_blobs(list(sealed_files[path].values()), collected_update_number)
+
+    async def run_scrub(self) -> None:
+        while True:
+            try:
+                await self._scrub_files()
+            except OSError as error:
+                logger.warning("the scrub was interrupted: %s", error)
+            await asyncio.sleep(self._settings.scrub_interval_seconds)
+
+    async def _scrub_files(self) -> None:
+        seconds_per_byte = 1 / self._settings.scrub_bytes_per_second
+        for path, blobs in list(self.index.file_blobs.items()):
+            if path.suffix == BLOB_SUFFIX:
+                for blob in list(blobs.values()):
+                    await self.verify_blob(blob, MAX_BLOB_CHUNK_BYTES * seconds_per_byte)
+                continue
+            keys = list(blobs)
+            while keys:
+                intact_blobs = await self.read_small_blobs(keys)
+                await asyncio.sleep(sum(map(len, intact_blobs.values())) * seconds_per_byte)
+                keys = [key for key in keys if key in blobs and key not in intact_blobs]
+
+    async def _move_blobs(self, blobs: list[StoredBlob], collected_update_number: int) -> None:
+        contents = await self.read_small_blobs(blob.info.key for blob in blobs)
+        await asyncio.gather(
+            *(
+                self.log.append_blob(
+                    msgspec.structs.replace(blob.info, collected_update_number=collected_update_number),
+                    contents[blob.info.key],
+                    replaced_blob=blob,
+                )
+                for blob in blobs
+                if blob.info.key in contents
+            )
+        )
+
+    async def _write_large_chunk(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> int:
+        upload_key = (info.key, info.byte_count)
+        upload = self.partial_uploads.get(upload_key)
+        if upload is None:
+            if offset:
+                return 0
+            self._reserve_space(info, min_free_bytes)
+            path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
+            upload = PartialUpload(info, path, self._disk, self._settings.partial_sync_bytes)
+            self.partial_uploads[upload_key] = upload
+            self.index.member_byte_counts[info.member_number] += info.byte_count
+        loop = asyncio.get_running_loop()
+        async with upload.lock:
+            if self.partial_uploads.get(upload_key) is not upload:
+                return info.byte_count if info.key in self.index.blobs else 0
+            try:
+                if offset == upload.next_offset:
+                    await loop.run_in_executor(None, upload.append_chunk, data)
+                upload.last_activity_time = loop.time()
+                if upload.next_offset == info.byte_count:
+                    blob = await loop.run_in_executor(None, upload.finish_file, self._validate_blob)
+                    self._forget_upload(upload)
+                    self.index.add_file(blob.path)
+                    self.index.add_blob(blob)
+            except (InputError, OSError):
+                await self._discard_upload(upload)
+                raise
+            except asyncio.CancelledError:
+                self._forget_upload(upload)  # The worker thread may still write; start-up deletes the file.
+                raise
+            return upload.next_offset
+
+    def _forget_upload(self, upload: PartialUpload) -> None:
+        upload_key = (upload.info.key, upload.info.byte_count)
+        if self.partial_uploads.get(upload_key) is upload:
+            del self.partial_uploads[upload_key]
+            self.index.member_byte_counts[upload.info.member_number] -= upload.info.byte_count
+
+    async def _discard_upload(self, upload: PartialUpload) -> None:
+        self._forget_upload(upload)
+        await asyncio.to_thread(upload.path.unlink, missing_ok=True)
+
+    def _validate_blob(self, info: BlobInfo, data: bytes | memoryview) -> None:
+        if info.session_id is not None:
+            validate_update(self._schema, data)
+        elif read_schema(data) != self._schema:
+            raise InputError(f"the tensors of {info.name} differ from the store's model_schema")
+
+    def _reserve_space(self, info: BlobInfo, min_free_bytes: int) -> None:
+        if self.free_byte_count - info.byte_count < min_free_bytes:
+            raise RequestRefusedError(
+                f"the update store is low on disk space: {max(0, self.free_byte_count)} bytes are free, "
+                f"{info.name} needs {info.byte_count} and {min_free_bytes} must stay free",
+                retry_after_seconds=1.0,
+            )
+        self.free_byte_count -= info.byte_count
+
+    def _measure_free_space(self) -> None:
+        self.free_byte_count = self._disk.get_free_bytes(self._directory) - sum(
+            upload.info.byte_count - upload.next_offset for upload in self.partial_uploads.values()
+        )
+
+    def _drop_corrupt_blob(self, blob: StoredBlob) -> None:
+        if self.index.blobs.get(blob.info.key) is blob:  # Otherwise it was deleted or moved during the read.
+            logger.error("dropping the corrupt or missing copy of %s in %s", blob.info.name, blob.path)
+            self.index.remove_blob(blob.info.key)
+            self.corrupt_blob_count += 1
+
+    def _scan_directory(self) -> dict[Path, list[StoredBlob]]:
+        format_path = self._directory.parent / "format"
+        try:
+            read_checked_file(format_path, str, STORE_FORMAT_VERSION)
+        except (FileNotFoundError, CorruptionError):
+            write_checked_file(self._disk, format_path, "bodega update store", STORE_FORMAT_VERSION)
+        self._directory.mkdir(mode=0o700, exist_ok=True)
+        files = {}
+        for path in sorted(self._directory.iterdir()):
+            if path.suffix == PARTIAL_SUFFIX:
+                path.unlink()
+            elif path.suffix in (SEGMENT_SUFFIX, BLOB_SUFFIX) and path.stem.isdigit():
+                files[path] = self._scan_file(path)
+        self._disk.sync_directory(self._directory)
+        self._disk.sync_directory(self._directory.parent)
+        return files
+
+    def _scan_file(self, path: Path) -> list[StoredBlob]:
+        try:
+            # A killed process leaves unsynced records in the page cache, and a retry would get their receipts.
+            with path.open("r+b", buffering=0) as file:
+                self._disk.sync_file(file.fileno())
+            return list(blob_format.scan_records(path))
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            logger.error("dropping the unreadable file %s: %s", path, error)
+            return []

@@ -1,0 +1,39 @@
+"""Tunables of the update store ([settings.store]) and of the aggregator ([settings.aggregator])."""
+
+import msgspec
+
+
+class StoreSettings(msgspec.Struct, frozen=True):
+    member_quota_bytes: int = 8 * 2**30
+    min_free_bytes: int = 2**30  # Updates are refused below this; models and repairs below a quarter of it.
+    # New updates are refused while this much is accepted but not yet aggregated.
+    max_pending_update_count: int = 200_000
+    max_pending_bytes: int = 16 * 2**30
+    max_buffered_bytes: int = 256 * 2**20  # Of members' chunks that wait for the disk.
+    max_reads_per_member: int = 64
+    segment_bytes: int = 16 * 2**20
+    commit_interval_seconds: float = 0.01  # Between fsyncs of the log, while uploads overlap.
+    partial_sync_bytes: int = 32 * 2**20  # Bounds the dirty pages of one upload.
+    partial_timeout_seconds: float = 300.0
+    collection_interval_seconds: float = 1.0
+    max_late_key_count: int = 65_536
+    # A superseded model is kept this long after its last use, or the minimum if they exceed the bytes.
+    model_retention_seconds: float = 60.0
+    min_model_retention_seconds: float = 5.0
+    max_superseded_model_bytes: int = 4 * 2**30
+    repair_concurrency: int = 4
+    repair_stall_seconds: float = 30.0
+    scrub_interval_seconds: float = 30.0
+    scrub_bytes_per_second: int = 32 * 2**20
+
+
+class AggregatorSettings(msgspec.Struct, frozen=True):
+    min_publication_interval_seconds: float = 0.25
+    # One version holds at most this many updates and bytes, but may always hold `min_version_capacity`.
+    max_version_update_count: int = 32_768
+    max_version_bytes: int = 2 * 2**30
+    min_version_capacity: int = 16
+    max_buffered_bytes: int = 512 * 2**20  # Of downloaded updates; two are always allowed.
+    download_concurrency: int = 4
+    takeover_seconds: float = 2.0  # A standby takes over once pending updates have waited this long.
+    poll_seconds: float = 2.0  # Of a long poll to the ledger.
