@@ -1,0 +1,1 @@
+"""Reading a member's records from files, datasets and sequences."""

@@ -1,0 +1,103 @@
+"""CSV and TSV with a header row. Every value stays a string."""
+
+import csv
+import re
+from collections.abc import Iterator
+from itertools import chain
+from typing import Any, BinaryIO
+
+from bodega.client.sources.options import SourceFormat, SourceOptions
+from bodega.client.sources.payloads import (
+    MAX_RECORD_BYTES,
+    OVERSIZED_REASON,
+    InvalidRecordError,
+    PayloadBlock,
+    find_text_field,
+)
+from bodega.client.sources.streams import InvalidFileError, encode_rows, iter_lines, open_text
+
+_DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t"}
+_DELIMITER_DECLARATION = re.compile(r'"?sep=(.)"?[,;\t]*[\r\n]*')  # Excel's optional first line.
+
+
+def read_delimited(
+    stream: BinaryIO, options: SourceOptions, source_format: SourceFormat
+) -> Iterator[PayloadBlock]:
+    # The csv module has only a process-wide limit, 128 KiB by default.
+    csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_BYTES))
+    lines = _check_line_lengths(iter_lines(open_text(stream, options, newline="")))
+    return encode_rows(_iter_rows(lines, options.text_field, source_format))
+
+
+def _check_line_lengths(lines: Iterator[str]) -> Iterator[str]:
+    for line_number, line in enumerate(lines, 1):
+        if len(line) > MAX_RECORD_BYTES:  # Its truncated end may have opened or closed a quoted field.
+            raise InvalidFileError(line_number, OVERSIZED_REASON)
+        yield line
+
+
+def _iter_rows(
+    lines: Iterator[str], text_field: str, source_format: SourceFormat
+) -> Iterator[tuple[int, dict[str, Any] | str]]:
+    delimiters = _DELIMITERS[source_format]
+    preamble_count = 0
+    for first_line in lines:
+        header_line = first_line.removeprefix("\ufeff")
+        if declaration := _DELIMITER_DECLARATION.fullmatch(header_line):
+            delimiters = declaration[1]
+        elif header_line.strip(delimiters + " \r\n"):
+            break
+        preamble_count += 1
+    else:
+        return
+    line = preamble_count + 1
+    is_quoted = source_format is not SourceFormat.UNQUOTED_TSV
+    delimiter = _select_delimiter(header_line, delimiters, text_field)
+    reader = csv.reader(
+        chain([header_line], lines),
+        delimiter=delimiter,
+        quoting=csv.QUOTE_MINIMAL if is_quoted else csv.QUOTE_NONE,
+        strict=True,
+    )
+    try:
+        header = next(reader)
+        text_index = header.index(find_text_field(header, text_field))
+        field_names = [*header[:text_index], text_field, *header[text_index + 1 :]]
+        field_count = len(header)
+        marked_header = ["\ufeff" + header[0], *header[1:]]
+        line = preamble_count + reader.line_num + 1
+        for values in reader:
+            if not values or (field_count > 1 and not "".join(values).strip()):
+                pass  # A blank line, or a spreadsheet's empty row.
+            elif len(values) != field_count:
+                yield line, _describe_field_count(len(values), field_count, delimiter)
+            elif field_count > 1 and (values == header or values == marked_header):
+                yield line, "the row repeats the header; pass concatenated files separately"
+            elif values[text_index].startswith(' "') and text_index and header[text_index].startswith(" "):
+                yield line, "a space precedes the opening quotation mark; remove the padding after delimiters"
+            else:
+                yield line, dict(zip(field_names, values, strict=False))
+            line = preamble_count + reader.line_num + 1
+    except InvalidRecordError as error:
+        raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
+    except csv.Error as error:
+        hint = "; if quotation marks are text, pass --format tsv-unquoted" if delimiter == "\t" else ""
+        raise InvalidFileError(line, f"invalid quoting or field size ({error}){hint}") from None
+
+
+def _select_delimiter(header_line: str, delimiters: str, text_field: str) -> str:
+    """Return the delimiter that makes `text_field` a column, else the most frequent one."""
+    for delimiter in delimiters:
+        try:
+            find_text_field(next(csv.reader([header_line], delimiter=delimiter)), text_field)
+        except InvalidRecordError:
+            continue
+        return delimiter
+    return max(delimiters, key=header_line.count)
+
+
+def _describe_field_count(value_count: int, field_count: int, delimiter: str) -> str:
+    return (
+        f"the row has {value_count} fields, but the header has {field_count}; "
+        f"a value that contains {delimiter!r} or a line break must be quoted"
+    )

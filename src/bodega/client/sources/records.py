@@ -1,0 +1,111 @@
+"""Validated records in columnar blocks, and the interface of a source."""
+
+import logging
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import chain
+from typing import Any, Protocol, TypeAlias
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from bodega.client.corpus import RecordBatch
+from bodega.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+_MAX_LOGGED_REJECTIONS = 10
+
+# Locates and authenticates one record. `offset` is in the record's file, or else in the spool.
+ENTRY_TYPE = np.dtype(
+    [("offset", "<i8"), ("checksum", "<u8"), ("line", "<i8"), ("length", "<u4"), ("file_index", "<u4")]
+)
+EntryArray: TypeAlias = npt.NDArray[np.void]
+
+
+class SourcePosition(msgspec.Struct, frozen=True, array_like=True):
+    """The point just after a line, from which a scan can resume."""
+
+    file_index: int = 0
+    line: int = 0
+    skipped_record_count: int = 0
+
+
+@dataclass(frozen=True)
+class RecordBlock:
+    texts: list[bytes]  # Normalized UTF-8.
+    spooled_payloads: list[bytes]  # Empty for a record that can be read in place.
+    entries: EntryArray
+    skipped_counts: npt.NDArray[np.int64]  # Of invalid records in the source before each record.
+
+    def __len__(self) -> int:
+        return len(self.texts)
+
+    def __getitem__(self, selection: slice) -> "RecordBlock":
+        return RecordBlock(
+            self.texts[selection],
+            self.spooled_payloads[selection],
+            self.entries[selection],
+            self.skipped_counts[selection],
+        )
+
+
+def concatenate_blocks(blocks: Sequence[RecordBlock]) -> RecordBlock:
+    return RecordBlock(
+        list(chain.from_iterable(block.texts for block in blocks)),
+        list(chain.from_iterable(block.spooled_payloads for block in blocks)),
+        np.frombuffer(bytearray().join(block.entries.tobytes() for block in blocks), ENTRY_TYPE),
+        np.concatenate([block.skipped_counts for block in blocks]),
+    )
+
+
+def compute_checksums(values: Sequence[bytes]) -> npt.NDArray[np.uint64]:
+    return np.fromiter(map(xxhash.xxh3_64_intdigest, values), np.uint64, len(values))
+
+
+@dataclass
+class ScanProgress:
+    skipped_record_count: int = 0
+    fraction_read: float = 0.0
+
+    def reject_records(
+        self,
+        name: str,
+        rejections: list[tuple[int, str]],
+        valid_lines: npt.NDArray[np.int64],
+        skip_invalid: bool,
+    ) -> npt.NDArray[np.int64]:
+        """Raise for the first rejection, or count them. Return the skipped count before each valid line."""
+        rejections = sorted(rejections)
+        if rejections and not skip_invalid:
+            line, reason = rejections[0]
+            raise InputError(f"{name}:{line}: {reason} (--skip-invalid skips invalid records)")
+        for line, reason in rejections[: max(_MAX_LOGGED_REJECTIONS - self.skipped_record_count, 0)]:
+            logger.warning("skipping %s:%d: %s", name, line, reason)
+        skipped_counts = (
+            np.searchsorted([line for line, _ in rejections], valid_lines) + self.skipped_record_count
+        )
+        self.skipped_record_count += len(rejections)
+        return skipped_counts.astype(np.int64)
+
+
+class RecordSource(Protocol):
+    def get_name(self, file_index: int) -> str: ...
+
+    def get_fingerprint(self, last_file_index: int | None) -> int | None:
+        """Identify the options and the files up to `last_file_index` (None: all of them) without reading.
+
+        Return None if only a scan can tell whether the records have changed.
+        """
+
+    def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
+        """Yield the valid records after `start`, updating `progress`."""
+
+    def read_batch(
+        self, entries: EntryArray, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
+    ) -> RecordBatch:
+        """Read and verify records. A spooled record's offset is relative to its `spool_offsets` element."""
+
+    def close(self) -> None: ...

@@ -1,0 +1,110 @@
+"""Records in a Python sequence or a Hugging Face dataset, read in place. A line is the index plus 1."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.payloads import (
+    MAX_RECORD_BYTES,
+    OVERSIZED_REASON,
+    InvalidRecordError,
+    extract_text,
+    normalize_texts,
+)
+from bodega.client.sources.records import (
+    ENTRY_TYPE,
+    EntryArray,
+    RecordBlock,
+    ScanProgress,
+    SourcePosition,
+    compute_checksums,
+)
+from bodega.protocol.errors import InputError
+
+_SCAN_ROW_COUNT = 1024
+
+
+@dataclass(frozen=True)
+class Texts:
+    """Marks a sequence of strings as record texts. A bare list of strings is a list of paths."""
+
+    texts: Sequence[str]
+
+    def __post_init__(self) -> None:
+        if isinstance(self.texts, str):
+            raise InputError("Texts takes a sequence of strings, got one string")
+
+
+@dataclass(frozen=True)
+class SequenceBatch:
+    texts: list[str]
+    rows: list[dict[str, Any]]
+
+
+class SequenceSource:
+    def __init__(self, records: Any, options: SourceOptions) -> None:
+        self._records = records
+        self._options = options
+        self._record_count = len(records.texts if isinstance(records, Texts) else records)
+
+    def get_name(self, file_index: int) -> str:
+        return f"<{type(self._records).__name__}>"
+
+    def get_fingerprint(self, last_file_index: int | None) -> None:
+        return None
+
+    def _get_rows(self, indexes: Sequence[int]) -> list[Any]:
+        if isinstance(self._records, Texts):
+            return [{self._options.text_field: self._records.texts[index]} for index in indexes]
+        if hasattr(self._records, "__getitems__"):  # PyTorch's batch protocol, which `datasets` implements.
+            return list(self._records.__getitems__(list(indexes))) if indexes else []
+        return [self._records[index] for index in indexes]
+
+    def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
+        for first_index in range(start.line, self._record_count, _SCAN_ROW_COUNT):
+            indexes = range(first_index, min(first_index + _SCAN_ROW_COUNT, self._record_count))
+            texts, lines, rejections = [], [], []
+            for line, row in enumerate(self._get_rows(indexes), first_index + 1):
+                try:
+                    text = extract_text(row, self._options.text_field)
+                    if len(text) > MAX_RECORD_BYTES // 4 and len(text.encode()) > MAX_RECORD_BYTES:
+                        raise InvalidRecordError(OVERSIZED_REASON)
+                except InvalidRecordError as error:
+                    rejections.append((line, str(error)))
+                else:
+                    texts.append(text)
+                    lines.append(line)
+            encoded_texts = list(map(str.encode, normalize_texts(texts)))
+            entries = np.zeros(len(texts), ENTRY_TYPE)
+            entries["line"] = lines
+            entries["length"] = list(map(len, encoded_texts))
+            entries["checksum"] = compute_checksums(encoded_texts)
+            skip_invalid = self._options.skip_invalid
+            skipped_counts = progress.reject_records(
+                self.get_name(0), rejections, entries["line"], skip_invalid
+            )
+            progress.fraction_read = indexes.stop / self._record_count
+            if texts:
+                yield RecordBlock(encoded_texts, [b""] * len(texts), entries, skipped_counts)
+        progress.fraction_read = 1.0
+
+    def read_batch(
+        self, entries: EntryArray, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
+    ) -> SequenceBatch:
+        try:
+            rows = self._get_rows((entries["line"] - 1).tolist())
+            texts = normalize_texts(extract_text(row, self._options.text_field) for row in rows)
+        except (IndexError, InvalidRecordError) as error:
+            raise InputError(f"{self.get_name(0)} has changed since it was tagged: {error}") from error
+        is_changed = compute_checksums(list(map(str.encode, texts))) != entries["checksum"]
+        if is_changed.any():
+            line = entries["line"][is_changed][0]
+            raise InputError(f"{self.get_name(0)}:{line}: the text has changed since it was tagged")
+        return SequenceBatch(texts, rows)
+
+    def close(self) -> None:
+        """The caller owns the sequence."""

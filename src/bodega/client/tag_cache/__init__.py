@@ -1,0 +1,1 @@
+"""The client's on-disk cache of record keys and record locations."""

@@ -1,0 +1,230 @@
+"""A source's tags, computed once and kept in the state directory."""
+
+import asyncio
+import fcntl
+import os
+import threading
+from collections.abc import AsyncGenerator, Callable
+from contextlib import ExitStack, closing
+from itertools import chain
+from pathlib import Path
+from typing import Any, Protocol, TypeVar
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.corpus import RecordBatch
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.records import EntryArray
+from bodega.client.sources.source import Source, open_source
+from bodega.client.tag_cache.distinct_count import count_distinct_keys
+from bodega.client.tag_cache.frame_log import open_private_file
+from bodega.client.tag_cache.key_store import KeyStore
+from bodega.client.tag_cache.record_index import RecordIndex, Window
+from bodega.client.tag_cache.settings import TagCacheSettings
+from bodega.client.tag_cache.window_scan import ScannedWindow, iter_windows
+from bodega.protocol.errors import CorruptionError, InputError, InvariantError
+from bodega.protocol.manifest import TagManifest
+from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.runtime.waiting import ChangeSignal
+from bodega.tagging.tagger import derive_tags, get_cache_identity
+
+ResultT = TypeVar("ResultT")
+
+
+class RecordKeyTagger(Protocol):
+    async def compute_record_keys(self, texts: list[bytes]) -> bytes: ...
+
+
+class CachedCorpus:
+    """Implements `bodega.client.corpus.Corpus`.
+
+    Tagging writes to disk and `iter_tags` reads from it, so a slow consumer never stalls the tagger.
+    """
+
+    def __init__(
+        self,
+        source: Source,
+        options: SourceOptions,
+        tagger: RecordKeyTagger,
+        tag_manifest: TagManifest,
+        state_directory: str | os.PathLike[str],
+        settings: TagCacheSettings | None = None,
+    ) -> None:
+        self.tagged_record_count = 0  # Including `cached_record_count`.
+        self.cached_record_count = 0  # Records whose keys were already in the cache.
+        self.skipped_record_count = 0
+        self.fraction_read = 0.0  # Of the input, up to the last tagged record.
+        self._tagger = tagger
+        self._run_salt = tag_manifest.run_salt
+        self._settings = settings or TagCacheSettings()
+        self._directory = Path(state_directory) / "tag-cache"
+        self._tagged_windows: list[Window] = []
+        self._yielded_record_count = 0
+        self._progress_signal = ChangeSignal()
+        self._read_lock = threading.Lock()
+        with ExitStack() as stack:
+            self._source = stack.enter_context(closing(open_source(source, options, self._directory)))
+            try:
+                stack.callback(os.close, _lock_directory(self._directory))
+                identity = get_cache_identity(tag_manifest)
+                self._key_store = stack.enter_context(closing(KeyStore(self._directory, identity)))
+                self._index = stack.enter_context(closing(RecordIndex(self._directory)))
+            except OSError as error:
+                raise InputError(f"cannot use state_directory {state_directory}: {error}") from error
+            self._resources = stack.pop_all()
+
+    @property
+    def is_tagging_complete(self) -> bool:
+        return bool(self._tagged_windows) and self._tagged_windows[-1].is_last
+
+    async def iter_tags(self) -> AsyncGenerator[TagArray]:
+        # A TaskGroup around `yield` would cancel the consumer, so this generator owns the task itself.
+        tagging = asyncio.create_task(self._tag_source())
+        tagging.add_done_callback(lambda _: self._progress_signal.notify_waiters())
+        window_index = 0
+        try:
+            while True:
+                await self._progress_signal.wait_until(
+                    lambda: tagging.done() or window_index < len(self._tagged_windows)  # noqa: B023
+                )
+                if tagging.done():
+                    tagging.result()
+                if window_index == len(self._tagged_windows):
+                    return
+                window = self._tagged_windows[window_index]
+                window_index += 1
+                if window.record_count:
+                    tags = await _run_blocking(self._derive_window_tags, window)
+                    self._yielded_record_count += len(tags)
+                    yield tags
+        finally:
+            tagging.cancel()
+            await asyncio.gather(tagging, return_exceptions=True)
+
+    async def _tag_source(self) -> None:
+        windows = iter_windows(self._source, self._index, self._key_store, self._settings)
+        slots = asyncio.Semaphore(self._settings.max_concurrent_windows)
+        previous_task: asyncio.Task[None] | None = None
+        try:
+            async with asyncio.TaskGroup() as task_group:
+                while scanned_window := await _run_blocking(next, windows, None):
+                    await slots.acquire()
+                    previous_task = task_group.create_task(self._tag_window(scanned_window, previous_task))
+                    previous_task.add_done_callback(lambda _: slots.release())
+        except ExceptionGroup as group:
+            error = group.exceptions[0]
+            if isinstance(error, OSError):
+                raise InputError(f"cannot write the tag cache in {self._directory}: {error}") from error
+            raise error from error.__cause__
+        finally:
+            windows.close()
+
+    async def _tag_window(
+        self, scanned_window: ScannedWindow, previous_task: asyncio.Task[None] | None
+    ) -> None:
+        window, untagged_texts = scanned_window
+        if untagged_texts:
+            distinct_texts, key_indexes = await _run_blocking(_deduplicate_texts, untagged_texts)
+            keys = await self._tagger.compute_record_keys(distinct_texts)
+            if len(keys) != len(distinct_texts) * TAG_BYTES:
+                raise InvariantError(f"the tagger returned {len(keys)} bytes for {len(distinct_texts)} texts")
+            await _run_blocking(self._store_keys, untagged_texts, decode_tags(keys), key_indexes)
+        if previous_task:
+            await previous_task
+        self._tagged_windows.append(window)
+        self.tagged_record_count += window.record_count
+        untagged_count = sum(len(untagged_texts.get(digest, ())) for digest in window.chunk_digests)
+        self.cached_record_count += window.record_count - untagged_count
+        self.skipped_record_count = window.end.skipped_record_count
+        self.fraction_read = window.fraction_read
+        self._progress_signal.notify_waiters()
+
+    def _store_keys(
+        self,
+        texts_by_digest: dict[bytes, list[bytes]],
+        distinct_keys: TagArray,
+        key_indexes: npt.NDArray[np.intp],
+    ) -> None:
+        chunk_ends = np.cumsum([len(texts) for texts in texts_by_digest.values()])
+        chunk_keys = np.split(distinct_keys.take(key_indexes, axis=0), chunk_ends[:-1])
+        self._key_store.write_keys(
+            {digest: keys.tobytes() for digest, keys in zip(texts_by_digest, chunk_keys, strict=True)}
+        )
+
+    def _read_window_keys(self, window: Window) -> bytes:
+        keys = b"".join(self._key_store.read_keys(digest) or b"" for digest in window.chunk_digests)
+        if len(keys) != window.record_count * TAG_BYTES:
+            raise CorruptionError(
+                f"the keys in {self._directory} were damaged while in use; restart to rebuild them"
+            )
+        return keys
+
+    def _derive_window_tags(self, window: Window) -> TagArray:
+        return derive_tags(self._read_window_keys(window), self._run_salt)
+
+    def _read_entries(self, record_indexes: npt.ArrayLike) -> tuple[EntryArray, npt.NDArray[Any]]:
+        indexes = np.asarray(record_indexes, np.int64)
+        if len(indexes) and (largest_index := indexes.view(np.uint64).max()) >= self._yielded_record_count:
+            raise InvariantError(
+                f"record index {largest_index} is not among {self._yielded_record_count} yielded"
+            )
+        return self._index.read_entries(indexes)
+
+    def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> RecordBatch:
+        with self._read_lock:
+            entries, spool_offsets = self._read_entries(record_indexes)
+            return self._source.read_batch(entries, self._index.get_spool_descriptor(), spool_offsets)
+
+    def locate_records(self, record_indexes: npt.ArrayLike) -> list[tuple[str, int]]:
+        """Return each record's file and line, from 1. A table's or sequence's line is its row number."""
+        with self._read_lock:
+            entries, _ = self._read_entries(record_indexes)
+        names = map(self._source.get_name, entries["file_index"].tolist())
+        return list(zip(names, entries["line"].tolist(), strict=True))
+
+    def count_distinct_records(self) -> int:
+        if not self.is_tagging_complete:
+            raise InvariantError("count_distinct_records was called before iter_tags had ended")
+        return count_distinct_keys(
+            map(self._read_window_keys, self._tagged_windows),
+            self.tagged_record_count,
+            self._settings.distinct_count_partition_records,
+            self._directory,
+        )
+
+    def close(self) -> None:
+        with self._read_lock:
+            self._resources.close()
+
+
+def _lock_directory(directory: Path) -> int:
+    directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    directory.mkdir(mode=0o700, exist_ok=True)
+    descriptor = open_private_file(directory / "lock")
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise InputError(
+            f"state_directory {directory.parent} is in use by another client; give each client its own"
+        ) from None
+    return descriptor
+
+
+def _deduplicate_texts(texts_by_digest: dict[bytes, list[bytes]]) -> tuple[list[bytes], npt.NDArray[np.intp]]:
+    """Return the distinct texts, and each text's index among them."""
+    indexes: dict[bytes, int] = {}
+    texts = chain.from_iterable(texts_by_digest.values())
+    key_indexes = np.array([indexes.setdefault(text, len(indexes)) for text in texts], np.intp)
+    return list(indexes), key_indexes
+
+
+async def _run_blocking(function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+    """Run `function` in a thread. Cancellation waits for it, so that no thread outlives the open files."""
+    future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+    try:
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        await asyncio.gather(future, return_exceptions=True)
+        raise

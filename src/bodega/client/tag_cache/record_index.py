@@ -1,0 +1,98 @@
+"""Where each record is: one frame per window, with the records' entries followed by spooled payloads.
+
+The index lets a restart skip parsing. It is valid up to the first file that has changed; rebuilding the
+rest costs a scan but no OPRF work.
+"""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from bodega.client.sources.range_reads import read_ranges
+from bodega.client.sources.records import ENTRY_TYPE, EntryArray, SourcePosition
+from bodega.client.tag_cache.chunking import Chunk
+from bodega.client.tag_cache.frame_log import FrameBody, FrameLog
+from bodega.protocol.errors import CorruptionError
+
+_VERIFICATION_READ_BYTES = 2**19
+
+
+class Window(msgspec.Struct, frozen=True, array_like=True):
+    chunk_digests: list[bytes]
+    record_count: int
+    end: SourcePosition
+    fraction_read: float
+    is_last: bool
+    source_fingerprint: int | None  # Of the files up to `end`; of all files if `is_last`.
+    body_checksum: int = 0
+
+
+class RecordIndex:
+    """One thread adds windows while any thread reads entries."""
+
+    def __init__(self, directory: Path) -> None:
+        self._log = FrameLog(directory / "records.log", Window)
+        # Per window: first record index, offset of the entries, offset of the spooled payloads.
+        self._window_table = np.empty((3, 0), np.int64)
+        self._record_count = 0
+
+    def get_spool_descriptor(self) -> int:
+        return self._log.get_descriptor()
+
+    def replay_windows(self, is_reusable: Callable[[Window], bool]) -> Iterator[Window]:
+        """Adopt and yield stored windows up to the first that is damaged or not reusable."""
+        for window, body in self._log.iter_frames():
+            if not is_reusable(window) or self._compute_checksum(body) != window.body_checksum:
+                return
+            self._log.keep_frame(body)
+            self._register_window(window, body)
+            yield window
+
+    def _compute_checksum(self, body: FrameBody) -> int:
+        hasher = xxhash.xxh3_64()
+        for start in range(0, body.length, _VERIFICATION_READ_BYTES):
+            length = min(_VERIFICATION_READ_BYTES, body.length - start)
+            hasher.update(self._log.read_bytes(body.offset + start, length))
+        return hasher.intdigest()
+
+    def append_window(self, window: Window, chunks: list[Chunk]) -> None:
+        entries = np.frombuffer(
+            bytearray().join(chunk.records.entries.tobytes() for chunk in chunks), ENTRY_TYPE
+        )
+        payloads = [payload for chunk in chunks for payload in chunk.records.spooled_payloads]
+        spool = b"".join(payloads)
+        if spool:
+            lengths = np.fromiter(map(len, payloads), np.int64, len(payloads))
+            np.copyto(entries["offset"], np.cumsum(lengths) - lengths, where=lengths > 0)
+        body = entries.tobytes() + spool
+        window = msgspec.structs.replace(window, body_checksum=xxhash.xxh3_64_intdigest(body))
+        self._register_window(window, self._log.append_frame(window, body))
+
+    def _register_window(self, window: Window, body: FrameBody) -> None:
+        spool_offset = body.offset + window.record_count * ENTRY_TYPE.itemsize
+        column = [[self._record_count], [body.offset], [spool_offset]]
+        self._window_table = np.append(self._window_table, column, axis=1)
+        self._record_count += window.record_count
+
+    def read_entries(self, record_indexes: npt.NDArray[np.int64]) -> tuple[EntryArray, npt.NDArray[Any]]:
+        """Return the entries, and the spool offset of each one's window."""
+        first_indexes, entry_offsets, spool_offsets = self._window_table
+        windows = first_indexes.searchsorted(record_indexes, "right") - 1
+        offsets = entry_offsets[windows] + (record_indexes - first_indexes[windows]) * ENTRY_TYPE.itemsize
+        count = len(offsets)
+        data = b"".join(
+            read_ranges(
+                np.full(count, self._log.get_descriptor()), offsets, np.full(count, ENTRY_TYPE.itemsize)
+            )
+        )
+        if len(data) != count * ENTRY_TYPE.itemsize:
+            raise CorruptionError(f"{self._log.path} was truncated while in use; restart to rebuild it")
+        return np.frombuffer(data, ENTRY_TYPE), spool_offsets[windows]
+
+    def close(self) -> None:
+        self._log.close()

@@ -1,0 +1,67 @@
+"""The blocking half of tagging: replay the index, scan the rest of the source, find what has no keys."""
+
+from collections.abc import Generator
+from typing import NamedTuple
+
+from bodega.client.sources.records import RecordSource, ScanProgress, SourcePosition
+from bodega.client.tag_cache.chunking import Chunk, iter_chunks
+from bodega.client.tag_cache.key_store import KeyStore
+from bodega.client.tag_cache.record_index import RecordIndex, Window
+from bodega.client.tag_cache.settings import TagCacheSettings
+
+
+class ScannedWindow(NamedTuple):
+    window: Window
+    untagged_texts: dict[bytes, list[bytes]]  # By chunk digest.
+
+
+def iter_windows(
+    source: RecordSource, index: RecordIndex, key_store: KeyStore, settings: TagCacheSettings
+) -> Generator[ScannedWindow]:
+    """Yield every window of `source` once it is in `index`. The last one may be empty."""
+
+    def is_reusable(window: Window) -> bool:
+        fingerprint = source.get_fingerprint(None if window.is_last else window.end.file_index)
+        is_unchanged = fingerprint is not None and fingerprint == window.source_fingerprint
+        return is_unchanged and all(map(key_store.read_keys, window.chunk_digests))
+
+    start, fraction_read = SourcePosition(), 0.0
+    for window in index.replay_windows(is_reusable):
+        yield ScannedWindow(window, {})
+        if window.is_last:
+            return
+        start, fraction_read = window.end, window.fraction_read
+
+    progress = ScanProgress(start.skipped_record_count, fraction_read)
+
+    def store_window(chunks: list[Chunk], *, is_last: bool) -> ScannedWindow:
+        if is_last:
+            end = SourcePosition(skipped_record_count=progress.skipped_record_count)
+        else:
+            entry, skipped_count = chunks[-1].records.entries[-1], chunks[-1].records.skipped_counts[-1]
+            end = SourcePosition(int(entry["file_index"]), int(entry["line"]), int(skipped_count))
+        window = Window(
+            [chunk.digest for chunk in chunks],
+            sum(len(chunk.records) for chunk in chunks),
+            end,
+            progress.fraction_read,
+            is_last,
+            source.get_fingerprint(None if is_last else end.file_index),
+        )
+        index.append_window(window, chunks)
+        untagged_chunks = [chunk for chunk in chunks if key_store.read_keys(chunk.digest) is None]
+        return ScannedWindow(window, {chunk.digest: chunk.records.texts for chunk in untagged_chunks})
+
+    chunks: list[Chunk] = []
+    record_count = byte_count = 0
+    record_limit = 1
+    for chunk in iter_chunks(source.iter_blocks(start, progress), settings):
+        chunks.append(chunk)
+        record_count += len(chunk.records)
+        byte_count += int(chunk.records.entries["length"].sum())
+        if chunk.is_complete and (record_count >= record_limit or byte_count >= settings.max_window_bytes):
+            scanned_window = store_window(chunks, is_last=False)
+            record_limit = min(2 * record_count, settings.max_window_records)
+            chunks, record_count, byte_count = [], 0, 0
+            yield scanned_window
+    yield store_window(chunks, is_last=True)
