@@ -14,7 +14,7 @@ from rich.text import Text
 from bodega.cli.options import PATH, enable_progress_log, json_option
 from bodega.cli.simulate import interrupt_on_termination, report_summary
 from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.texts import iter_texts
+from bodega.client.sources.source import iter_texts
 from bodega.cluster.initialize import ClusterOptions
 from bodega.simulation.demo import generate_demo_corpus, write_demo_workload
 from bodega.simulation.processes.runner import ScheduleRunner
@@ -68,9 +68,7 @@ class _ProgressView:
         return Group(
             ProgressBar(total=self._distinct_record_count, completed=done_count, width=60),
             Text(f"\n{done_count:,} of {self._distinct_record_count:,} distinct records done"),
-            Text(
-                f"{status.accepted_update_count or 0:,} updates accepted, {status.session_count or 0} sessions open"
-            ),
+            Text(f"{status.accepted_update_count or 0:,} updates accepted"),
             servers,
             Text("\n".join(self._runner.event_log[-_VISIBLE_EVENT_COUNT:]), style="dim"),
         )

@@ -20,6 +20,7 @@ _COMMANDS = {
     "train": "bodega.cli.train:train_records",
     "simulate": "bodega.cli.simulate:run_simulation",
     "workload": "bodega.cli.simulate:write_workload",
+    "simulate-seeds": "bodega.cli.seeds:run_seeds",
     "check": "bodega.cli.simulate:check_history_file",
 }
 

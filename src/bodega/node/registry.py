@@ -79,13 +79,13 @@ class RegistryService:
             topology = router.topology
             for group, voters in topology.replicas.items():
                 if self._context.process_name in topology.get_group_hosts(group):
-                    self.host.set_group(group, voters, functools.partial(self._open_state_machine, group))
+                    self.host.set_group(group, voters, functools.partial(self.open_state_machine, group))
             for group in list(self.host.get_status()):
                 if self._context.process_name not in topology.get_group_hosts(group):
                     await self.host.remove_group(group)
             await self._topology_signal.wait_until(lambda: router.topology is not topology)  # noqa: B023
 
-    async def _open_state_machine(self, group: str, directory: Path) -> StateMachine:
+    async def open_state_machine(self, group: str, directory: Path) -> StateMachine:
         if group == LEDGER_GROUP:
             return await ledger_service.LedgerService.open(self._context, directory)
         return await shard_service.ShardService.open(self._context, parse_shard_group(group), directory)

@@ -1,4 +1,4 @@
-"""The demo's workload: a client is killed while it trains, the leading server is killed, a client joins late."""
+"""The demo's workload: a client and the leading server are killed, and a client joins late."""
 
 import random
 from collections.abc import Sequence

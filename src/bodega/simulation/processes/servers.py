@@ -115,7 +115,8 @@ class ServerProcesses:
         for sources, destinations in pair_groups(groups, 2):
             for source, destination in itertools.product(sources, destinations):
                 self._table.set_blocked(source, destination, source != destination)
-        self._partitioned_nodes = set(itertools.chain(*groups)) - set(max(groups, key=len))
+        smaller_groups = sorted(groups, key=len)[:-1]
+        self._partitioned_nodes = {name for group in smaller_groups for name in group}
 
     def _heal_network(self) -> None:
         for source, destination in itertools.permutations(self._servers, 2):

@@ -1,0 +1,256 @@
+"""A whole simulated cluster with its clients, the invariants that hold at each step, and the final check."""
+
+import asyncio
+import collections
+import contextlib
+import random
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.machines import assign_consecutive_ports, create_local_machines
+from bodega.cluster.model import download_newest_model
+from bodega.cluster.planning import OPERATOR
+from bodega.node import layout
+from bodega.node.registry import RegistryService
+from bodega.node.server import ServerProcess
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import GetModelVersion, ListUpdates
+from bodega.protocol.manifest import TagScheme
+from bodega.protocol.process_messages import GetStateDigest
+from bodega.protocol.tensors import decode_tensors
+from bodega.raft.interface import StateMachine
+from bodega.runtime.config_file import read_config_file
+from bodega.runtime.environment import Runtime
+from bodega.simulation.deterministic.disk import FaultyDisk
+from bodega.simulation.deterministic.network import Endpoint, NetworkConditions, VirtualNetwork
+from bodega.simulation.deterministic.processes import (
+    ClientProfile,
+    Recording,
+    SimulatedClient,
+    SimulatedProber,
+    SimulatedProcess,
+    SimulatedServer,
+)
+from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.simulation.history.calls import Call
+from bodega.simulation.history.checker import check_history, check_training
+from bodega.simulation.history.report import CheckReport
+from bodega.transport.router import Router
+
+SETTLE_TIMEOUT_SECONDS = 180.0
+_POLL_SECONDS = 0.1
+_FAKE_TRAINER_SEED = b"simulation"
+
+# Sizes so small that a run of a few hundred records checkpoints, merges, compacts and sends snapshots.
+SMALL_SETTINGS: dict[str, dict[str, Any]] = {
+    "raft": {
+        "segment_bytes": 8192,
+        "min_retained_log_bytes": 0,
+        "follower_retention_ticks": 20,
+        "entry_cache_bytes": 2048,
+        "max_append_bytes": 1024,
+        "snapshot_chunk_bytes": 8192,
+    },
+    "ledger": {"checkpoint_log_bytes": 1024, "scrub_interval_seconds": 10.0},
+    "shard": {"checkpoint_log_bytes": 512, "slice_tag_count": 16},
+    "index": {"merge_fan_in": 2, "tier_base_entry_count": 16, "step_entry_count": 64},
+    "store": {"segment_bytes": 16384, "model_retention_seconds": 5.0, "scrub_interval_seconds": 5.0},
+}
+
+
+class ClusterShape(msgspec.Struct, frozen=True):
+    node_count: int = 3
+    shard_count: int = 2
+    aggregator_count: int = 1
+    lease_seconds: float = 4.0
+    progress_timeout_seconds: float = 3600.0
+    settings: dict[str, dict[str, Any]] = msgspec.field(default_factory=lambda: SMALL_SETTINGS)
+
+
+class SimulatedCluster:
+    """Its coroutines run on `loop`, which belongs to the operator and suffers no faults."""
+
+    def __init__(self, seed: int, shape: ClusterShape, directory: Path) -> None:
+        self.random = random.Random(seed)
+        self.shape = shape
+        self.scheduler = Scheduler(self.random)
+        self.network = VirtualNetwork(self.scheduler)
+        self.loop = ProcessLoop(self.scheduler, OPERATOR.name)
+        self.recording = Recording()
+        self.outages: list[tuple[float, float]] = []  # Excluded from takeover time.
+        self.counters: collections.Counter[str] = self.network.counters
+        self.clients: list[SimulatedClient] = []
+        self.servers: dict[str, SimulatedServer] = {}
+        self._probers: list[SimulatedProber] = []
+        self._applied_commands: dict[tuple[str, int], bytes] = {}
+
+        *machines, aggregator = create_local_machines(shape.node_count, 1, 0)
+        self.nodes = [machine.name for machine in machines]
+        for number in range(1, shape.aggregator_count + 1):
+            machines.append(msgspec.structs.replace(aggregator, name=f"aggregator-{number}"))
+        options = ClusterOptions(
+            machines=assign_consecutive_ports(machines, first_port=1),
+            shard_count=shape.shard_count,
+            tag_scheme=TagScheme.SHARED_KEY,
+            lease_seconds=shape.lease_seconds,
+            progress_timeout_seconds=shape.progress_timeout_seconds,
+            settings=shape.settings,
+        )
+        cluster = initialize_cluster(directory / "cluster", options)
+        self.credentials = msgspec.structs.replace(
+            cluster.read_operator_credentials(), fake_trainer_seed=_FAKE_TRAINER_SEED
+        )
+        for process in self.credentials.topology.processes.values():
+            node_directory = cluster.get_node_directory(process.node)
+            config = read_config_file(layout.get_config_path(node_directory), NodeConfig)
+            shutil.copytree(node_directory, directory / process.name)
+            peer = Peer(Role.NODE, process.node)
+            self.servers[process.name] = SimulatedServer(
+                self.network, process.name, peer, config, directory / process.name, self._observe_server
+            )
+        runtime = Runtime(Endpoint(self.network, self.loop, OPERATOR), FaultyDisk(), self.random)
+        self.router = Router(runtime, self.credentials.topology)
+
+    @property
+    def processes(self) -> list[SimulatedProcess]:
+        return [*self.servers.values(), *self.clients, *self._probers]
+
+    def get_node_servers(self, node: str) -> list[SimulatedServer]:
+        return [server for server in self.servers.values() if server.peer.name == node]
+
+    def find_leader(self, group: str) -> SimulatedServer | None:
+        """Return the running leader with the highest term."""
+        terms = {}
+        for name, server in self.servers.items():
+            registry = server.server.registry if server.server else None
+            if registry and (status := registry.host.get_status().get(group)) and status.role == "leader":
+                terms[name] = status.term
+        return self.servers[max(terms, key=terms.__getitem__)] if terms else None
+
+    def add_client(self, profile: ClientProfile) -> SimulatedClient:
+        """The client is not started."""
+        self.clients.append(
+            SimulatedClient(self.network, self.create_member(), self.credentials, profile, self.recording)
+        )
+        return self.clients[-1]
+
+    def start_prober(self, texts: list[str]) -> None:
+        profile = ClientProfile(texts)
+        self._probers.append(
+            SimulatedProber(self.network, self.create_member(), self.credentials, profile, self.recording)
+        )
+        self._probers[-1].start()
+
+    def create_member(self) -> Peer:
+        self.counters["member added"] += 1
+        return Peer(Role.MEMBER, f"client-{self.counters['member added']}", self.counters["member added"])
+
+    def clear_faults(self) -> None:
+        """Heal the network and the disks, resume every process and start every server."""
+        self.network.blocked_links.clear()
+        self.network.conditions = NetworkConditions()
+        self.network.filter_frame = lambda source, destination, frame: True
+        for server in self.servers.values():
+            server.clear_disk_faults()
+            server.start()
+        for process in self.processes:
+            process.set_paused(False)
+
+    async def wait_until(
+        self, predicate: Callable[[], object], timeout_seconds: float = SETTLE_TIMEOUT_SECONDS
+    ) -> None:
+        async with asyncio.timeout(timeout_seconds):
+            while not predicate():
+                await asyncio.sleep(_POLL_SECONDS)
+
+    async def settle_and_check(self) -> CheckReport:
+        """Liveness: every running client settles and the replicas converge. Then check the history."""
+        live_clients = [client for client in self.clients if client.endpoint is not None]
+        with contextlib.suppress(TimeoutError):
+            await self.wait_until(lambda: all(client.has_settled for client in live_clients))
+        if unsettled_names := [client.name for client in live_clients if not client.has_settled]:
+            self.scheduler.failures.append(f"{unsettled_names} did not settle: {self.describe_replicas()}")
+        for process in [*self.clients, *self._probers]:
+            process.kill()
+        await asyncio.sleep(self.network.conditions.max_reorder_seconds)  # Frames that are still in flight.
+
+        listing = Call(OPERATOR.name, request := ListUpdates(0, max_count=2**20), self.scheduler.now)
+        updates = await self.router.call_leader(request, SETTLE_TIMEOUT_SECONDS)
+        listing.set_outcome(self.scheduler.now, updates)
+        report = check_history([*self.recording.history, listing], self.outages)
+        await self.router.call_leader(
+            GetModelVersion(len(updates), wait_seconds=30.0), SETTLE_TIMEOUT_SECONDS
+        )
+        _, model_data = await download_newest_model(self.router, SETTLE_TIMEOUT_SECONDS)
+        required_texts = {text for client in live_clients for text in client.profile.texts}
+        model = decode_tensors(model_data)
+        check_training(
+            report, updates, self.recording.trained_texts, required_texts, model, _FAKE_TRAINER_SEED
+        )
+        for group in self.router.topology.replicas:
+            await self._check_replicas_agree(group)
+        return report
+
+    def describe_replicas(self) -> str:
+        registries = [
+            (name, server.server.registry) for name, server in self.servers.items() if server.server
+        ]
+        return "".join(f"\n{name}: {registry.host.get_status()}" for name, registry in registries if registry)
+
+    async def shut_down(self) -> None:
+        for process in self.processes:
+            process.kill()
+        await self.router.close()
+        loops = [loop for process in self.processes for loop in process.killed_loops]
+        with contextlib.suppress(TimeoutError):
+            await self.wait_until(lambda: not any(loop.tasks for loop in loops), timeout_seconds=60.0)
+        if leaked_tasks := [task for loop in loops for task in loop.tasks]:
+            self.scheduler.failures.append(f"tasks outlived their cancelled process: {leaked_tasks[:3]}")
+
+    async def _check_replicas_agree(self, group: str) -> None:
+        deadline = self.scheduler.now + SETTLE_TIMEOUT_SECONDS
+        while self.scheduler.now < deadline:
+            with contextlib.suppress(BodegaError):
+                names = self.router.topology.replicas[group]
+                digests = [await self.router.call_process(name, GetStateDigest(group)) for name in names]
+                if len({digest.applied_index for digest in digests}) == 1:
+                    if len({digest.digest for digest in digests}) > 1:
+                        self.scheduler.failures.append(f"the replicas of {group} differ at the same index")
+                    return
+            await asyncio.sleep(1.0)
+        self.scheduler.failures.append(
+            f"the replicas of {group} did not converge: {self.describe_replicas()}"
+        )
+
+    def _observe_server(self, server: ServerProcess) -> None:
+        if server.registry is not None:
+            self._check_applied_commands(server.registry)
+
+    def _check_applied_commands(self, registry: RegistryService) -> None:
+        """State machine safety: no two replicas ever apply different commands at one index."""
+        open_state_machine = registry.open_state_machine
+
+        async def open_checked_state_machine(group: str, directory: Path) -> StateMachine:
+            state_machine = await open_state_machine(group, directory)
+            apply_command = state_machine.apply_command
+
+            def apply_checked_command(index: int, command: bytes) -> Any:
+                loop = asyncio.get_running_loop()
+                is_live = isinstance(loop, ProcessLoop) and not loop.is_dead
+                if is_live and self._applied_commands.setdefault((group, index), bytes(command)) != command:
+                    self.scheduler.failures.append(
+                        f"replicas of {group} applied different commands at {index=}"
+                    )
+                return apply_command(index, command)
+
+            state_machine.apply_command = apply_checked_command  # type: ignore[method-assign]
+            return state_machine
+
+        registry.open_state_machine = open_checked_state_machine  # type: ignore[method-assign]

@@ -1,0 +1,233 @@
+"""The random scenario: a seeded workload under overlapping faults, which are then all cleared."""
+
+import asyncio
+import itertools
+import logging
+import random
+import shutil
+
+from bodega.client.settings import ClientSettings
+from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
+from bodega.simulation.deterministic.disk import damage_file
+from bodega.simulation.deterministic.network import NetworkConditions
+from bodega.simulation.deterministic.processes import ClientProfile, SimulatedServer
+
+logger = logging.getLogger(__name__)
+
+_FAULT_PHASE_SECONDS = 30.0
+
+
+def choose_shape(seed: int) -> ClusterShape:
+    generator = random.Random(f"shape {seed}")
+    return ClusterShape(
+        node_count=generator.choice((3, 3, 3, 4, 5)),
+        shard_count=generator.choice((1, 2, 2, 3)),
+        aggregator_count=generator.choice((1, 2)),
+        lease_seconds=generator.choice((2.0, 4.0, 8.0)),
+    )
+
+
+async def run_random_scenario(cluster: SimulatedCluster) -> None:
+    generator = cluster.random
+    cluster.clear_faults()
+    shared_texts = [f"shared {number}" for number in range(generator.randint(10, 200))]
+    cluster.start_prober(shared_texts[:40])
+    for number in range(generator.randint(2, 5)):
+        texts = [f"client {number} record {index}" for index in range(generator.randint(0, 150))]
+        texts += generator.choices(shared_texts, k=generator.randint(10, 150))
+        generator.shuffle(texts)
+        profile = ClientProfile(
+            texts,
+            records_per_update=generator.choice((3, 10, 40)),
+            batch_size=generator.choice((1, 4, 16)),
+            delay_seconds_per_record=generator.uniform(0.3, 1.2) * _FAULT_PHASE_SECONDS / len(texts),
+            settings=ClientSettings(
+                claim_tag_count=generator.choice((5, 30, 1000)), unique_first=generator.random() < 0.5
+            ),
+        )
+        cluster.loop.call_later(
+            generator.choice((0, generator.uniform(0, 15))), cluster.add_client(profile).start
+        )
+
+    faults = RandomFaults(cluster)
+    # Each seed draws from a subset, so that rare faults are not always crowded out by the others.
+    chosen_faults = generator.sample(faults.kinds, generator.randint(2, len(faults.kinds)))
+    mean_gap_seconds = generator.choice((1.0, 2.0, 4.0))
+    async with asyncio.TaskGroup() as tasks:
+        while cluster.scheduler.now < _FAULT_PHASE_SECONDS:
+            await asyncio.sleep(generator.expovariate(1 / mean_gap_seconds))
+            inject_fault = generator.choice(chosen_faults)
+            logger.info(inject_fault.__name__)
+            tasks.create_task(inject_fault())
+    cluster.clear_faults()
+    cluster.outages.append((0.0, cluster.scheduler.now))
+
+
+class RandomFaults:
+    """Each method injects one fault and undoes it later.
+
+    Only one node loses or damages synced data: the promises do not cover a majority of lost disks.
+    """
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self._cluster = cluster
+        self._random = cluster.random
+        self._unreliable_node = self._random.choice(cluster.nodes)
+        self.kinds = [
+            self.crash_process,
+            self.crash_inside_write,
+            self.cut_node_power,
+            self.cut_all_power,
+            self.pause_process,
+            self.partition_nodes,
+            self.block_random_links,
+            self.degrade_network,
+            self.stall_disk,
+            self.fill_disk,
+            self.fail_sync,
+            self.wipe_disk,
+            self.restore_old_disk,
+            self.corrupt_file,
+            self.kill_client,
+            self.pause_client,
+            self.disconnect_client,
+        ]
+
+    async def crash_process(self) -> None:
+        await self._restart_servers([self._choose_server()], loses_power=False)
+
+    async def crash_inside_write(self) -> None:
+        server = self._choose_server()
+        path_part = self._random.choice(("", "state", "snapshot", "done"))
+        remaining_counts = itertools.count(self._random.randrange(4), -1)
+
+        def crash_at_operation(path: str) -> None:
+            if path_part in path and next(remaining_counts) <= 0:
+                self._cluster.counters[f"crash inside a write to *{path_part}*"] += 1
+                server.kill(loses_power=self._random.random() < 0.7)
+                self._cluster.loop.call_later(self._random.uniform(0, 2), server.start)
+
+        server.disk.observe_operation = crash_at_operation
+
+    async def cut_node_power(self) -> None:
+        await self._restart_servers(
+            self._cluster.get_node_servers(self._choose_server().peer.name), loses_power=True
+        )
+
+    async def cut_all_power(self) -> None:
+        await self._restart_servers(list(self._cluster.servers.values()), loses_power=True)
+
+    async def pause_process(self) -> None:
+        server = self._choose_server()
+        server.set_paused(True)
+        await self._wait_fault_duration()
+        server.set_paused(False)
+
+    async def partition_nodes(self) -> None:
+        """The minority often has a leader. Clients reach both sides."""
+        isolated = self._choose_server().peer.name
+        links = [(isolated, node) for node in self._cluster.nodes if node != isolated]
+        reverse_links = [(destination, source) for source, destination in links]
+        await self._block_links(self._random.choice((links, reverse_links, links + reverse_links)))
+
+    async def block_random_links(self) -> None:
+        names = list(dict.fromkeys(process.peer.name for process in self._cluster.processes))
+        await self._block_links(
+            [link for link in itertools.permutations(names, 2) if self._random.random() < 0.2]
+        )
+
+    async def degrade_network(self) -> None:
+        self._cluster.network.conditions = NetworkConditions(
+            mean_latency_seconds=self._random.choice((0.001, 0.04)),
+            loss_probability=self._random.choice((0, 0.01, 0.1)),
+            duplicate_probability=self._random.choice((0, 0.1)),
+            reorder_probability=self._random.choice((0, 0.02, 0.2)),
+            reset_probability=self._random.choice((0, 0.01)),
+        )
+        await self._wait_fault_duration()
+        self._cluster.network.conditions = NetworkConditions()
+
+    async def stall_disk(self) -> None:
+        if endpoint := self._choose_server().endpoint:
+            endpoint.loop.thread_stall_end = self._cluster.scheduler.now + 6.0
+            await asyncio.sleep(6.0)
+
+    async def fill_disk(self) -> None:
+        server = self._choose_server()
+        server.disk.is_full = True
+        await self._wait_fault_duration()
+        server.disk.is_full = False
+
+    async def fail_sync(self) -> None:
+        self._choose_unreliable_server().disk.fails_next_sync = True
+
+    async def wipe_disk(self) -> None:
+        servers = self._cluster.get_node_servers(self._unreliable_node)
+        for server in servers:
+            server.kill(loses_power=True)
+            shutil.rmtree(server.data_directory, ignore_errors=True)
+        await self._restart_servers(servers, loses_power=True)
+
+    async def restore_old_disk(self) -> None:
+        server = self._choose_unreliable_server()
+        backup_directory = server.directory.with_name(f"backup.{self._random.getrandbits(64)}")
+        server.disk.copy_after_crash(server.directory, backup_directory, self._random)
+        await self._wait_fault_duration()
+        server.kill(loses_power=True)
+        shutil.rmtree(server.directory)
+        backup_directory.rename(server.directory)
+        await self._restart_servers([server], loses_power=True)
+
+    async def corrupt_file(self) -> None:
+        server = self._choose_unreliable_server()
+        server.kill()
+        if paths := sorted(
+            path for path in server.data_directory.rglob("*") if path.is_file() and path.stat().st_size
+        ):
+            damage_file(self._random.choice(paths), self._random)
+        await self._restart_servers([server], loses_power=False)
+
+    async def kill_client(self) -> None:
+        client = self._random.choice(self._cluster.clients)
+        client.kill(loses_power=self._random.random() < 0.5)
+        if self._random.random() < 0.6:
+            await self._wait_fault_duration()
+            client.start()
+
+    async def pause_client(self) -> None:
+        client = self._random.choice(self._cluster.clients)
+        client.set_paused(True)
+        await asyncio.sleep(self._cluster.shape.lease_seconds * self._random.uniform(0.5, 1.5))
+        client.set_paused(False)
+
+    async def disconnect_client(self) -> None:
+        name = self._random.choice(self._cluster.clients).name
+        links = [(name, node) for node in self._cluster.nodes]
+        reverse_links = [(node, name) for node in self._cluster.nodes]
+        await self._block_links(self._random.choice((reverse_links, links + reverse_links)))
+
+    def _choose_server(self) -> SimulatedServer:
+        leader = self._cluster.find_leader(self._random.choice(list(self._cluster.router.topology.replicas)))
+        return (
+            leader
+            if leader and self._random.random() < 0.5
+            else self._random.choice(list(self._cluster.servers.values()))
+        )
+
+    def _choose_unreliable_server(self) -> SimulatedServer:
+        return self._random.choice(self._cluster.get_node_servers(self._unreliable_node))
+
+    async def _wait_fault_duration(self) -> None:
+        await asyncio.sleep(self._random.uniform(0, self._random.choice((0.5, 3.0, 10.0))))
+
+    async def _restart_servers(self, servers: list[SimulatedServer], loses_power: bool) -> None:
+        for server in servers:
+            server.kill(loses_power)
+        await self._wait_fault_duration()
+        for server in servers:
+            server.start()
+
+    async def _block_links(self, links: list[tuple[str, str]]) -> None:
+        self._cluster.network.blocked_links.update(links)
+        await self._wait_fault_duration()
+        self._cluster.network.blocked_links.difference_update(links)

@@ -1,0 +1,159 @@
+"""An in-memory network that loses, duplicates, delays and reorders frames, which is harsher than TCP."""
+
+import asyncio
+import collections
+import dataclasses
+import errno
+from collections.abc import Callable
+from typing import Any, cast
+
+from bodega.protocol.identity import Peer
+from bodega.protocol.topology import ProcessInfo
+from bodega.runtime.network import Listener, ProtocolFactory
+from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.transport.framing import HEADER, FrameKind
+
+_LINK_POLL_SECONDS = 0.2
+
+
+@dataclasses.dataclass
+class NetworkConditions:
+    mean_latency_seconds: float = 0.001
+    loss_probability: float = 0.0
+    duplicate_probability: float = 0.0  # Not of requests: the history would lack the copy.
+    reorder_probability: float = 0.0
+    max_reorder_seconds: float = 3.0
+    reset_probability: float = 0.0
+
+
+class VirtualNetwork:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self.scheduler = scheduler
+        self.conditions = NetworkConditions()
+        self.blocked_links: set[tuple[str, str]] = set()  # (source, destination) by certificate name.
+        # Sees (source, destination, frame), and drops the frame by returning False.
+        self.filter_frame: Callable[[str, str, bytes], bool] = lambda source, destination, frame: True
+        self.counters: collections.Counter[str] = collections.Counter()
+        self.listeners: dict[str, tuple[Endpoint, ProtocolFactory]] = {}
+
+    def draw_latency(self) -> float:
+        return self.scheduler.random.expovariate(1 / self.conditions.mean_latency_seconds)
+
+    def draw_fault(self, name: str, probability: float) -> bool:
+        is_drawn = bool(probability) and self.scheduler.random.random() < probability
+        if is_drawn:
+            self.counters[name] += 1
+        return is_drawn
+
+
+class Endpoint:
+    """The Network of one run of one process."""
+
+    def __init__(self, network: VirtualNetwork, loop: ProcessLoop, peer: Peer) -> None:
+        self.network = network
+        self.loop = loop
+        self.peer = peer
+        self.transports: dict[_Transport, None] = {}
+        self._address: str | None = None
+
+    async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
+        network = self.network
+        await asyncio.sleep(2 * network.draw_latency())
+        while self.loop.is_dead or (self.peer.name, process.node) in network.blocked_links:
+            await asyncio.sleep(_LINK_POLL_SECONDS)
+        if process.address not in network.listeners:
+            raise ConnectionRefusedError(errno.ECONNREFUSED, "Connection refused")
+        server, server_factory = network.listeners[process.address]
+        near, far = _Transport(self, protocol_factory()), _Transport(server, server_factory())
+        near.remote, far.remote = far, near
+        server.loop.call_soon(far.protocol.connection_made, far)
+        near.protocol.connection_made(near)
+
+    async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
+        if not self.loop.is_dead:
+            self._address = address
+            self.network.listeners[address] = (self, protocol_factory)
+        return self
+
+    def close(self) -> None:
+        """Stop listening."""
+        if self._address is not None:
+            del self.network.listeners[self._address]
+            self._address = None
+
+    def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
+        return cast(_Transport, transport).remote.endpoint.peer
+
+    def disconnect_all(self, is_silent: bool) -> None:
+        """After a power loss the peers are told nothing until they send."""
+        self.close()
+        for transport in list(self.transports):
+            transport.shut_down(notifies_remote=not is_silent)
+
+
+class _Transport(asyncio.Transport):
+    remote: "_Transport"
+
+    def __init__(self, endpoint: Endpoint, protocol: asyncio.Protocol) -> None:
+        super().__init__()
+        self.endpoint = endpoint
+        self.protocol = protocol
+        self._network = endpoint.network
+        self._last_arrival_time = 0.0
+        endpoint.transports[self] = None
+
+    def is_closing(self) -> bool:
+        return self not in self.endpoint.transports
+
+    def get_write_buffer_size(self) -> int:
+        return 0
+
+    def write(self, data: Any) -> None:
+        network, conditions = self._network, self._network.conditions
+        frame = bytes(data)
+        link = (self.endpoint.peer.name, self.remote.endpoint.peer.name)
+        if self.is_closing() or link in network.blocked_links or not network.filter_frame(*link, frame):
+            return
+        if network.draw_fault("connection reset", conditions.reset_probability):
+            self.abort()
+        elif network.draw_fault("frame reordered", conditions.reorder_probability):
+            self._send_late(frame)
+        elif not network.draw_fault("frame lost", conditions.loss_probability):
+            self._send_in_order(self.remote.receive_frame, frame)
+            is_request = HEADER.unpack_from(frame)[2] == FrameKind.REQUEST
+            if not is_request and network.draw_fault("frame duplicated", conditions.duplicate_probability):
+                self._send_late(frame)
+
+    def close(self) -> None:
+        self.shut_down(notifies_remote=True)
+
+    abort = close
+
+    def shut_down(self, notifies_remote: bool) -> None:
+        if not self.is_closing():
+            del self.endpoint.transports[self]
+            self.endpoint.loop.call_soon(self.protocol.connection_lost, None)
+            if notifies_remote:
+                self._send_reset()
+
+    def receive_frame(self, frame: bytes) -> None:
+        if self.is_closing():
+            self._send_reset()
+        else:
+            self.protocol.data_received(frame)
+
+    def _send_reset(self) -> None:
+        if (self.endpoint.peer.name, self.remote.endpoint.peer.name) not in self._network.blocked_links:
+            self._send_in_order(self.remote.shut_down, False)
+
+    def _send_in_order(self, callback: Callable[[Any], None], argument: object) -> None:
+        arrival_time = self._network.scheduler.now + self._network.draw_latency()
+        self._last_arrival_time = max(self._last_arrival_time, arrival_time)
+        self.remote.endpoint.loop.call_at_scheduler_time(self._last_arrival_time, callback, argument)
+
+    def _send_late(self, frame: bytes) -> None:
+        scheduler = self._network.scheduler
+        delay = self._network.conditions.max_reorder_seconds * scheduler.random.random() ** 3
+        self.remote.endpoint.loop.call_at_scheduler_time(
+            scheduler.now + delay, self.remote.receive_frame, frame
+        )

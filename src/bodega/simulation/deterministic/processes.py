@@ -1,0 +1,260 @@
+"""Simulated processes: a production server or client on its own loop, endpoint and disk."""
+
+import asyncio
+import collections
+import contextlib
+import dataclasses
+import hashlib
+import random
+import shutil
+import traceback
+from collections.abc import AsyncIterator, Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.async_client import AsyncClient
+from bodega.client.fake_training import TrainingHooks, run_fake_training
+from bodega.client.settings import ClientSettings
+from bodega.node import layout
+from bodega.node.server import ServerProcess
+from bodega.protocol.config import Credentials, NodeConfig
+from bodega.protocol.errors import RetryableError
+from bodega.protocol.identity import Peer
+from bodega.protocol.request import Request
+from bodega.protocol.shard_messages import LookUpTags
+from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
+from bodega.runtime.environment import Runtime
+from bodega.simulation.deterministic.disk import FaultyDisk
+from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
+from bodega.simulation.deterministic.scheduler import ProcessLoop
+from bodega.simulation.history.calls import Call, RecordedRequest
+from bodega.transport.router import Router
+
+_MAX_CLOCK_OFFSET_SECONDS = 1e5
+_MAX_CLOCK_DRIFT = 0.002
+_TAG_WINDOW_SIZE = 64
+_PROBE_INTERVAL_SECONDS = 0.5
+
+
+class SimulatedProcess:
+    """Survives kills: each start gets a new loop and endpoint."""
+
+    def __init__(self, network: VirtualNetwork, name: str, peer: Peer) -> None:
+        self.name = name
+        self.peer = peer
+        self.endpoint: Endpoint | None = None  # None unless running or paused.
+        self.main_task: asyncio.Task[None] | None = None
+        self.killed_loops: list[ProcessLoop] = []
+        self._network = network
+        self._scheduler = network.scheduler
+
+    def run_main(self, endpoint: Endpoint, generator: random.Random) -> Coroutine[Any, Any, None]:
+        raise NotImplementedError
+
+    def start(self) -> None:
+        if self.endpoint is not None:
+            return
+        generator = self._scheduler.random
+        clock_rate = 1 + generator.uniform(-_MAX_CLOCK_DRIFT, _MAX_CLOCK_DRIFT)
+        loop = ProcessLoop(
+            self._scheduler, self.name, generator.uniform(0, _MAX_CLOCK_OFFSET_SECONDS), clock_rate
+        )
+        self.endpoint = Endpoint(self._network, loop, self.peer)
+        self.main_task = loop.create_task(
+            self.run_main(self.endpoint, random.Random(generator.getrandbits(64)))
+        )
+
+        def report_crash(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()) and not loop.is_dead:
+                self._scheduler.failures.append(
+                    f"{self.name} crashed: {''.join(traceback.format_exception(error))}"
+                )
+
+        self.main_task.add_done_callback(report_crash)
+
+    def kill(self, loses_power: bool = False) -> None:
+        """Cut the process off at once. It is then cancelled, only to release its files."""
+        if self.endpoint is not None and self.main_task is not None:
+            loop = self.endpoint.loop
+            loop.is_dead, loop.thread_stall_end = True, 0.0
+            self.endpoint.disconnect_all(is_silent=loses_power)
+            loop.resume()
+            loop.call_soon(self.main_task.cancel)
+            self.killed_loops.append(loop)
+            self.endpoint = self.main_task = None
+
+    def set_paused(self, is_paused: bool) -> None:
+        if self.endpoint is not None:
+            (self.endpoint.loop.pause if is_paused else self.endpoint.loop.resume)()
+
+
+class SimulatedServer(SimulatedProcess):
+    """A kill moves on to a copy of the directory, so that the dead process's cleanup changes nothing."""
+
+    def __init__(
+        self,
+        network: VirtualNetwork,
+        name: str,
+        peer: Peer,
+        config: NodeConfig,
+        directory: Path,
+        observe_server: Callable[[ServerProcess], None],
+    ) -> None:
+        super().__init__(network, name, peer)
+        self.config = config
+        self.directory = directory
+        self.disk = FaultyDisk()
+        self.server: ServerProcess | None = None
+        self._observe_server = observe_server
+
+    async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
+        if not endpoint.loop.is_dead:
+            self.server = ServerProcess(
+                self.directory, self.config, self.name, Runtime(endpoint, self.disk, generator)
+            )
+            self._observe_server(self.server)
+            await self.server.run()
+
+    def clear_disk_faults(self) -> None:
+        self.disk.is_full = self.disk.fails_next_sync = False
+        self.disk.observe_operation = None
+
+    @property
+    def data_directory(self) -> Path:
+        return layout.get_data_directory(self.directory, self.name)
+
+    def kill(self, loses_power: bool = False) -> None:
+        if self.endpoint is None:
+            return
+        old_directory, main_task = self.directory, self.main_task
+        self.directory = old_directory.with_name(f"{self.name}.{len(self.killed_loops)}")
+        generator = self._scheduler.random if loses_power else None
+        self.disk.observe_operation = None
+        self.disk = self.disk.copy_after_crash(old_directory, self.directory, generator)
+        self.server = None
+        super().kill(loses_power)
+        if main_task is not None:
+            main_task.add_done_callback(lambda _: shutil.rmtree(old_directory, ignore_errors=True))
+
+
+@dataclasses.dataclass
+class Recording:
+    history: list[Call] = dataclasses.field(default_factory=list)
+    trained_texts: dict[str, list[str]] = dataclasses.field(
+        default_factory=lambda: collections.defaultdict(list)
+    )
+
+
+@dataclasses.dataclass
+class ClientProfile:
+    texts: list[str]
+    records_per_update: int = 20
+    batch_size: int = 4
+    delay_seconds_per_record: float = 0.05
+    settings: ClientSettings = dataclasses.field(default_factory=ClientSettings)
+
+
+class SimulatedClient(SimulatedProcess):
+    def __init__(
+        self,
+        network: VirtualNetwork,
+        peer: Peer,
+        credentials: Credentials,
+        profile: ClientProfile,
+        recording: Recording,
+    ) -> None:
+        super().__init__(network, peer.name, peer)
+        self.profile = profile
+        self._credentials = credentials
+        self._recording = recording
+
+    @property
+    def has_settled(self) -> bool:
+        return self.main_task is not None and self.main_task.done()
+
+    def create_runtime(self, endpoint: Endpoint, generator: random.Random) -> Runtime:
+        def observe_call(request: Request[Any]) -> Callable[[object], None]:
+            if endpoint.loop.is_dead or not isinstance(request, RecordedRequest):
+                return lambda outcome: None
+            call = Call(self.name, request, self._scheduler.now)
+            self._recording.history.append(call)
+            return lambda outcome: (
+                None if endpoint.loop.is_dead else call.set_outcome(self._scheduler.now, outcome)
+            )
+
+        return Runtime(endpoint, FaultyDisk(), generator, observe_call)
+
+    async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
+        profile, trained_texts = self.profile, self._recording.trained_texts
+        runtime = self.create_runtime(endpoint, generator)
+        corpus = _MemoryCorpus(profile.texts)
+        async with AsyncClient.from_parts(
+            self._credentials, corpus, runtime, settings=profile.settings
+        ) as client:
+            await run_fake_training(
+                client,
+                records_per_update=profile.records_per_update,
+                batch_size=profile.batch_size,
+                delay_seconds_per_record=profile.delay_seconds_per_record,
+                hooks=TrainingHooks(
+                    on_batch=lambda task, batch: trained_texts[task.update_id].extend(batch.texts)
+                ),
+            )
+
+
+class SimulatedProber(SimulatedClient):
+    """Looks tags up on every replica, so that one that wrongly believes it leads gets to answer."""
+
+    async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
+        router = Router(self.create_runtime(endpoint, generator), self._credentials.topology)
+        tags = compute_simulated_tags(self.profile.texts)
+        shards = compute_shards(tags, self._credentials.manifest.shard_count)
+
+        async def probe_replica(name: str, request: LookUpTags) -> None:
+            while True:
+                await asyncio.sleep(generator.uniform(0, 2 * _PROBE_INTERVAL_SECONDS))
+                with contextlib.suppress(RetryableError):
+                    await router.call_process(name, request)
+
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for shard in range(self._credentials.manifest.shard_count):
+                    request = LookUpTags(shard, tags[shards == shard].tobytes())
+                    for name in router.topology.replicas[request.group]:
+                        tasks.create_task(probe_replica(name, request))
+        finally:
+            await router.close()
+
+
+def compute_simulated_tags(texts: list[str]) -> TagArray:
+    digests = (
+        hashlib.blake2b(text.encode(), key=b"simulation", digest_size=TAG_BYTES).digest() for text in texts
+    )
+    return decode_tags(b"".join(digests))
+
+
+@dataclasses.dataclass
+class _MemoryCorpus:
+    texts: list[str]
+
+    @property
+    def rows(self) -> list[dict[str, Any]]:
+        return [{"text": text} for text in self.texts]
+
+    async def iter_tags(self) -> AsyncIterator[TagArray]:
+        for start in range(0, len(self.texts), _TAG_WINDOW_SIZE):
+            yield await asyncio.to_thread(
+                compute_simulated_tags, self.texts[start : start + _TAG_WINDOW_SIZE]
+            )
+
+    def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> "_MemoryCorpus":
+        return _MemoryCorpus([self.texts[index] for index in record_indexes])
+
+    def count_distinct_records(self) -> int:
+        return len(set(self.texts))
+
+    def close(self) -> None:
+        pass

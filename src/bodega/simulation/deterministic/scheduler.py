@@ -1,0 +1,147 @@
+"""Virtual time, and one asyncio event loop per simulated process."""
+
+import asyncio
+import contextvars
+import heapq
+import itertools
+import random
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from bodega.protocol.errors import InvariantError
+
+_MAX_CALLBACKS_PER_INSTANT = 1_000_000
+_MEAN_THREAD_SECONDS = 0.0005
+_SLOW_THREAD_PROBABILITY = 0.01
+_MAX_SLOW_THREAD_SECONDS = 0.2
+
+
+class Scheduler:
+    """Runs the callbacks of every loop in one order: by time, then by when they were scheduled."""
+
+    def __init__(self, generator: random.Random) -> None:
+        self.random = generator
+        self.now = 0.0
+        self.callback_count = 0
+        self.failures: list[str] = []
+        self._queue: list[tuple[float, int, ProcessLoop, asyncio.Handle]] = []
+        self._sequence_numbers = itertools.count()
+
+    def schedule_handle(self, time: float, loop: "ProcessLoop", handle: asyncio.Handle) -> None:
+        heapq.heappush(self._queue, (max(time, self.now), next(self._sequence_numbers), loop, handle))
+
+    def run_until_done(self, future: asyncio.Future[Any]) -> None:
+        instant_start_count = self.callback_count
+        try:
+            while not future.done():
+                time, _, loop, handle = heapq.heappop(self._queue)
+                if handle.cancelled():
+                    continue
+                if time > self.now:
+                    self.now, instant_start_count = time, self.callback_count
+                elif self.callback_count - instant_start_count > _MAX_CALLBACKS_PER_INSTANT:
+                    raise InvariantError(f"{loop.name} spins without waiting: {handle}")
+                if loop.deferred_handles is not None:
+                    loop.deferred_handles.append(handle)
+                    continue
+                self.callback_count += 1
+                asyncio._set_running_loop(loop)
+                handle._run()
+        finally:
+            asyncio._set_running_loop(None)
+
+
+class ProcessLoop(asyncio.BaseEventLoop):
+    """A loop with its own skewed clock. Its worker threads are delayed calls, each one atomic."""
+
+    def __init__(
+        self, scheduler: Scheduler, name: str, clock_offset: float = 0.0, clock_rate: float = 1.0
+    ) -> None:
+        super().__init__()
+        self.set_debug(False)
+        self.name = name
+        self.deferred_handles: list[asyncio.Handle] | None = None  # A list while paused.
+        self.thread_stall_end = 0.0  # No worker thread finishes before this scheduler time.
+        self.is_dead = False  # It only releases its resources, so its errors do not count.
+        self.tasks: dict[asyncio.Task[Any], None] = {}
+        self._scheduler = scheduler
+        self._clock_offset = clock_offset
+        self._clock_rate = clock_rate
+
+    def __del__(self) -> None:
+        """There is no selector to close."""
+
+    def pause(self) -> None:
+        if self.deferred_handles is None:
+            self.deferred_handles = []
+
+    def resume(self) -> None:
+        handles, self.deferred_handles = self.deferred_handles or [], None
+        for handle in handles:
+            self._scheduler.schedule_handle(self._scheduler.now, self, handle)
+
+    def call_at_scheduler_time(self, time: float, callback: Callable[..., object], *args: Any) -> None:
+        self._scheduler.schedule_handle(time, self, asyncio.Handle(callback, args, self))
+
+    def time(self) -> float:
+        return self._clock_offset + self._scheduler.now * self._clock_rate
+
+    def is_running(self) -> bool:
+        return True
+
+    def call_soon(  # type: ignore[override]
+        self, callback: Callable[..., object], *args: Any, context: contextvars.Context | None = None
+    ) -> asyncio.Handle:
+        handle = asyncio.Handle(callback, args, self, context)
+        self._scheduler.schedule_handle(self._scheduler.now, self, handle)
+        return handle
+
+    call_soon_threadsafe = call_soon  # type: ignore[assignment]
+
+    def call_at(  # type: ignore[override]
+        self,
+        when: float,
+        callback: Callable[..., object],
+        *args: Any,
+        context: contextvars.Context | None = None,
+    ) -> asyncio.TimerHandle:
+        handle = asyncio.TimerHandle(when, callback, args, self, context)
+        # The margin keeps rounding from firing a timer just before `when` on this loop's clock.
+        self._scheduler.schedule_handle((when - self._clock_offset) / self._clock_rate + 1e-7, self, handle)
+        return handle
+
+    def create_task(self, coro: Coroutine[Any, Any, Any], **options: Any) -> asyncio.Task[Any]:  # type: ignore[override]
+        task = asyncio.Task(coro, loop=self, **options)
+        self.tasks[task] = None
+        task.add_done_callback(self.tasks.pop)
+        return task
+
+    def run_in_executor(self, executor: Any, func: Callable[..., Any], *args: Any) -> asyncio.Future[Any]:  # type: ignore[override]
+        future = self.create_future()
+
+        def call_function() -> None:
+            if self._scheduler.now < self.thread_stall_end:
+                self.call_at_scheduler_time(self.thread_stall_end, call_function)
+                return
+            set_outcome: Callable[[Any], None]
+            try:  # A real thread also goes on after its future is cancelled.
+                set_outcome, outcome = future.set_result, func(*args)
+            except Exception as error:
+                set_outcome, outcome = future.set_exception, error
+            self.call_later(self._draw_thread_delay(), lambda: None if future.done() else set_outcome(outcome))
+
+        self.call_later(self._draw_thread_delay(), call_function)
+        return future
+
+    def _draw_thread_delay(self) -> float:
+        generator = self._scheduler.random
+        if generator.random() < _SLOW_THREAD_PROBABILITY:
+            return generator.uniform(0, _MAX_SLOW_THREAD_SECONDS)
+        return generator.expovariate(1 / _MEAN_THREAD_SECONDS)
+
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        # Reports from finalizers come whenever the garbage collector runs, so they are not reproducible.
+        if "handle" in context and not self.is_dead:
+            self._scheduler.failures.append(
+                f"{self.name}: {context['message']}: {context.get('exception')!r}"
+            )
