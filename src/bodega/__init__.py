@@ -1,1 +1,73 @@
-"""Bodega: a private dedup-while-training claim registry."""
+"""Bodega: a private dedup-while-training claim registry.
+
+The exports are imported on first use, so that servers and the lease renewal process do not load the client.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from bodega.client.async_client import AsyncClient
+    from bodega.client.batch import Batch, UnfinishedBatchWarning
+    from bodega.client.blocking_client import Client
+    from bodega.client.settings import ClientSettings
+    from bodega.client.statistics import Statistics
+    from bodega.client.task import AsyncTask, Task
+    from bodega.client.task_state import SubmitResult
+    from bodega.protocol.errors import (
+        AccessDeniedError,
+        BodegaError,
+        FormatVersionError,
+        InputError,
+        OutcomeUnknownError,
+        QuotaExceededError,
+        TagKeyMismatchError,
+    )
+
+_EXPORT_MODULES = {
+    "AccessDeniedError": "bodega.protocol.errors",
+    "AsyncClient": "bodega.client.async_client",
+    "AsyncTask": "bodega.client.task",
+    "Batch": "bodega.client.batch",
+    "BodegaError": "bodega.protocol.errors",
+    "Client": "bodega.client.blocking_client",
+    "ClientSettings": "bodega.client.settings",
+    "FormatVersionError": "bodega.protocol.errors",
+    "InputError": "bodega.protocol.errors",
+    "OutcomeUnknownError": "bodega.protocol.errors",
+    "QuotaExceededError": "bodega.protocol.errors",
+    "Statistics": "bodega.client.statistics",
+    "SubmitResult": "bodega.client.task_state",
+    "TagKeyMismatchError": "bodega.protocol.errors",
+    "Task": "bodega.client.task",
+    "UnfinishedBatchWarning": "bodega.client.batch",
+}
+
+__all__ = [
+    "AccessDeniedError",
+    "AsyncClient",
+    "AsyncTask",
+    "Batch",
+    "BodegaError",
+    "Client",
+    "ClientSettings",
+    "FormatVersionError",
+    "InputError",
+    "OutcomeUnknownError",
+    "QuotaExceededError",
+    "Statistics",
+    "SubmitResult",
+    "TagKeyMismatchError",
+    "Task",
+    "UnfinishedBatchWarning",
+]
+
+
+def __getattr__(name: str) -> object:
+    if name not in _EXPORT_MODULES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(_EXPORT_MODULES[name]), name)
+
+
+def __dir__() -> list[str]:
+    return sorted({*globals(), *__all__})

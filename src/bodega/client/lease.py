@@ -20,7 +20,7 @@ PROCESS_RENEWAL_FRACTION = 0.3
 _RETRY_FRACTION = 0.15
 _HEDGE_FRACTION = 0.05
 
-_SESSION_ID, _LEASE_SECONDS, _PROGRESS, _CONFIRMED_SEND_TIME = range(4)
+_SESSION_ID, _LEASE_SECONDS, _PROGRESS, _CONFIRMED_SEND_TIME, _LACKS_PROGRESS = range(5)
 
 
 class LeaseState:
@@ -53,22 +53,35 @@ class LeaseState:
         """The time since the last confirmed renewal was sent."""
         return self.get_time() - self._fields[_CONFIRMED_SEND_TIME]
 
+    @property
+    def lacks_progress(self) -> bool:
+        """Whether the ledger refused the last answered renewal for lack of progress."""
+        return bool(self._fields[_LACKS_PROGRESS])
+
+    def record_lack_of_progress(self) -> None:
+        self._fields[_LACKS_PROGRESS] = 1
+
     def report_progress(self) -> None:
         self._fields[_PROGRESS] += 1
 
     def confirm_renewal(self, send_time: float) -> None:
         # A race between the two processes can only store the earlier time, which shortens the lease.
         self._fields[_CONFIRMED_SEND_TIME] = max(self._fields[_CONFIRMED_SEND_TIME], send_time)
+        self._fields[_LACKS_PROGRESS] = 0
 
 
 async def renew_lease(
-    router: Router, lease: LeaseState, renewal_fraction: float, prepare_renewal: Callable[[], bool]
+    router: Router,
+    lease: LeaseState,
+    renewal_fraction: float,
+    prepare_renewal: Callable[[], bool],
+    on_change: Callable[[], None],
 ) -> BodegaError:
     """Renew until the ledger refuses for good, and return that refusal.
 
     A renewal is due at `renewal_fraction` of the lease, and is skipped if `prepare_renewal` returns
     False. Unanswered attempts overlap instead of timing out early, so that neither a lost message nor a
-    slow ledger costs the lease.
+    slow ledger costs the lease. `on_change` is called whenever the deadline may have moved.
     """
     loop = asyncio.get_running_loop()
     lease_seconds = lease.lease_seconds
@@ -79,10 +92,12 @@ async def renew_lease(
         send_time = lease.get_time()
         request = RenewSession(lease.session_id, lease.progress)
         try:
-            # A session that is refused for lack of progress lasts until the ledger reports its expiry.
-            with contextlib.suppress(OutcomeUnknownError, NoProgressError):
+            with contextlib.suppress(OutcomeUnknownError):
                 await router.call_leader(request, lease_seconds, hedge_delay_seconds)
                 lease.confirm_renewal(send_time)
+                on_change()
+        except NoProgressError:
+            lease.record_lack_of_progress()  # The session lasts until the ledger reports its expiry.
         except BodegaError as error:
             if not refusal.done():
                 refusal.set_result(error)
@@ -97,6 +112,7 @@ async def renew_lease(
                     running_attempts = [attempt for attempt in running_attempts if not attempt.done()]
                     running_attempts.append(attempts.create_task(attempt_renewal()))
             await asyncio.wait([refusal], timeout=delay_seconds)
+            on_change()  # The other process may have renewed.
         for attempt in running_attempts:
             attempt.cancel()
     return refusal.result()

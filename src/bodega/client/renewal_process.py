@@ -97,7 +97,7 @@ async def _renew_for_parent(config: _RenewalConfig, lease: LeaseState) -> None:
     async def renew_session() -> None:
         while not lease.session_id:
             await asyncio.sleep(_SESSION_POLL_SECONDS)
-        await renew_lease(router, lease, PROCESS_RENEWAL_FRACTION, is_parent_running)
+        await renew_lease(router, lease, PROCESS_RENEWAL_FRACTION, is_parent_running, lambda: None)
 
     print("ready", flush=True)
     async with asyncio.TaskGroup() as tasks:
@@ -112,7 +112,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     shared_memory = mmap.mmap(sys.stdin.fileno(), 0)
     config = msgspec.msgpack.decode(shared_memory[LEASE_STATE_BYTES:], type=_RenewalConfig)
-    try:  # noqa: SIM105 - contextlib.suppress handles exception groups only from Python 3.12.
+    try:
         asyncio.run(_renew_for_parent(config, LeaseState(time.monotonic, shared_memory)))
     except* (psutil.NoSuchProcess, BrokenPipeError):
         pass  # The parent has exited.

@@ -44,7 +44,8 @@ class Session:
 
     The event loop renews the lease. With `renewal_identity`, a subprocess does so whenever the event
     loop is blocked. `is_waiting` tells whether the holder has no claims or is blocked by the service,
-    which counts as progress, as does each `report_progress`.
+    which counts as progress, as does each `report_progress`. `on_change` is called whenever
+    `is_lease_valid` may have become true, and when the session ends.
     """
 
     def __init__(
@@ -54,10 +55,12 @@ class Session:
         *,
         renewal_identity: TlsIdentity | None = None,
         is_waiting: Callable[[], bool] = lambda: False,
+        on_change: Callable[[], None] = lambda: None,
     ) -> None:
         self._router = router
         self._test_tag = test_tag
         self._is_waiting = is_waiting
+        self._on_change = on_change
         self._process = RenewalProcess(renewal_identity, router.topology) if renewal_identity else None
         self._lease = self._process.lease if self._process else LeaseState(asyncio.get_running_loop().time)
         self._receipts: dict[int, ClaimReceipt] = {}
@@ -85,6 +88,10 @@ class Session:
     def is_lease_valid(self) -> bool:
         """Whether the local deadline has not passed. Safe on any thread."""
         return not self._ended.is_set() and self._lease.age_seconds < self._lease.lease_seconds
+
+    @property
+    def lacks_progress(self) -> bool:
+        return self._lease.lacks_progress
 
     def report_progress(self) -> None:
         """Safe on any thread."""
@@ -168,7 +175,7 @@ class Session:
     async def close(self, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS) -> None:
         """Release every claim. If the ledger does not answer in time, the lease expires by itself."""
         is_open = self.session_id and not self.has_ended
-        self._ended.set()
+        self._mark_ended(self._end_cause)
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -185,13 +192,16 @@ class Session:
             return True
 
         self._mark_ended(
-            await renew_lease(self._router, self._lease, EVENT_LOOP_RENEWAL_FRACTION, prepare_renewal)
+            await renew_lease(
+                self._router, self._lease, EVENT_LOOP_RENEWAL_FRACTION, prepare_renewal, self._on_change
+            )
         )
 
     def _mark_ended(self, cause: BodegaError) -> None:
         if not self.has_ended:
             self._end_cause = cause
             self._ended.set()
+            self._on_change()
 
 
 def encode_offset_ranges(offsets: npt.NDArray[Any]) -> bytes:

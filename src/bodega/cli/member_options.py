@@ -1,0 +1,45 @@
+"""Options that the commands of a member share."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+CommandT = TypeVar("CommandT", bound=Callable[..., Any])
+
+credentials_option = click.option(
+    "--credentials",
+    required=True,
+    type=click.Path(path_type=Path),
+    metavar="FILE",
+    help="The member's credentials, from `bodega member add`.",
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
+
+
+def add_source_options(command: CommandT) -> CommandT:
+    """Add DATA... and the options that say how to read and tag it."""
+    decorators = [
+        click.argument("data", nargs=-1, required=True),
+        click.option(
+            "--state-directory",
+            type=click.Path(path_type=Path, file_okay=False),
+            help="Where tags are cached.  [default: bodega under $XDG_CACHE_HOME or ~/.cache]",
+        ),
+        click.option(
+            "--text-field", default="text", show_default=True, help="The field that holds the text."
+        ),
+        click.option("--encoding", default="utf-8", show_default=True, help="The encoding of text files."),
+        click.option("--format", help="The format of every file.  [default: from its extension]"),
+        click.option("--skip-invalid", is_flag=True, help="Skip and count malformed records."),
+        click.option(
+            "--tagging-workers",
+            "tagging_worker_count",
+            type=click.IntRange(min=0),
+            help="Processes that tag records.  [default: half of the cores, at most 8]",
+        ),
+    ]
+    for decorator in reversed(decorators):
+        command = decorator(command)
+    return command

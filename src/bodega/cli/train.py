@@ -1,0 +1,148 @@
+"""`bodega train`: a member's client."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import os
+import pkgutil
+import signal
+import sys
+from collections.abc import Awaitable, Callable, Iterator
+from typing import Any, TypeAlias, cast
+
+import click
+import msgspec
+
+from bodega.cli.member_options import add_source_options, credentials_option, json_option
+from bodega.cli.training_progress import TrainingProgress
+from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
+from bodega.client.batch import Batch
+from bodega.client.fake_training import run_fake_training
+from bodega.client.task import DEFAULT_BATCH_SIZE
+from bodega.client.task_state import Delta, Tensors
+from bodega.protocol.errors import InputError
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
+
+logger = logging.getLogger(__name__)
+
+Trainer: TypeAlias = Callable[[Tensors, Iterator[Batch]], Delta]
+
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+@click.command(name="train")
+@credentials_option
+@add_source_options
+@click.option(
+    "--trainer",
+    "trainer_name",
+    metavar="MODULE:FUNCTION",
+    help="Called as function(weights, batches) per update; returns the delta.  [default: the fake trainer]",
+)
+@click.option(
+    "--records-per-update",
+    type=click.IntRange(1, MAX_UPDATE_RECORDS),
+    default=DEFAULT_MAX_RECORDS,
+    show_default=True,
+    help="The most records in one update.",
+)
+@click.option("--batch-size", type=click.IntRange(min=1), default=DEFAULT_BATCH_SIZE, show_default=True)
+@click.option(
+    "--delay-seconds-per-record",
+    type=click.FloatRange(0, 3600),
+    default=0.0,
+    help="The fake trainer's time per record.",
+)
+@json_option
+def train_records(
+    data: tuple[str, ...],
+    trainer_name: str | None,
+    records_per_update: int,
+    batch_size: int,
+    delay_seconds_per_record: float,
+    as_json: bool,
+    **client_options: Any,
+) -> None:
+    """Train the records in DATA (files, directories or globs) that no other member has trained.
+
+    Ctrl-C submits the finished batches and closes the session; a second one exits at once. Running the
+    command again resumes from the cached tags.
+    """
+    if trainer_name and delay_seconds_per_record:
+        raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
+    client = AsyncClient(source=list(data), **client_options)
+    with contextlib.redirect_stdout(sys.stderr):  # A trainer's prints must not mix with the result.
+        trainer = _load_trainer(trainer_name) if trainer_name else None
+
+        async def train() -> None:
+            if trainer is not None:
+                await _run_trainer(client, trainer, records_per_update, batch_size)
+            else:
+                await run_fake_training(
+                    client,
+                    records_per_update=records_per_update,
+                    batch_size=batch_size,
+                    delay_seconds_per_record=delay_seconds_per_record,
+                )
+
+        summary = asyncio.run(_run_client(client, train))
+    click.echo(json.dumps(summary) if as_json else _format_summary(summary))
+    if not summary["is_complete"]:
+        raise click.ClickException("stopped before every record was done; run the command again to resume")
+
+
+def _load_trainer(name: str) -> Trainer:
+    sys.path.append(os.getcwd())
+    try:
+        trainer = pkgutil.resolve_name(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InputError(f"cannot load --trainer {name!r}, expected module:function: {error}") from error
+    if not callable(trainer):
+        raise InputError(f"--trainer {name!r} is not a function; expected module:function")
+    return cast(Trainer, trainer)
+
+
+async def _run_trainer(
+    client: AsyncClient, trainer: Trainer, records_per_update: int, batch_size: int
+) -> None:
+    async for async_task in client.iter_tasks(records_per_update):
+        task = async_task.create_blocking_task()
+        weights = await async_task.load_model()
+        delta = await asyncio.to_thread(trainer, weights, task.iter_batches(batch_size))
+        if not task.record_count and task.is_lease_valid and not client.is_stopping:
+            raise InputError("the trainer returned without finishing a batch; it must loop over its batches")
+        await async_task.submit(delta)
+
+
+async def _run_client(client: AsyncClient, train: Callable[[], Awaitable[None]]) -> dict[str, Any]:
+    loop = asyncio.get_running_loop()
+
+    def stop_training() -> None:
+        logger.warning("stopping after the current batch; press Ctrl-C again to exit without submitting")
+        client.stop()
+        for number in _STOP_SIGNALS:
+            loop.remove_signal_handler(number)
+            signal.signal(number, signal.SIG_DFL)
+
+    for number in _STOP_SIGNALS:
+        loop.add_signal_handler(number, stop_training)
+    progress = asyncio.create_task(TrainingProgress(client.get_statistics).run())
+    try:
+        async with client:
+            await train()
+            statistics = client.get_statistics()
+            distinct_count = await client.count_distinct_records() if statistics.is_complete else None
+    finally:
+        progress.cancel()
+        await asyncio.wait([progress])
+    return {"distinct_record_count": distinct_count} | msgspec.structs.asdict(statistics)
+
+
+def _format_summary(summary: dict[str, Any]) -> str:
+    distinct = f" ({summary['distinct_record_count']:,} distinct)" if summary["is_complete"] else ""
+    return (
+        f"{summary['record_count']:,} records{distinct}: trained {summary['trained_record_count']:,} in "
+        f"{summary['accepted_update_count']:,} updates, skipped {summary['skipped_record_count']:,} that "
+        "were done already or duplicates"
+    )

@@ -1,0 +1,177 @@
+"""The client for asyncio."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from typing import Any, Self
+
+from bodega.client.corpus import Corpus
+from bodega.client.engine import Engine
+from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
+from bodega.client.settings import ClientSettings
+from bodega.client.sources.options import SourceOptions
+from bodega.client.statistics import Statistics
+from bodega.client.task import AsyncTask, check_positive_integer
+from bodega.client.task_state import TaskState
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import InputError
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.runtime.environment import Runtime
+from bodega.transport.router import Router
+
+DEFAULT_MAX_RECORDS = 4096
+
+
+class AsyncClient:
+    """Trains one member's records so that each distinct record of the run enters the model once.
+
+    Use it with `async with`, which returns once a session is open. `source` is a list of files,
+    directories or globs, or any other source that `bodega.client.sources` reads. `state_directory`
+    caches tags, and defaults to `bodega` under the user's cache directory; losing it costs only time.
+    """
+
+    def __init__(
+        self,
+        credentials: PathArgument | Credentials,
+        source: Any,
+        state_directory: PathArgument | None = None,
+        *,
+        text_field: str = "text",
+        encoding: str = "utf-8",
+        format: str | None = None,
+        skip_invalid: bool = False,
+        tagging_worker_count: int | None = None,
+        settings: ClientSettings | None = None,
+    ) -> None:
+        self.credentials = load_credentials(credentials)
+        options = SourceOptions(
+            text_field=text_field, encoding=encoding, format=format, skip_invalid=skip_invalid
+        )
+
+        async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
+            member = await resources.enter_async_context(
+                open_member_corpus(self.credentials, source, options, state_directory, tagging_worker_count)
+            )
+            return Engine(
+                self.credentials,
+                member.corpus,
+                member.router,
+                settings or ClientSettings(),
+                member.tagger,
+                member.state_directory,
+                use_renewal_process=True,
+            )
+
+        self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine
+        self._resources = contextlib.AsyncExitStack()
+        self._engine: Engine | None = None
+        self._is_opened = False
+        self.is_stopping = False
+        self._task: TaskState | None = None
+        self._task_count = 0
+
+    @classmethod
+    def from_parts(
+        cls,
+        credentials: Credentials,
+        corpus: Corpus,
+        runtime: Runtime,
+        *,
+        settings: ClientSettings | None = None,
+        spill_directory: Path | None = None,
+        use_renewal_process: bool = False,
+    ) -> Self:
+        """Build a client for records that are already tagged, on any Runtime. The caller closes `corpus`.
+
+        By default the event loop alone renews the lease, so it must never be blocked. The client then
+        starts no process, and takes time from the loop and randomness from `runtime`.
+        """
+
+        async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
+            router = Router(runtime, credentials.topology)
+            resources.push_async_callback(router.close)
+            return Engine(
+                credentials,
+                corpus,
+                router,
+                settings or ClientSettings(),
+                None,
+                spill_directory,
+                use_renewal_process,
+            )
+
+        client = cls(credentials, source=None)
+        client._create_engine = create_engine
+        return client
+
+    async def __aenter__(self) -> Self:
+        await self.open()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def open(self) -> None:
+        """Start tagging, and wait for a session. An unreachable service is logged and retried for ever."""
+        if self._is_opened:
+            return
+        self._is_opened = True
+        try:
+            self._engine = engine = await self._create_engine(self._resources)
+            self._resources.push_async_callback(engine.close)
+            engine.start()
+            if self.is_stopping:
+                engine.request_stop()
+            await engine.wait_until_connected()
+        except BaseException:
+            await self.close()
+            raise
+
+    async def close(self) -> None:
+        """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
+        self._is_opened = True
+        await self._resources.aclose()
+
+    async def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> AsyncIterator[AsyncTask]:
+        """Yield a task whenever there is work, until every record of this member is done.
+
+        A client has one open task: asking for the next abandons one whose `submit` has not been called.
+        """
+        check_positive_integer("max_records", max_records)
+        if max_records > MAX_UPDATE_RECORDS:
+            raise InputError(f"{max_records=} exceeds the limit of {MAX_UPDATE_RECORDS} records per update")
+        await self.open()
+        engine = self._get_engine()
+        while True:
+            await asyncio.sleep(0)  # Lets a submission that was passed to create_task seal its task.
+            if self._task is not None:
+                self._task.abandon()
+                self._task = None
+            claimer = await engine.wait_for_work(int(max_records))
+            if claimer is None:
+                return
+            self._task_count += 1
+            update_id = f"{claimer.session.session_id}-{self._task_count}"
+            self._task = TaskState(engine, claimer, update_id, int(max_records))
+            yield AsyncTask(self._task)
+
+    def stop(self) -> None:
+        """End `iter_batches` after the current batch and `iter_tasks` after the current task."""
+        self.is_stopping = True
+        if self._engine is not None:
+            self._engine.request_stop()
+
+    def get_statistics(self) -> Statistics:
+        return self._engine.get_statistics() if self._engine else Statistics()
+
+    async def count_distinct_records(self) -> int:
+        """Wait until every record is tagged, and count the distinct ones."""
+        engine = self._get_engine()
+        await engine.wait_until_tagged()
+        return await asyncio.to_thread(engine.corpus.count_distinct_records)
+
+    def _get_engine(self) -> Engine:
+        if self._engine is None:
+            raise InputError("the client is not open")
+        return self._engine

@@ -1,0 +1,84 @@
+"""The records that the session does not hold yet, in one queue per stage and shard."""
+
+import enum
+from collections.abc import Iterator
+
+import numpy as np
+
+from bodega.client.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
+from bodega.protocol.errors import InputError
+from bodega.protocol.tags import TagArray, compute_shards
+from bodega.runtime.waiting import ChangeSignal
+
+_MAX_RECORD_COUNT = 2**32
+
+
+class Stage(enum.IntEnum):
+    UNREGISTERED = 0
+    UNIQUE = 1  # Also records that return from an expired session.
+    SHARED = 2
+    FREED = 3  # Contested until the claim that held them ended.
+
+
+def split_by_shard(entries: Entries, shard_count: int) -> Iterator[tuple[int, Entries]]:
+    """Yield each shard that has entries, with those entries in their original order."""
+    shards = compute_shards(entries["tag"], shard_count).astype(np.min_scalar_type(shard_count))
+    ordered = entries.take(np.argsort(shards, kind="stable"))  # A radix sort, for 8 and 16 bits.
+    start = 0
+    for shard, count in enumerate(np.bincount(shards).tolist()):
+        if count:
+            yield shard, ordered[start : start + count]
+            start += count
+
+
+def create_entries(tags: TagArray, first_record_index: int) -> Entries:
+    stop_index = first_record_index + len(tags)
+    if stop_index > _MAX_RECORD_COUNT:
+        raise InputError(f"the source has over {_MAX_RECORD_COUNT} records; split it among several clients")
+    entries = np.zeros(len(tags), ENTRY_DTYPE)
+    entries["tag"] = tags
+    entries["record_index"] = np.arange(first_record_index, stop_index)
+    return entries
+
+
+class Backlog:
+    """State that the stages of the pipeline share. It outlives sessions."""
+
+    def __init__(self, shard_count: int, store: BlockStore) -> None:
+        self.shard_count = shard_count
+        self.store = store
+        self.changed = ChangeSignal()  # Notified for any change in the client, not only in these queues.
+        self.counts = np.zeros((len(Stage), shard_count), np.int64)
+        self.total_counts = [0] * len(Stage)
+        self.is_tagging = True
+        self.is_shared_claimable = False
+        self.record_count = 0
+        self.registered_record_count = 0
+        self.skipped_record_count = 0  # Done already, or a duplicate of another local record.
+        self.taken_over_record_count = 0
+        self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
+        self._queues = [[RecordQueue(store) for _ in range(shard_count)] for _ in Stage]
+
+    def add_tags(self, tags: TagArray) -> None:
+        self.distribute_entries(Stage.UNREGISTERED, create_entries(tags, self.record_count))
+        self.record_count += len(tags)
+
+    def distribute_entries(self, stage: Stage, entries: Entries) -> None:
+        for shard, shard_entries in split_by_shard(entries, self.shard_count):
+            self.append_entries(stage, shard, shard_entries)
+
+    def append_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
+        self._queues[stage][shard].append_entries(entries)
+        self.counts[stage, shard] += len(entries)
+        self.total_counts[stage] += len(entries)
+        self.changed.notify_waiters()
+
+    def pop_entries(self, stage: Stage, shard: int, max_count: int) -> Entries:
+        entries = self._queues[stage][shard].pop_entries(max_count)
+        self.counts[stage, shard] -= len(entries)
+        self.total_counts[stage] -= len(entries)
+        self.changed.notify_waiters()
+        return entries
+
+    def record_saved_position(self, shard: int, ledger_position: int) -> None:
+        self.saved_positions[shard] = max(self.saved_positions[shard], ledger_position)

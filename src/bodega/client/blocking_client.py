@@ -1,0 +1,96 @@
+"""The synchronous client: an AsyncClient whose event loop runs on a background thread."""
+
+import asyncio
+import threading
+from collections.abc import Iterator
+from typing import Any, Self
+
+from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
+from bodega.client.opening import PathArgument
+from bodega.client.settings import ClientSettings
+from bodega.client.statistics import Statistics
+from bodega.client.task import Task, call_on_loop
+from bodega.protocol.config import Credentials
+
+
+class Client:
+    """See AsyncClient. Use it with `with`; tagging, claiming and takeovers go on during training steps."""
+
+    def __init__(
+        self,
+        credentials: PathArgument | Credentials,
+        source: Any,
+        state_directory: PathArgument | None = None,
+        *,
+        text_field: str = "text",
+        encoding: str = "utf-8",
+        format: str | None = None,
+        skip_invalid: bool = False,
+        tagging_worker_count: int | None = None,
+        settings: ClientSettings | None = None,
+    ) -> None:
+        self._client = AsyncClient(
+            credentials,
+            source,
+            state_directory,
+            text_field=text_field,
+            encoding=encoding,
+            format=format,
+            skip_invalid=skip_invalid,
+            tagging_worker_count=tagging_worker_count,
+            settings=settings,
+        )
+        self.credentials = self._client.credentials
+        self._loop = asyncio.new_event_loop()
+        self._closing = asyncio.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="bodega-client", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> Self:
+        try:
+            call_on_loop(self._loop, self._client.open())
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
+        if not self._loop.is_closed():
+            self._loop.call_soon_threadsafe(self._closing.set)
+            self._thread.join()
+
+    def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> Iterator[Task]:
+        """See `AsyncClient.iter_tasks`."""
+        tasks = self._client.iter_tasks(max_records)
+
+        async def get_next_task() -> Task | None:
+            task = await anext(tasks, None)
+            return task.create_blocking_task() if task else None
+
+        while task := call_on_loop(self._loop, get_next_task()):
+            yield task
+
+    def stop(self) -> None:
+        """See `AsyncClient.stop`. Safe on any thread and in a signal handler."""
+        if not self._loop.is_closed():
+            self._loop.call_soon_threadsafe(self._client.stop)
+
+    def get_statistics(self) -> Statistics:
+        """Safe on any thread, and after `close`."""
+        return self._client.get_statistics()
+
+    def count_distinct_records(self) -> int:
+        """Wait until every record is tagged, and count the distinct ones."""
+        return call_on_loop(self._loop, self._client.count_distinct_records())
+
+    def _run_loop(self) -> None:
+        async def close_when_asked() -> None:
+            await self._closing.wait()
+            await self._client.close()
+
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(close_when_asked())

@@ -1,0 +1,218 @@
+"""One session's claims: fills the hot queue just ahead of the trainer's need."""
+
+import asyncio
+import contextlib
+import math
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.backlog import Backlog, Stage
+from bodega.client.record_queue import Entries, RecordQueue
+from bodega.client.session import Session
+from bodega.client.settings import ClientSettings
+from bodega.client.shard_calls import ShardCall, ShardCalls
+from bodega.client.watcher import ClaimWatcher
+from bodega.protocol.errors import SessionExpiredError
+from bodega.protocol.shard_messages import TagState, WaitUntilSaved
+from bodega.runtime.waiting import ChangeSignal
+from bodega.transport.router import Router
+
+_MIN_CLAIMS_PER_SHARD_VISIT = 8
+_MAX_STALL_FACTOR = 16
+
+
+class OffsetFilter:
+    """Remembers one shard's granted offsets. Local duplicates of a record are granted the same one."""
+
+    def __init__(self) -> None:
+        self._is_seen = np.zeros(0, np.bool_)
+
+    def select_new_offsets(self, offsets: npt.NDArray[np.uint32]) -> npt.NDArray[np.intp]:
+        """Return the index of the first occurrence of each offset that no earlier call had."""
+        distinct_offsets, first_indexes = np.unique(offsets, return_index=True)
+        if len(offsets) and (required_length := int(distinct_offsets[-1]) + 1) > len(self._is_seen):
+            self._is_seen = np.pad(self._is_seen, (0, required_length * 5 // 4 - len(self._is_seen)))
+        new_indexes = first_indexes[~self._is_seen[distinct_offsets]]
+        self._is_seen[distinct_offsets] = True
+        return new_indexes
+
+
+class Claimer:
+    def __init__(
+        self,
+        session: Session,
+        router: Router,
+        backlog: Backlog,
+        watcher: ClaimWatcher,
+        settings: ClientSettings,
+    ) -> None:
+        self.session = session
+        self._router = router
+        self._backlog = backlog
+        self._watcher = watcher
+        self._settings = settings
+        shard_count = backlog.shard_count
+
+        self.max_update_records = 0  # Nothing is claimed while this is 0.
+        self.hot_queue = RecordQueue(backlog.store)
+        self.held_record_count = 0  # In the hot queue, in a task or in a submission.
+        self.calls = ShardCalls(shard_count, self._handle_stall)
+        self._offset_filters = [OffsetFilter() for _ in range(shard_count)]
+
+        self._shard_order = np.array(router.runtime.random.sample(range(shard_count), shard_count))
+        self._order_index = 0
+        self._visit_record_count = 0
+        self._is_probing = np.zeros(shard_count, np.bool_)
+        self._needs_probes = False
+        self._stalled = ChangeSignal()
+
+        self._win_ratio = 1.0
+        self._recent_record_count = 0.0  # Consumed by the trainer, decaying over lookahead_seconds.
+        self._last_take_count = 0
+        self._last_take_time = asyncio.get_running_loop().time()
+
+    def is_progressing(self) -> bool:
+        """Whether a shard that answers has a claim in flight, or records to claim."""
+        if self.calls.active_call_count or self._find_shard_index(Stage.FREED) is not None:
+            return True
+        return self._watcher.record_count < self._settings.max_contested_record_count and any(
+            self._find_shard_index(stage) is not None for stage in (Stage.UNIQUE, Stage.SHARED)
+        )
+
+    def take_entries(self, max_count: int) -> Entries:
+        entries = self.hot_queue.pop_entries(max_count)
+        now = asyncio.get_running_loop().time()
+        decay = math.exp((self._last_take_time - now) / self._settings.lookahead_seconds)
+        self._recent_record_count = (self._recent_record_count + self._last_take_count) * decay
+        self._last_take_count, self._last_take_time = len(entries), now
+        self._backlog.changed.notify_waiters()
+        return entries
+
+    def return_entries(self, entries: Entries) -> None:
+        """Take back entries that no accepted update covers."""
+        if self.session.has_ended:
+            self._backlog.distribute_entries(Stage.UNIQUE, entries)
+        else:
+            self.hot_queue.prepend_entries(entries)
+        self._backlog.changed.notify_waiters()
+
+    def requeue_records(self) -> None:
+        """After the session has ended, move the hot queue and the unanswered claims to the backlog."""
+        for call in self.calls.remove_all_calls():
+            self._backlog.append_entries(Stage.UNIQUE, call.shard, call.entries)
+        self._backlog.distribute_entries(Stage.UNIQUE, self.hot_queue.pop_entries(len(self.hot_queue)))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._probe_after_stalls(tasks))
+            while True:
+                await self._backlog.changed.wait_until(self._choose_queue)
+                while choice := self._choose_queue():
+                    stage, order_index = choice
+                    tasks.create_task(self._claim_entries(stage, self._prepare_claim(stage, order_index)))
+
+    def _choose_queue(self) -> tuple[Stage, int] | None:
+        """Return the stage and the index in the shard order of the next claim, if one is due."""
+        if (
+            not self.max_update_records
+            or self.calls.active_call_count >= self._settings.max_claims_in_flight
+            or not self.session.is_lease_valid
+        ):
+            return None
+        stages = [Stage.FREED]  # These are claimed at once, however long the hot queue is.
+        if self._needs_records():
+            stages += [Stage.UNIQUE, Stage.SHARED] if self._backlog.is_shared_claimable else [Stage.UNIQUE]
+        for stage in stages:
+            if (order_index := self._find_shard_index(stage)) is not None:
+                return stage, order_index
+        return None
+
+    def _needs_records(self) -> bool:
+        settings, in_flight_count = self._settings, self.calls.active_record_count
+        lookahead = min(self.max_update_records, max(self._recent_record_count, self._base_claim_count / 2))
+        return (
+            len(self.hot_queue) + self._win_ratio * in_flight_count < lookahead
+            and in_flight_count < self.max_update_records
+            and self._watcher.record_count < settings.max_contested_record_count
+        )
+
+    @property
+    def _base_claim_count(self) -> int:
+        return min(self._settings.claim_tag_count, self.max_update_records)
+
+    def _find_shard_index(self, stage: Stage) -> int | None:
+        if not self._backlog.total_counts[stage]:
+            return None
+        is_eligible = (self._backlog.counts[stage] > 0) & (self.calls.stalled_call_counts == 0)
+        indexes = (is_eligible & ~self._is_probing)[self._shard_order].nonzero()[0]
+        return int(indexes[indexes.searchsorted(self._order_index) % len(indexes)]) if len(indexes) else None
+
+    def _prepare_claim(self, stage: Stage, order_index: int) -> ShardCall:
+        settings, shard = self._settings, int(self._shard_order[order_index])
+        tag_count = settings.claim_tag_count
+        if stage != Stage.FREED:
+            # Small updates make small claims, which grow while most tags turn out done or contested.
+            tag_count = min(tag_count, round(self._base_claim_count / max(self._win_ratio, 1 / tag_count)))
+        entries = self._backlog.pop_entries(stage, shard, tag_count)
+        if stage != Stage.FREED:
+            self._advance_shard_walk(order_index, len(entries))
+        # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
+        stall_factor = min(2**self.calls.stalled_shard_count, _MAX_STALL_FACTOR)
+        return self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor)
+
+    def _advance_shard_walk(self, order_index: int, record_count: int) -> None:
+        """Stay on a shard for at least one update's records, so that an update draws on few shards."""
+        if order_index != self._order_index:
+            self._order_index, self._visit_record_count = order_index, 0
+        self._visit_record_count += record_count
+        visit_limit = max(self.max_update_records, _MIN_CLAIMS_PER_SHARD_VISIT * self._base_claim_count)
+        if self._visit_record_count >= visit_limit:
+            self._order_index, self._visit_record_count = order_index + 1, 0
+
+    async def _claim_entries(self, stage: Stage, call: ShardCall) -> None:
+        # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
+        with contextlib.suppress(SessionExpiredError):
+            outcome = await self.session.claim(call.shard, call.entries["tag"])
+            self.calls.remove_call(call)
+            backlog, shard, entries = self._backlog, call.shard, call.entries
+            backlog.record_saved_position(shard, outcome.ledger_position)
+
+            won = entries.compress(outcome.states == TagState.WON)
+            won["offset"] = outcome.offsets
+            won = won.take(self._offset_filters[shard].select_new_offsets(outcome.offsets))
+            self.hot_queue.append_entries(won)
+            self.held_record_count += len(won)
+            if len(outcome.claim_ids):
+                contested = entries.compress(outcome.states == TagState.CONTESTED)
+                self._watcher.add_entries(shard, contested, outcome.claim_ids)
+            backlog.skipped_record_count += len(entries) - len(won) - len(outcome.claim_ids)
+
+            if stage == Stage.FREED:
+                backlog.taken_over_record_count += len(won)
+            else:
+                self._win_ratio = (self._win_ratio + len(won) / len(entries)) / 2
+            backlog.changed.notify_waiters()
+
+    def _handle_stall(self) -> None:
+        self._needs_probes = True
+        self._stalled.notify_waiters()
+
+    async def _probe_after_stalls(self, tasks: asyncio.TaskGroup) -> None:
+        """Find the shards that answer with a call that grants nothing.
+
+        Trying each with a claim would take a timeout per unreachable shard, and would hoard one claim
+        per shard when an outage ends.
+        """
+        while True:
+            await self._stalled.wait_until(lambda: self._needs_probes)
+            self._needs_probes = False
+            for shard in np.flatnonzero(~self._is_probing).tolist():
+                self._is_probing[shard] = True
+                tasks.create_task(self._probe_shard(shard))
+            self._backlog.changed.notify_waiters()
+
+    async def _probe_shard(self, shard: int) -> None:
+        await self._router.call_leader(WaitUntilSaved(shard, 0, 0.0))
+        self._is_probing[shard] = False
+        self._backlog.changed.notify_waiters()

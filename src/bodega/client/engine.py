@@ -1,0 +1,343 @@
+"""Runs the pipeline (tag, register, claim, watch) across sessions, and knows when every record is done."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+from bodega.client.backlog import Backlog, Stage
+from bodega.client.claimer import Claimer
+from bodega.client.corpus import Corpus
+from bodega.client.model_cache import ModelCache
+from bodega.client.record_queue import BlockStore
+from bodega.client.registrar import Registrar
+from bodega.client.session import Session
+from bodega.client.settings import ClientSettings
+from bodega.client.statistics import Statistics
+from bodega.client.watcher import ClaimWatcher
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import BodegaError, InputError, SessionExpiredError
+from bodega.protocol.shard_messages import WaitUntilSaved
+from bodega.protocol.tags import TagArray
+from bodega.tagging.tagger import Tagger
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+_SAVE_POLL_SECONDS = 5.0
+_OUTAGE_CHECK_SECONDS = 1.0
+_OUTAGE_FIRST_LOG_CHECK_COUNT = 2
+_OUTAGE_REPEAT_LOG_CHECK_COUNT = 30
+
+
+class Engine:
+    def __init__(
+        self,
+        credentials: Credentials,
+        corpus: Corpus,
+        router: Router,
+        settings: ClientSettings,
+        tagger: Tagger | None,
+        spill_directory: Path | None,
+        use_renewal_process: bool,
+    ) -> None:
+        self.corpus = corpus
+        self.settings = settings
+        self.models = ModelCache(router)
+        self._router = router
+        self._tagger = tagger
+        self._manifest = credentials.manifest
+        self._renewal_identity = credentials.tls if use_renewal_process else None
+
+        shard_count = credentials.manifest.shard_count
+        self._backlog = Backlog(shard_count, BlockStore(spill_directory, settings.max_queue_memory_bytes))
+        self.changed = self._backlog.changed
+        self._registrar = Registrar(router, self._backlog, settings)
+        self._watcher = ClaimWatcher(router, self._backlog, settings)
+        self._claimer: Claimer | None = None
+        self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
+        self._max_update_records = 0
+        self._is_trainer_waiting = False
+
+        self.is_stopping = False
+        self.read_record_count = 1  # The size of the next read, adapted to the length of the texts.
+        self._pipeline: asyncio.Task[None] | None = None
+        self._shutdown: asyncio.Task[None] | None = None
+        self._submissions: list[asyncio.Task[Any]] = []
+        self._service_calls: list[asyncio.Task[Any]] = []
+        self._source_error: Exception | None = None
+        self._error: BaseException | None = None
+        self._outage: str | None = None
+
+        self.discarded_record_count = 0
+        self.rejected_update_count = 0
+        self._trained_record_count = 0
+        self._accepted_update_count = 0
+        self._session_count = 0
+
+    @property
+    def is_running(self) -> bool:
+        return self._pipeline is not None and not self._pipeline.done() and self._shutdown is None
+
+    def start(self) -> None:
+        self._pipeline = asyncio.create_task(self._run_pipeline())
+        self._pipeline.add_done_callback(lambda _: self.changed.notify_waiters())
+
+    async def wait_until_connected(self) -> None:
+        await self.wait_until(lambda: self._session_count or self._source_error or self.is_stopping)
+        await self._raise_source_error()
+
+    async def wait_until_tagged(self) -> None:
+        await self.wait_until(lambda: not self._backlog.is_tagging)
+        await self._raise_source_error()
+
+    async def close(self) -> None:
+        """Wait briefly for pending verdicts, then close the session."""
+        if self._shutdown is None:
+            self._shutdown = asyncio.create_task(self._shut_down())
+            self.changed.notify_waiters()
+        await asyncio.shield(self._shutdown)
+
+    def record_failure(self, error: BaseException) -> None:
+        """Stop the pipeline. Every later operation raises `error`, once the session is closed."""
+        self._error = self._error or error
+        if self.is_running:
+            self._shutdown = asyncio.create_task(self._shut_down())
+            self.changed.notify_waiters()
+
+    async def check_running(self) -> None:
+        if not self.is_running:
+            await self.close()
+            raise self._error or InputError("the client is closed")
+
+    async def wait_until(self, predicate: Callable[[], object], timeout_seconds: float | None = None) -> None:
+        await self.changed.wait_until(lambda: not self.is_running or predicate(), timeout_seconds)
+        await self.check_running()
+
+    async def call_service(self, call: Coroutine[Any, Any, ResultT]) -> ResultT:
+        """Await a call that retries for ever, unless the client fails or closes first."""
+        task = asyncio.create_task(call)
+        task.add_done_callback(lambda _: self.changed.notify_waiters())
+        self._service_calls.append(task)
+        try:
+            await self.wait_until(task.done)
+            return task.result()
+        finally:
+            self._service_calls.remove(task)
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+
+    def request_stop(self) -> None:
+        self.is_stopping = True
+        self._set_demand(0)
+
+    def is_supply_imminent(self) -> bool:
+        """Whether more records may be won soon, without waiting for another client or an outage."""
+        return self._registrar.is_progressing() or bool(self._claimer and self._claimer.is_progressing())
+
+    async def wait_for_work(self, max_update_records: int) -> Claimer | None:
+        """Return a claimer that has records in its hot queue, or None when done or stopping."""
+
+        def has_work() -> bool:
+            claimer = self._claimer
+            return bool(
+                claimer
+                and claimer.hot_queue
+                and claimer.session.is_lease_valid
+                and len(self._submissions) <= self.settings.max_pending_submissions
+            )
+
+        def is_decided() -> bool:
+            if self.is_stopping or self._source_error or has_work() or self._is_settled():
+                return True
+            self._watcher.set_client_idle(not self.is_supply_imminent())
+            return False
+
+        self._set_demand(0 if self.is_stopping else max_update_records)
+        self._is_trainer_waiting = True
+        try:
+            await self.wait_until(is_decided)
+        finally:
+            self._is_trainer_waiting = False
+            self._watcher.set_client_idle(False)
+        await self._raise_source_error()
+        if not self.is_stopping and not self._is_settled():
+            return self._claimer
+        await self.wait_until(lambda: not self._submissions)
+        if not self.is_stopping:
+            await self.call_service(self._wait_until_saved())
+        return None
+
+    def start_submission(self, submission: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+        """Run `submission` until its verdict, even if its caller is cancelled."""
+
+        def finish_submission(task: asyncio.Task[ResultT]) -> None:
+            self._submissions.remove(task)
+            if not task.cancelled():
+                task.exception()  # Marks it as retrieved: the caller may have stopped waiting.
+            self.changed.notify_waiters()
+
+        task = asyncio.create_task(submission)
+        task.add_done_callback(finish_submission)
+        self._submissions.append(task)
+        return task
+
+    def record_acceptance(self, record_count: int, shards: Iterable[int], ledger_position: int) -> None:
+        self._trained_record_count += record_count
+        self._accepted_update_count += 1
+        for shard in shards:
+            self._required_positions[shard] = max(self._required_positions[shard], ledger_position)
+
+    @property
+    def shard_count(self) -> int:
+        return self._backlog.shard_count
+
+    def get_statistics(self) -> Statistics:
+        backlog, claimer = self._backlog, self._claimer
+        return Statistics(
+            is_complete=self._is_settled() and not self._source_error,
+            is_tagging=backlog.is_tagging,
+            record_count=backlog.record_count,
+            registered_record_count=backlog.registered_record_count,
+            unique_record_count=backlog.total_counts[Stage.UNIQUE],
+            shared_record_count=backlog.total_counts[Stage.SHARED],
+            contested_record_count=self._watcher.record_count + backlog.total_counts[Stage.FREED],
+            hot_record_count=len(claimer.hot_queue) if claimer else 0,
+            trained_record_count=self._trained_record_count,
+            skipped_record_count=backlog.skipped_record_count,
+            taken_over_record_count=backlog.taken_over_record_count,
+            discarded_record_count=self.discarded_record_count,
+            accepted_update_count=self._accepted_update_count,
+            rejected_update_count=self.rejected_update_count,
+            session_count=self._session_count,
+            outage=self._outage,
+        )
+
+    def _is_settled(self) -> bool:
+        backlog = self._backlog
+        settled_count = self._trained_record_count + backlog.skipped_record_count
+        return not backlog.is_tagging and settled_count == backlog.record_count
+
+    def _set_demand(self, max_update_records: int) -> None:
+        self._max_update_records = max_update_records
+        if self._claimer:
+            self._claimer.max_update_records = max_update_records
+        self.changed.notify_waiters()
+
+    async def _raise_source_error(self) -> None:
+        if self._source_error:
+            self.record_failure(self._source_error)
+            await self.check_running()
+
+    async def _wait_until_saved(self) -> None:
+        # All shards are saving already, so asking one after another adds only round trips.
+        for shard, position in enumerate(self._required_positions):
+            while self._backlog.saved_positions[shard] < position:
+                saved = await self._router.call_leader(WaitUntilSaved(shard, position, _SAVE_POLL_SECONDS))
+                self._backlog.record_saved_position(shard, saved.ledger_position)
+
+    async def _run_pipeline(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._read_tags())
+                tasks.create_task(self._registrar.run())
+                tasks.create_task(self._watcher.run())
+                tasks.create_task(self._run_sessions())
+                tasks.create_task(self._report_outages())
+        except Exception as error:
+            self._error = self._error or unwrap_exception(error)
+
+    async def _shut_down(self) -> None:
+        self._set_demand(0)
+        await self.changed.wait_until(lambda: not self._submissions, self.settings.close_timeout_seconds)
+        tasks = [*self._submissions, *([self._pipeline] if self._pipeline else [])]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        self._backlog.store.close()
+
+    async def _read_tags(self) -> None:
+        windows = cast(AsyncGenerator[TagArray, None], self.corpus.iter_tags())
+        try:
+            async with contextlib.aclosing(windows):
+                async for tags in windows:
+                    self._backlog.add_tags(tags)
+                    await asyncio.sleep(0)
+        except (BodegaError, OSError) as error:
+            # Raised when the next task is requested, so that the running one can still be submitted.
+            self._source_error = error
+        self._backlog.is_tagging = False
+        self.changed.notify_waiters()
+
+    async def _run_sessions(self) -> None:
+        test_tag = await self._tagger.compute_test_tag() if self._tagger else self._manifest.tags.test_tag
+        while True:
+            async with Session(
+                self._router,
+                test_tag,
+                renewal_identity=self._renewal_identity,
+                is_waiting=self._is_waiting,
+                on_change=self.changed.notify_waiters,
+            ) as session:
+                self._session_count += 1
+                self._claimer = claimer = Claimer(
+                    session, self._router, self._backlog, self._watcher, self.settings
+                )
+                self._set_demand(self._max_update_records)
+                async with asyncio.TaskGroup() as tasks:
+                    claiming = tasks.create_task(claimer.run())
+                    cause = await session.wait_until_ended()
+                    claiming.cancel()
+                self._claimer = None
+                claimer.requeue_records()
+            if not isinstance(cause, SessionExpiredError):
+                raise cause
+            reason = "for lack of training progress" if session.lacks_progress else "with its lease"
+            logger.warning("session %d ended %s; opening a new one", session.session_id, reason)
+            if session.lacks_progress and not self._is_trainer_waiting:
+                self._set_demand(0)  # Leave the records to others until the trainer asks again.
+
+    def _is_waiting(self) -> bool:
+        claimer = self._claimer
+        return bool(
+            not claimer
+            or not claimer.held_record_count
+            or self._service_calls
+            or (not claimer.session.is_lease_valid and not claimer.session.lacks_progress)
+        )
+
+    def _describe_outage(self) -> str | None:
+        claimer, last_error = self._claimer, self._router.last_error
+        cause = f" ({last_error})" if last_error else ""
+        if self._tagger and self._tagger.wait_reason:
+            return self._tagger.wait_reason
+        if not claimer:
+            return f"cannot open a session{cause}"
+        if not claimer.session.is_lease_valid and not claimer.session.lacks_progress:
+            return f"cannot renew the lease{cause}"
+        if stalled_count := max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count):
+            return f"no answer from {stalled_count} of {self.shard_count} shards{cause}"
+        return str(last_error) if last_error else None
+
+    async def _report_outages(self) -> None:
+        check_count = 0
+        while True:
+            await asyncio.sleep(_OUTAGE_CHECK_SECONDS)
+            outage = self._describe_outage()
+            check_count = check_count + 1 if outage else 0
+            if check_count % _OUTAGE_REPEAT_LOG_CHECK_COUNT == _OUTAGE_FIRST_LOG_CHECK_COUNT:
+                logger.warning("the service is unreachable or busy: %s; retrying", outage)
+            if self._outage and not outage:
+                logger.info("the service answers again")
+            self._outage = outage if check_count >= _OUTAGE_FIRST_LOG_CHECK_COUNT else None
+
+
+def unwrap_exception(error: BaseException) -> BaseException:
+    """Return the first exception inside nested task groups."""
+    while isinstance(error, BaseExceptionGroup):
+        error = error.exceptions[0]
+    return error

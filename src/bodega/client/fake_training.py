@@ -1,0 +1,67 @@
+"""The training loop of the fake trainer, shared by `bodega train`, the demo and the simulators."""
+
+import asyncio
+import dataclasses
+from collections.abc import Callable
+
+from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
+from bodega.client.batch import Batch
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
+from bodega.client.task import DEFAULT_BATCH_SIZE, AsyncTask
+from bodega.client.task_state import SubmitResult, Tensors
+from bodega.protocol.errors import InputError
+
+
+@dataclasses.dataclass(frozen=True)
+class TrainingHooks:
+    on_task_start: Callable[[AsyncTask], None] = lambda task: None
+    on_batch: Callable[[AsyncTask, Batch], None] = lambda task, batch: None  # Once it is in the delta.
+    on_submit: Callable[[AsyncTask], None] = lambda task: None  # Before anything is sent.
+    on_result: Callable[[AsyncTask, SubmitResult], None] = lambda task, result: None
+
+
+async def run_fake_training(
+    client: AsyncClient,
+    *,
+    records_per_update: int = DEFAULT_MAX_RECORDS,
+    batch_size: int = DEFAULT_BATCH_SIZE,
+    delay_seconds_per_record: float = 0.0,
+    hooks: TrainingHooks | None = None,
+) -> None:
+    """Train until the client's records are done or it is stopped. Each submission overlaps the next task."""
+    hooks = hooks or TrainingHooks()
+
+    async def train_task(task: AsyncTask) -> Tensors:
+        _check_fake_model(await task.load_model())
+        hooks.on_task_start(task)
+        delta = create_fake_model()
+        async for batch in task.iter_batches(batch_size):
+            if delay_seconds_per_record:
+                await asyncio.sleep(delay_seconds_per_record * len(batch))
+            batch_delta = compute_fake_delta(client.credentials.fake_trainer_seed, batch.texts)
+            delta[FAKE_TENSOR_NAME] += batch_delta[FAKE_TENSOR_NAME]
+            hooks.on_batch(task, batch)
+        return delta
+
+    async def submit_task(task: AsyncTask, delta: Tensors) -> None:
+        hooks.on_submit(task)
+        hooks.on_result(task, await task.submit(delta))
+
+    try:
+        async with asyncio.TaskGroup() as submissions:
+            async for task in client.iter_tasks(records_per_update):
+                submissions.create_task(submit_task(task, await train_task(task)))
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from None
+
+
+def _check_fake_model(weights: Tensors) -> None:
+    def describe_tensors(tensors: Tensors) -> list[str]:
+        return [f"{name}: {tensor.dtype}{list(tensor.shape)}" for name, tensor in tensors.items()]
+
+    found, expected = describe_tensors(weights), describe_tensors(create_fake_model())
+    if found != expected:
+        raise InputError(
+            f"the cluster's model is not the fake trainer's: it has {found[:3]}, expected {expected}; "
+            "pass --trainer module:function to train it"
+        )

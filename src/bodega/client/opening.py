@@ -1,0 +1,76 @@
+"""Builds a member's router, tagger and corpus from its credentials and source."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any, TypeAlias
+
+from bodega.client.sources.options import SourceOptions
+from bodega.client.tag_cache.cached_corpus import CachedCorpus
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import InputError
+from bodega.runtime.config_file import read_config_file
+from bodega.tagging.tagger import Tagger
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+PathArgument: TypeAlias = str | os.PathLike[str]
+
+_MAX_DEFAULT_TAGGING_WORKERS = 8
+
+
+@dataclasses.dataclass(frozen=True)
+class MemberCorpus:
+    router: Router
+    tagger: Tagger
+    corpus: CachedCorpus
+    state_directory: Path
+
+
+def load_credentials(credentials: PathArgument | Credentials) -> Credentials:
+    if isinstance(credentials, Credentials):
+        return credentials
+    return read_config_file(Path(credentials), Credentials)
+
+
+def get_default_state_directory() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "bodega"
+
+
+@contextlib.asynccontextmanager
+async def open_tagger(
+    credentials: Credentials, worker_count: int | None
+) -> AsyncIterator[tuple[Router, Tagger]]:
+    """By default, tagging uses half of the cores, and at most 8."""
+    if worker_count is None:
+        worker_count = min(_MAX_DEFAULT_TAGGING_WORKERS, (os.cpu_count() or 1) // 2)
+    router = Router(create_runtime(credentials.tls), credentials.topology)
+    try:
+        async with Tagger(credentials, router, worker_count) as tagger:
+            yield router, tagger
+    finally:
+        await router.close()
+
+
+@contextlib.asynccontextmanager
+async def open_member_corpus(
+    credentials: Credentials,
+    source: Any,
+    options: SourceOptions,
+    state_directory: PathArgument | None,
+    tagging_worker_count: int | None,
+) -> AsyncIterator[MemberCorpus]:
+    directory = get_default_state_directory() if state_directory is None else Path(state_directory)
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot create state_directory {directory}: {error.strerror}") from error
+    async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
+        corpus = await asyncio.to_thread(
+            CachedCorpus, source, options, tagger, credentials.manifest.tags, directory
+        )
+        with contextlib.closing(corpus):
+            yield MemberCorpus(router, tagger, corpus, directory)

@@ -1,0 +1,55 @@
+"""The client's tunables."""
+
+import msgspec
+
+from bodega.protocol.errors import InputError
+from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS, MAX_WAIT_SECONDS
+
+
+class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
+    # Claim records that no other member holds before shared ones (journal/client-unique-first.md).
+    unique_first: bool = True
+    # At the start, shared records wait this long for registration to find unique ones.
+    shared_delay_seconds: float = 1.0
+
+    claim_tag_count: int = 1000
+    max_claims_in_flight: int = 16
+    # The hot queue is refilled to what the trainer consumes in this time, up to one update.
+    lookahead_seconds: float = 3.0
+    # A task that has run out of records waits this long for imminent ones before it ends.
+    linger_seconds: float = 3.0
+    # A shard that leaves a call unanswered for this long is passed over until it answers.
+    stall_seconds: float = 1.0
+
+    register_tag_count: int = MAX_REGISTER_TAGS
+    # While there is enough to claim, a shard's tags are registered once it has this many.
+    min_register_tag_count: int = 1024
+    max_registrations_in_flight: int = 8
+
+    # A watch's long poll doubles from the first to the second while its claims do not change.
+    min_watch_seconds: float = 0.5
+    max_watch_seconds: float = 8.0
+    # No new records are claimed while this many are contested.
+    max_contested_record_count: int = 2_000_000
+
+    # Queued records take 24 bytes each, and spill to the state directory beyond this.
+    max_queue_memory_bytes: int = 128 * 2**20
+    # Records are read ahead of the trainer in chunks of at most this many records and characters.
+    max_read_record_count: int = 4096
+    max_read_character_count: int = 8 * 2**20
+
+    # The next task starts only while at most this many submissions await their verdict.
+    max_pending_submissions: int = 2
+    # Closing waits this long for those verdicts.
+    close_timeout_seconds: float = 10.0
+
+    def __post_init__(self) -> None:
+        limits = {
+            "claim_tag_count": MAX_CLAIM_TAGS,
+            "register_tag_count": MAX_REGISTER_TAGS,
+            "max_watch_seconds": MAX_WAIT_SECONDS,
+            "min_watch_seconds": self.max_watch_seconds,
+        }
+        for name, limit in limits.items():
+            if not 0 < getattr(self, name) <= limit:
+                raise InputError(f"{name}={getattr(self, name)} must be above 0 and at most {limit}")

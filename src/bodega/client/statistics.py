@@ -1,0 +1,28 @@
+"""A snapshot of a client's progress."""
+
+import msgspec
+
+
+class Statistics(msgspec.Struct, frozen=True, kw_only=True):
+    """Counts include local duplicates. At the end, record_count is trained plus skipped."""
+
+    is_complete: bool = False  # Every record is in an accepted update, this client's or another's.
+    is_tagging: bool = True
+    record_count: int = 0  # Tagged so far.
+    registered_record_count: int = 0
+    unique_record_count: int = 0  # Waiting to be claimed; no other member had registered them.
+    shared_record_count: int = 0  # Cold queue: shared, and not yet claimed.
+    contested_record_count: int = 0  # Cold queue: held by another session.
+    hot_record_count: int = 0  # Won, and not yet given to a task.
+    trained_record_count: int = 0  # In this client's accepted updates.
+    skipped_record_count: int = 0  # Done already, or a duplicate of another local record.
+    taken_over_record_count: int = 0  # Won after the session that held them expired.
+    discarded_record_count: int = 0  # Trained for an update that was rejected or abandoned.
+    accepted_update_count: int = 0
+    rejected_update_count: int = 0
+    session_count: int = 0
+    outage: str | None = None  # Why the service, or part of it, is not answering.
+
+    @property
+    def remaining_record_count(self) -> int:
+        return self.record_count - self.trained_record_count - self.skipped_record_count

@@ -1,0 +1,162 @@
+"""Tasks as the trainer sees them."""
+
+import asyncio
+import concurrent.futures
+import warnings
+from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator
+from typing import Any, TypeVar
+
+from bodega.client.batch import Batch, UnfinishedBatchWarning
+from bodega.client.task_state import Delta, SubmitResult, TaskState, Tensors
+from bodega.protocol.errors import InputError
+
+ResultT = TypeVar("ResultT")
+
+DEFAULT_BATCH_SIZE = 32
+
+# After a slow step, which may have blocked the event loop, the loop gets time for several iterations.
+_SLOW_STEP_SECONDS = 0.1
+_SLOW_STEP_PAUSE_SECONDS = 0.001
+
+
+def call_on_loop(loop: asyncio.AbstractEventLoop, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Run `coroutine` on another thread's event loop. KeyboardInterrupt cancels it."""
+    if loop.is_closed():
+        coroutine.close()
+        raise InputError("the client is closed")
+    future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+    try:
+        return future.result()
+    finally:
+        future.cancel()
+
+
+def check_positive_integer(name: str, value: int) -> None:
+    if not hasattr(value, "__index__") or value < 1:
+        raise InputError(f"{name}={value!r} must be a positive integer")
+
+
+class _BaseTask:
+    def __init__(self, state: TaskState) -> None:
+        self._state = state
+
+    @property
+    def update_id(self) -> str:
+        """Unique in the cluster, and known before `submit`."""
+        return self._state.update_id
+
+    @property
+    def session_id(self) -> int:
+        return self._state.session.session_id
+
+    @property
+    def record_count(self) -> int:
+        """The number of records that `submit` would cover now."""
+        return self._state.records.trained_count
+
+    @property
+    def model_version(self) -> int | None:
+        """The version that `load_model` returns; None before its first call."""
+        return self._state.model.version if self._state.model else None
+
+    @property
+    def is_lease_valid(self) -> bool:
+        """For a trainer that prefetches: whether a training step may start now."""
+        return self._state.session.is_lease_valid
+
+    def mark_trained(self, task_indexes: Iterable[int]) -> None:
+        """State that the delta contains these records, named by values from `batch.task_indexes`."""
+        self._state.records.mark_trained(task_indexes)
+        self._state.session.report_progress()
+
+    def stop(self) -> None:
+        """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
+        self._state.is_stopped = True
+
+    def _warn_of_unfinished_batches(self) -> None:
+        records = self._state.records
+        if not records.is_sealed and (record_count := records.count_ambiguous_records()):
+            warnings.warn(
+                f"the loop over iter_batches was left during a batch, so the update does not cover its "
+                f"{record_count} records and they will be trained again. If the delta contains them, call "
+                f"batch.mark_trained() first, or task.stop() instead of break; if it does not, call "
+                f"batch.mark_untrained()",
+                UnfinishedBatchWarning,
+                stacklevel=3,
+            )
+
+
+class Task(_BaseTask):
+    """One future update. It is abandoned if the next task is requested before `submit`."""
+
+    def __init__(self, state: TaskState, loop: asyncio.AbstractEventLoop) -> None:
+        super().__init__(state)
+        self._loop = loop
+
+    def load_model(self) -> Tensors:
+        """Return new writable arrays of the version that was the newest at this task's first call."""
+        return call_on_loop(self._loop, self._state.load_model())
+
+    def iter_batches(
+        self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
+    ) -> Iterator[Batch]:
+        """Yield batches until the task is full, no more records are imminent or the lease is lost.
+
+        A batch counts as trained when the loop asks for the next one. A trainer that prefetches passes
+        `auto_mark=False`, and calls `mark_trained` after each optimizer step.
+        """
+        check_positive_integer("batch_size", batch_size)
+        state = self._state
+        while batch := state.take_buffered_batch(batch_size, auto_mark) or call_on_loop(
+            self._loop, state.wait_for_batch(batch_size, auto_mark)
+        ):
+            yield batch
+            state.finish_batch(batch, auto_mark)
+
+    def submit(self, delta: Delta) -> SubmitResult:
+        """Submit the weight change of the trained records, and retry until there is a verdict.
+
+        A delta that does not match the model raises InputError, and may be corrected and submitted
+        again. After a verdict, another call returns that verdict and ignores its delta.
+        """
+        self._warn_of_unfinished_batches()
+        return call_on_loop(self._loop, self._state.submit(delta))
+
+    def submit_in_background(self, delta: Delta) -> concurrent.futures.Future[SubmitResult]:
+        """Like `submit`, but return once `delta` is copied and validated, so the next task can start."""
+        self._warn_of_unfinished_batches()
+        submission = call_on_loop(self._loop, self._state.start_submission(delta))
+        return asyncio.run_coroutine_threadsafe(self._state.wait_for_result(submission), self._loop)
+
+
+class AsyncTask(_BaseTask):
+    """Task for asyncio. To overlap a submission with the next task, pass it to `asyncio.create_task`."""
+
+    async def load_model(self) -> Tensors:
+        """See `Task.load_model`."""
+        return await self._state.load_model()
+
+    async def iter_batches(
+        self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
+    ) -> AsyncIterator[Batch]:
+        """See `Task.iter_batches`."""
+        check_positive_integer("batch_size", batch_size)
+        state, loop = self._state, asyncio.get_running_loop()
+        while batch := state.take_buffered_batch(batch_size, auto_mark) or await state.wait_for_batch(
+            batch_size, auto_mark
+        ):
+            start_time = loop.time()
+            yield batch
+            state.finish_batch(batch, auto_mark)
+            await asyncio.sleep(0)
+            if loop.time() - start_time > _SLOW_STEP_SECONDS:
+                await asyncio.sleep(_SLOW_STEP_PAUSE_SECONDS)
+
+    async def submit(self, delta: Delta) -> SubmitResult:
+        """See `Task.submit`. Cancelling the call does not cancel the submission."""
+        self._warn_of_unfinished_batches()
+        return await self._state.submit(delta)
+
+    def create_blocking_task(self) -> Task:
+        """Return this task for a synchronous trainer on another thread, as with `asyncio.to_thread`."""
+        return Task(self._state, asyncio.get_running_loop())

@@ -1,0 +1,226 @@
+"""The life of one task, from its first batch to its verdict. AsyncTask and Task are views of it."""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Mapping
+from typing import Any, TypeAlias
+
+import msgspec
+import numpy.typing as npt
+
+from bodega.client.backlog import split_by_shard
+from bodega.client.batch import Batch, TaskRecords
+from bodega.client.claimer import Claimer
+from bodega.client.engine import Engine
+from bodega.client.model_cache import Model
+from bodega.client.record_queue import Entries
+from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import Rejection, Verdict
+from bodega.protocol.tensors import decode_tensors, encode_update, validate_update
+
+logger = logging.getLogger(__name__)
+
+Tensors: TypeAlias = dict[str, npt.NDArray[Any]]
+Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
+
+_SALT_BYTES = 16
+_READ_GROWTH_FACTOR = 32
+
+
+class SubmitResult(msgspec.Struct, frozen=True):
+    accepted: bool
+    update_id: str
+    record_count: int  # The records that the update covers. If it is rejected, they are queued again.
+    update_number: int = 0  # From 1, in the order in which the ledger accepted updates.
+    rejection: str | None = None  # "session_expired", "no_records" or "offsets_already_accepted".
+
+
+class TaskState:
+    def __init__(self, engine: Engine, claimer: Claimer, update_id: str, max_records: int) -> None:
+        self.update_id = update_id
+        self.records = TaskRecords(update_id)
+        self.session = claimer.session
+        self.model: Model | None = None
+        self.is_stopped = False
+        self._engine = engine
+        self._claimer = claimer
+        self._max_records = max_records
+        self._is_exhausted = False
+        self._is_abandoned = False
+        self._submission: asyncio.Task[SubmitResult] | None = None
+        self._is_encoded = False
+
+    async def load_model(self) -> Tensors:
+        if self.model is None:
+            self.model = await self._engine.call_service(self._engine.models.fetch_newest_model())
+        return await asyncio.to_thread(decode_tensors, self.model.data)
+
+    def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
+        """Return the next batch if it needs no waiting. This may be called off the event loop."""
+        if self.records.buffered_count >= batch_size and self.session.is_lease_valid and not self._is_over():
+            return self.records.cut_batch(batch_size, auto_mark)
+        return None
+
+    async def wait_for_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
+        """Return the next batch, or None at the end of the task."""
+        if await self._wait_for_lease() and self.records.buffered_count < batch_size:
+            await self._take_records(batch_size)
+            await self._read_records(batch_size)
+        return self.records.cut_batch(batch_size, auto_mark) if await self._wait_for_lease() else None
+
+    def finish_batch(self, batch: Batch, auto_mark: bool) -> None:
+        if auto_mark:
+            self.records.finish_batch(batch)
+        self.session.report_progress()
+
+    def abandon(self) -> None:
+        """Return the records for a later task, unless a submission covers them."""
+        if not self._is_abandoned:
+            self._is_abandoned = True
+            if self._submission is None:
+                self._return_all_records()
+
+    async def start_submission(self, delta: Delta) -> asyncio.Task[SubmitResult]:
+        """Seal the task without suspending, and return once `delta` has been copied and validated."""
+        if self._submission is None:
+            await self._engine.check_running()
+            if self._is_abandoned:
+                raise InputError(
+                    f"task {self.update_id} was abandoned, so its records went to a later task; "
+                    "call submit before asking for the next task"
+                )
+            self.records.is_sealed, self._is_encoded = True, False
+            self._submission = self._engine.start_submission(self._submit_delta(delta))
+        submission = self._submission
+        await self._engine.changed.wait_until(lambda: self._is_encoded or submission.done())
+        if submission.done():
+            await self.wait_for_result(submission)
+        return submission
+
+    async def wait_for_result(self, submission: asyncio.Task[SubmitResult]) -> SubmitResult:
+        await asyncio.wait([submission])
+        if submission.cancelled():
+            raise OutcomeUnknownError(f"the client was closed before the verdict on update {self.update_id}")
+        if submission.exception():
+            await self._engine.check_running()
+        return submission.result()
+
+    async def submit(self, delta: Delta) -> SubmitResult:
+        return await self.wait_for_result(await self.start_submission(delta))
+
+    def _is_over(self) -> bool:
+        engine = self._engine
+        return self.is_stopped or self.records.is_sealed or engine.is_stopping or not engine.is_running
+
+    async def _wait_for_lease(self) -> bool:
+        """Return whether the task may go on, waiting while the state of the lease is unknown."""
+        session = self.session
+        await self._engine.wait_until(lambda: session.is_lease_valid or session.has_ended or self._is_over())
+        return not session.has_ended and not self._is_over()
+
+    async def _take_records(self, batch_size: int) -> None:
+        """Take a chunk from the hot queue, waiting for a full batch only while more is imminent."""
+        engine, records, hot_queue = self._engine, self.records, self._claimer.hot_queue
+        chunk_count = max(engine.read_record_count // batch_size, 1) * batch_size
+        chunk_stop = min(records.handed_count + chunk_count, self._max_records)
+        batch_stop = min(records.handed_count + batch_size, self._max_records)
+
+        def has_ended() -> bool:
+            return self.session.has_ended or self._is_over()
+
+        while records.taken_count < chunk_stop and not self._is_exhausted and not has_ended():
+            records.append_entries(self._claimer.take_entries(chunk_stop - records.taken_count))
+            if records.taken_count >= batch_stop:
+                return
+            await engine.wait_until(
+                lambda: hot_queue or has_ended() or not engine.is_supply_imminent(),
+                engine.settings.linger_seconds,
+            )
+            self._is_exhausted = not hot_queue
+
+    async def _read_records(self, batch_size: int) -> None:
+        engine, records = self._engine, self.records
+        unread_count = records.taken_count - records.handed_count
+        if unread_count > batch_size and records.taken_count < self._max_records:
+            unread_count -= unread_count % batch_size  # The rest starts the next chunk.
+        if unread_count <= records.buffered_count or self._is_over():
+            return
+        task_indexes = range(records.handed_count, records.handed_count + unread_count)
+
+        def read_chunk(record_indexes: npt.NDArray[Any]) -> tuple[Any, int]:
+            chunk = engine.corpus.read_records(record_indexes)
+            return chunk, sum(map(len, chunk.texts))
+
+        try:
+            chunk, character_count = await asyncio.to_thread(
+                read_chunk, records.get_record_indexes(task_indexes)
+            )
+        except Exception as error:  # The session holds records that it cannot train.
+            engine.record_failure(error)
+            await engine.close()
+            raise
+        records.set_chunk(task_indexes, chunk)
+        engine.read_record_count = min(
+            engine.settings.max_read_record_count,
+            engine.settings.max_read_character_count * unread_count // (character_count + 1),
+            max(engine.read_record_count, unread_count * _READ_GROWTH_FACTOR),
+        )
+
+    async def _submit_delta(self, delta: Delta) -> SubmitResult:
+        trained, untrained = self.records.split_entries()
+        if not len(trained):
+            self._return_all_records()
+            return SubmitResult(False, self.update_id, 0, rejection="no_records")
+        try:
+            verdict = await self._send_update(delta, trained)
+        except Exception as error:
+            self._submission = None  # Nothing was accepted, or the client has failed.
+            self.records.is_sealed = False
+            if self._is_abandoned:
+                logger.warning("update %s failed; its records are queued again: %s", self.update_id, error)
+                self._return_all_records()
+            raise
+        if verdict.accepted:
+            self._claimer.held_record_count -= len(trained)
+            self._claimer.return_entries(untrained)
+        else:
+            self._engine.rejected_update_count += 1
+            await self.session.close()  # Only a new session can tell which of these records are done.
+            self._return_all_records()
+        return SubmitResult(
+            verdict.accepted, self.update_id, len(trained), verdict.update_number, verdict.rejection
+        )
+
+    async def _send_update(self, delta: Delta, trained: Entries) -> Verdict:
+        engine = self._engine
+        if self.session.has_ended:
+            return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
+        model = self.model or engine.models.model
+        model = model or await engine.call_service(engine.models.fetch_newest_model())
+        update = await asyncio.to_thread(_encode_delta, delta, model)
+        self._is_encoded = True
+        engine.changed.notify_waiters()
+        offsets = {shard: entries["offset"] for shard, entries in split_by_shard(trained, engine.shard_count)}
+        try:
+            verdict = await self.session.submit(self.update_id, model.version, offsets, update)
+        except BodegaError as error:
+            if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):
+                engine.record_failure(error)
+            raise
+        if verdict.accepted:
+            engine.record_acceptance(len(trained), offsets, verdict.ledger_position)
+        return verdict
+
+    def _return_all_records(self) -> None:
+        self.records.is_sealed = True
+        if self._engine.is_running:
+            self._engine.discarded_record_count += self.records.trained_count
+            for entries in reversed(self.records.split_entries()):
+                self._claimer.return_entries(entries)
+
+
+def _encode_delta(delta: Delta, model: Model) -> bytes:
+    update = encode_update(delta, secrets.token_bytes(_SALT_BYTES))
+    validate_update(model.schema, update)
+    return update
