@@ -1,0 +1,483 @@
+"""One replica's Raft state, without I/O or a clock.
+
+The driver calls `handle_message` and `handle_tick`, then `take_write` and `take_messages`. At most
+one write is outstanding; `complete_write` reports it durable. The vote is not stored, because a
+restarted replica treats the highest term that it hears of as one in which it has voted.
+"""
+
+import random
+from dataclasses import dataclass, field
+
+import msgspec
+
+from bodega.protocol.errors import InvariantError
+from bodega.raft.leader import Leader
+from bodega.raft.log import Log
+from bodega.raft.messages import (
+    AnyMessage,
+    AppendRequest,
+    AppendResponse,
+    Damage,
+    Entry,
+    FetchRequest,
+    FetchResponse,
+    LogBase,
+    LogSlice,
+    PollRequest,
+    PollResponse,
+    Readiness,
+    TermMessage,
+    TimeoutNow,
+    VoteRequest,
+    VoteResponse,
+)
+from bodega.raft.recovery import Recovery, RestartFence
+from bodega.raft.settings import RaftSettings
+
+# Covers a wide-area round trip: separates the voters' election timeouts, and bounds the tie-break.
+_STAGGER_TICKS = 2
+_FETCH_TIMEOUT_TICKS = 4
+
+
+class WriteBatch(msgspec.Struct, array_like=True, gc=False):
+    """The current term, and entries that replace the log from first_index on."""
+
+    term: int
+    first_index: int
+    entries: list[Entry]
+
+
+@dataclass(slots=True)
+class Campaign:
+    is_pre_vote: bool
+    granted_voters: set[str] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class Acknowledgement:
+    """What a follower has received from its leader in the leader's latest epoch."""
+
+    epoch: int
+    received_index: int = 0
+    read_sequence: int = 0
+    sent_match_index: int = 0
+    is_due: bool = False
+
+
+class RaftCore:
+    def __init__(
+        self,
+        name: str,
+        log: Log,
+        term: int,
+        settings: RaftSettings,
+        random: random.Random,
+        damage: Damage | None = None,
+    ) -> None:
+        self.name = name
+        self.log = log
+        self.term = term
+        self.settings = settings
+        self.commit_index = log.base.index
+        self.leader_name: str | None = None
+        self.leader: Leader | None = None
+        self.campaign: Campaign | None = None
+        incarnation = random.getrandbits(62)
+        self.fence = RestartFence(incarnation)
+        self.recovery: Recovery | None = Recovery(name, incarnation, log, damage)
+        self.is_resignation_pending = False
+        # The peer from which the driver should fetch a snapshot.
+        self.snapshot_source: str | None = None
+
+        # Set by the driver.
+        self.desired_voters: tuple[str, ...] = ()
+        self.applied_index = log.base.index
+        self.is_state_machine_open = False
+        self.is_retiring = False
+
+        self._random = random
+        self._voted_for: str | None = None
+        self._written_term = self._durable_term = term
+        self._write_ticks: int | None = None  # Age of the outstanding write.
+        self._elapsed_ticks = 0  # Since the leader was heard, a vote was granted or a campaign began.
+        self._timeout_ticks = settings.election_ticks
+        self._resignation_ticks = 0
+        self._acknowledgement: Acknowledgement | None = None
+        self._messages: list[tuple[str, AnyMessage]] = []
+        # Per peer and type, the latest message that waits for the term to become durable.
+        self._deferred_messages: dict[tuple[str, type], AnyMessage] = {}
+
+    @property
+    def is_disk_stalled(self) -> bool:
+        return self._write_ticks is not None and self._write_ticks >= self.settings.disk_stall_ticks
+
+    @property
+    def readiness(self) -> Readiness:
+        if self.recovery is not None:
+            return Readiness.RECOVERING
+        unapplied_bytes = self.log.count_bytes(self.applied_index, self.commit_index)
+        if not self._can_campaign() or unapplied_bytes > self.settings.max_uncommitted_bytes:
+            return Readiness.VOTING
+        return Readiness.RESIGNED if self._resignation_ticks else Readiness.READY
+
+    def _can_campaign(self) -> bool:
+        return self.is_state_machine_open and not self.is_retiring and not self.is_disk_stalled
+
+    def send_message(self, peer: str, message: AnyMessage) -> None:
+        if self._durable_term < self.term and isinstance(
+            message, VoteRequest | VoteResponse | AppendResponse
+        ):
+            self._deferred_messages[peer, type(message)] = message
+        else:
+            self._messages.append((peer, message))
+
+    def take_messages(self) -> list[tuple[str, AnyMessage]]:
+        if self.leader is not None:
+            self.leader.send_requests()
+        elif (state := self._acknowledgement) is not None and self.leader_name is not None:
+            match_index = min(state.received_index, self.log.durable_index)
+            if state.is_due or match_index > state.sent_match_index:
+                self.send_message(self.leader_name, self._build_response(state))
+                state.is_due, state.sent_match_index = False, match_index
+        messages, self._messages = self._messages, []
+        return messages
+
+    @property
+    def _writable_index(self) -> int:
+        return self.log.last_index if self.leader is None else self.leader.released_index
+
+    @property
+    def has_write(self) -> bool:
+        is_changed = self.log.written_index < self._writable_index or self._written_term < self.term
+        return is_changed and self._write_ticks is None
+
+    def take_write(self) -> WriteBatch | None:
+        if not self.has_write:
+            return None
+        log, last_index = self.log, self._writable_index
+        batch = WriteBatch(self.term, log.written_index + 1, [])
+        if log.written_index < last_index:
+            batch.entries = log.get_entries(batch.first_index, last_index, self.settings.max_in_flight_bytes)
+        log.written_index += len(batch.entries)
+        self._written_term = self.term
+        self._write_ticks = 0
+        return batch
+
+    def complete_write(self) -> None:
+        self._write_ticks = None
+        self._durable_term = self._written_term
+        self.log.durable_index = self.log.written_index
+        self.log.evict_entries(self.settings.entry_cache_bytes)
+        if self._deferred_messages and self._durable_term == self.term:
+            self._messages += [(peer, message) for (peer, _), message in self._deferred_messages.items()]
+            self._deferred_messages.clear()
+        if self.leader is not None:
+            self.leader.advance_commit()
+        self._count_votes()
+        self._advance_recovery()
+
+    def handle_tick(self, tick_count: int) -> None:
+        """`tick_count` is shared by the groups of a process, so that their heartbeats share a payload."""
+        if self._write_ticks is not None:
+            self._write_ticks += 1
+        self._resignation_ticks = max(0, self._resignation_ticks - 1)
+        self.log.evict_loaded_range()
+        if self.leader is not None:
+            self.leader.handle_tick(tick_count % self.settings.heartbeat_ticks == 0)
+            return
+        self._elapsed_ticks += 1
+        if self._elapsed_ticks >= self.settings.election_ticks:
+            self.leader_name = None
+        if self.recovery is not None:
+            self.recovery.fetch_timeout_ticks -= 1
+            self.send_polls()
+        elif self._elapsed_ticks >= self._timeout_ticks:
+            self._start_campaign(is_pre_vote=True)
+        else:
+            self._request_votes()
+
+    def handle_message(self, peer: str, message: AnyMessage) -> None:
+        if isinstance(message, TermMessage) and message.term > self.term:
+            self._enter_term(message.term)
+        match message:
+            case AppendRequest():
+                self._handle_append(peer, message)
+            case AppendResponse() if self.leader is not None and message.term == self.term:
+                self.leader.handle_response(peer, message)
+            case VoteRequest() if self.recovery is None:
+                self._handle_vote_request(peer, message)
+            case VoteResponse() if message.term == self.term:
+                self._handle_vote_response(peer, message)
+            case TimeoutNow() if message.term == self.term and self.recovery is None:
+                self._start_campaign(is_pre_vote=False)
+            case PollRequest():
+                self._handle_poll(peer, message)
+            case PollResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
+                self.recovery.record_answer(peer, message)
+                self._advance_recovery()
+            case FetchRequest():
+                self._handle_fetch_request(peer, message)
+            case FetchResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
+                self._handle_fetch_response(peer, message, self.recovery)
+
+    # Elections
+
+    def _enter_term(self, term: int) -> None:
+        self.term = term
+        self._voted_for = None
+        self._deferred_messages.clear()
+        self.become_follower()
+
+    def become_follower(self) -> None:
+        if self.leader is not None or self.campaign is not None:
+            self._reset_timeout()
+        self.leader = self.campaign = self.leader_name = self._acknowledgement = None
+        self.is_resignation_pending = False
+
+    def resign_leadership(self) -> None:
+        self._resignation_ticks = self.settings.resignation_ticks
+        if self.leader is not None:
+            self.is_resignation_pending = True
+            self.leader.start_transfer()
+
+    def _reset_timeout(self) -> None:
+        successors = [voter for voter in self.desired_voters if voter != self.leader_name]
+        is_successor = self.name in successors and not self._resignation_ticks
+        rank = min(successors.index(self.name), 2) if is_successor else 3
+        self._elapsed_ticks = 0
+        self._timeout_ticks = self.settings.election_ticks + rank * _STAGGER_TICKS + self._random.randrange(2)
+
+    def _start_campaign(self, is_pre_vote: bool) -> None:
+        if self.name not in self.log.membership.voters or not self._can_campaign():
+            self.campaign = None
+            return
+        if not is_pre_vote:
+            self._enter_term(self.term + 1)
+            self._voted_for = self.name
+        self.leader_name = None
+        self.campaign = Campaign(is_pre_vote)
+        self._reset_timeout()
+        self._request_votes()
+        self._count_votes()
+
+    def _request_votes(self) -> None:
+        if self.campaign is not None:
+            request = VoteRequest(self.term, self.campaign.is_pre_vote, self.fence.epoch, self.log.position)
+            for voter in self.log.membership.voters:
+                if voter != self.name and voter not in self.campaign.granted_voters:
+                    self.send_message(voter, request)
+
+    def _handle_vote_request(self, peer: str, request: VoteRequest) -> None:
+        is_granted = request.term == self.term and request.position >= self.log.position
+        if request.is_pre_vote:
+            # Followers hear the last heartbeat at slightly different ticks.
+            lease_ticks = self.settings.election_ticks - _STAGGER_TICKS
+            has_leader = self.leader_name is not None and self._elapsed_ticks < lease_ticks
+            # Of two simultaneous pre-candidates with equal logs only one goes on, so the vote is not split.
+            wins_tie = (
+                self.campaign is not None
+                and self._elapsed_ticks < _STAGGER_TICKS
+                and request.position == self.log.position
+                and (self.name < peer or not self.campaign.is_pre_vote)
+            )
+            is_granted = is_granted and not has_leader and not wins_tie
+            if is_granted and self.campaign is not None and self.campaign.is_pre_vote:
+                self.campaign = None
+        elif is_granted := is_granted and self._voted_for in (None, peer):
+            self._voted_for = peer
+            self._reset_timeout()
+        response = VoteResponse(self.term, request.is_pre_vote, request.epoch, self.fence.token, is_granted)
+        self.send_message(peer, response)
+
+    def _handle_vote_response(self, peer: str, response: VoteResponse) -> None:
+        if self.fence.observe_token(peer, response.restart_token):
+            self._discard_responses()
+        campaign = self.campaign
+        if campaign is None or not response.is_granted or response.is_pre_vote != campaign.is_pre_vote:
+            return
+        if campaign.is_pre_vote or response.epoch == self.fence.epoch:
+            campaign.granted_voters.add(peer)
+            self._count_votes()
+
+    def _discard_responses(self) -> None:
+        if self.leader is not None:
+            self.leader.discard_acknowledgements()
+        elif self.campaign is not None and not self.campaign.is_pre_vote:
+            self.campaign.granted_voters.clear()
+            self._request_votes()
+
+    def _count_votes(self) -> None:
+        campaign, membership = self.campaign, self.log.membership
+        if campaign is None:
+            return
+        if 1 + len(campaign.granted_voters.intersection(membership.voters)) < membership.majority_count:
+            return
+        if campaign.is_pre_vote:
+            self._start_campaign(is_pre_vote=False)
+        elif self._durable_term == self.term:
+            self.campaign, self.leader_name, self._elapsed_ticks = None, self.name, 0
+            self.leader = Leader(self)
+
+    # Following
+
+    def _handle_append(self, peer: str, request: AppendRequest) -> None:
+        if request.term < self.term:
+            self.send_message(peer, self._build_response(Acknowledgement(request.epoch)))
+            return
+        if self.leader is not None:
+            raise InvariantError(f"{self.name} and {peer} both lead term {self.term}")
+        if self.leader_name != peer:
+            self.leader_name, self.campaign = peer, None
+            self._voted_for = self._voted_for or peer
+            self._reset_timeout()
+        self._elapsed_ticks = 0
+        state = self._acknowledgement
+        if state is None or state.epoch != request.epoch:
+            state = self._acknowledgement = Acknowledgement(request.epoch)
+        state.read_sequence = max(state.read_sequence, request.read_sequence)
+        if self._merge_entries(peer, request):
+            last_index = request.previous_index + len(request.entries)
+            state.received_index = max(state.received_index, last_index)
+            state.is_due |= not request.entries or last_index <= self.log.durable_index
+            self.commit_index = max(self.commit_index, min(request.commit_index, last_index))
+        else:
+            response = self._build_response(state)
+            hint_index = self.log.find_possible_match(request.previous_index, request.previous_term)
+            response.rejected_index = request.previous_index
+            response.hint = (self.log.get_term(hint_index), hint_index)
+            self.send_message(peer, response)
+
+    def _build_response(self, state: Acknowledgement) -> AppendResponse:
+        match_index = min(state.received_index, self.log.durable_index)
+        return AppendResponse(
+            self.term,
+            state.epoch,
+            self.fence.token,
+            self.readiness,
+            state.read_sequence,
+            match_index,
+            state.received_index,
+        )
+
+    def _merge_entries(self, peer: str, source: LogSlice) -> bool:
+        """Append the entries, replacing any that conflict. Return False if the preceding one differs."""
+        log = self.log
+        if not log.has_entry(source.previous_index, source.previous_term):
+            if source.is_log_start:
+                self.snapshot_source = peer
+            return False
+        self.snapshot_source = None
+        for offset, entry in enumerate(source.entries):
+            index = source.previous_index + 1 + offset
+            if not log.has_entry(index, entry.term):
+                if index <= self.commit_index:
+                    raise InvariantError(f"{peer} sent another entry at {index=}; {self.commit_index=}")
+                if index <= log.last_index:
+                    log.truncate_after(index - 1)
+                log.append_entries(source.entries[offset:])
+                break
+        return True
+
+    def is_snapshot_needed(self, base: LogBase) -> bool:
+        return self.leader is None and not self.log.has_entry(base.index, base.term)
+
+    def restore_snapshot(self, base: LogBase) -> None:
+        """Replace the log. No write may be outstanding, and no input since `is_snapshot_needed`."""
+        if base.term > self.term:
+            self._enter_term(base.term)
+        self.log.reset(base)
+        self.commit_index = self.applied_index = base.index
+        self.campaign = self.snapshot_source = self._acknowledgement = None
+        if self.recovery is not None:
+            self.recovery.fetch_index, self.recovery.fetch_timeout_ticks = None, 0
+
+    # Restart protocol
+
+    def send_polls(self) -> None:
+        if self.recovery is not None:
+            peers = [*self.recovery.get_membership().voters, *self.desired_voters, *self.recovery.answers]
+            for peer in dict.fromkeys([*peers, self.leader_name or self.name]):
+                if peer != self.name:
+                    self.send_message(peer, PollRequest(self.recovery.nonce))
+            self._advance_recovery()
+
+    def _handle_poll(self, peer: str, request: PollRequest) -> None:
+        recovery = self.recovery
+        if self.fence.observe_poll(peer, request.nonce):
+            self._discard_responses()
+            if recovery is not None:
+                self.send_message(peer, PollRequest(recovery.nonce))
+            elif peer == self.leader_name:
+                # The leader restarted, so skip most of the election timeout.
+                self.leader_name = None
+                self._elapsed_ticks = max(self._elapsed_ticks, self.settings.election_ticks - 1)
+        damage = None if recovery is None else recovery.damage
+        log = self.log
+        self.send_message(
+            peer,
+            PollResponse(
+                self.term, request.nonce, log.position, log.membership, recovery is not None, damage
+            ),
+        )
+
+    def _advance_recovery(self) -> None:
+        recovery, log = self.recovery, self.log
+        if recovery is None or recovery.get_missing_peers(self.desired_voters) is not None:
+            return
+        target, donor = recovery.get_target(), recovery.get_donor()
+        if (log.get_term(log.durable_index), log.durable_index) >= target:
+            self.recovery = None
+            self._voted_for = self.name
+            self._reset_timeout()
+            if self._acknowledgement is not None:
+                self._acknowledgement.is_due = True
+            if self.leader_name is None and self.desired_voters[:1] == (self.name,):
+                self._timeout_ticks = 0
+        elif (
+            donor is not None
+            and self.leader_name is None  # A leader sends its log by itself.
+            and log.position < target
+            and recovery.fetch_timeout_ticks <= 0
+            and log.count_bytes(log.durable_index, log.last_index) < self.settings.max_in_flight_bytes
+        ):
+            if recovery.fetch_index is None:
+                recovery.fetch_index = log.last_index
+            recovery.fetch_timeout_ticks = _FETCH_TIMEOUT_TICKS
+            self.send_message(donor, FetchRequest(recovery.nonce, recovery.fetch_index))
+
+    def _handle_fetch_request(self, peer: str, request: FetchRequest) -> None:
+        log = self.log
+        index = max(log.base.index, min(request.previous_index, log.last_index))
+        entries: list[Entry] = []
+        if index < log.last_index:
+            entries = log.get_entries(index + 1, log.last_index, self.settings.max_append_bytes)
+        response = FetchResponse(
+            self.term,
+            index,
+            log.get_term(index),
+            index == log.base.index,
+            entries,
+            request.nonce,
+            request.previous_index,
+            log.position,
+        )
+        self.send_message(peer, response)
+
+    def _handle_fetch_response(self, peer: str, response: FetchResponse, recovery: Recovery) -> None:
+        if self.leader_name is not None or response.requested_index != recovery.fetch_index:
+            return
+        if response.position <= self.log.position:
+            return
+        self._acknowledgement = None
+        if self._merge_entries(peer, response):
+            recovery.fetch_index = response.previous_index + len(response.entries)
+        elif not response.is_log_start:
+            recovery.fetch_index = self.log.find_possible_match(
+                response.previous_index, response.previous_term
+            )
+            if recovery.fetch_index == response.previous_index:
+                recovery.fetch_index -= 1
+        else:
+            return
+        recovery.fetch_timeout_ticks = 0
+        self._advance_recovery()

@@ -1,0 +1,207 @@
+"""All the replicas of one process: one tick, and one payload per peer and event loop iteration.
+
+A payload is MessagePack [format version, sender, [[group, message], ...]], so byte 1 is the version.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from bodega.protocol.errors import InputError, NotFoundError, check_format_version
+from bodega.raft.interface import StateMachine, StateMachineOpener
+from bodega.raft.messages import AnyMessage
+from bodega.raft.replica import HostContext, Replica
+from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
+from bodega.raft.storage import delete_directory, validate_voters
+from bodega.raft.supervisor import ReplicaStatus, ReplicaSupervisor
+from bodega.raft.tasks import list_leaf_errors, run_blocking
+from bodega.runtime.disk import Disk
+
+__all__ = ["ReplicaHost", "ReplicaStatus"]
+
+logger = logging.getLogger(__name__)
+
+PAYLOAD_VERSION = 1
+_HANDOVER_POLL_SECONDS = 0.01
+
+
+class ReplicaHost:
+    def __init__(
+        self,
+        name: str,
+        directory: Path,
+        disk: Disk,
+        random: random.Random,
+        settings: RaftSettings,
+        send_payload: Callable[[str, bytes], None],
+    ) -> None:
+        self._context = HostContext(name, disk, random, settings, self._send_message, self._request_flush)
+        self._directory = directory
+        self._send_payload = send_payload
+        self._supervisors: dict[str, ReplicaSupervisor] = {}
+        self._supervisor_tasks: dict[str, asyncio.Task[None]] = {}
+        self._removals: dict[str, asyncio.Task[None]] = {}
+        self._tasks: asyncio.TaskGroup | None = None
+        self._is_retiring = False
+        self._is_flush_scheduled = False
+        self._replicas_to_flush: dict[Replica, None] = {}
+        self._outboxes: dict[str, list[tuple[str, AnyMessage]]] = {}
+        self._encoder = msgspec.msgpack.Encoder()
+        self._decoder = msgspec.msgpack.Decoder(tuple[int, str, list[tuple[str, AnyMessage]]])
+
+    async def run(self) -> None:
+        """Run until cancelled. Raises FormatVersionError if a newer release wrote a group's data."""
+        tick_count = 0
+        try:
+            async with asyncio.TaskGroup() as self._tasks:
+                try:
+                    self._start_supervisors()
+                    while True:
+                        # Missed ticks are not made up: a paused process must not time out its peers.
+                        await asyncio.sleep(self._context.settings.tick_seconds)
+                        tick_count += 1
+                        for supervisor in self._supervisors.values():
+                            if supervisor.replica is not None:
+                                supervisor.replica.handle_tick(tick_count)
+                finally:
+                    self._tasks = None
+        except ExceptionGroup as errors:
+            raise list_leaf_errors(errors)[0] from None
+
+    def set_group(
+        self, group: str, desired_voters: Sequence[str], open_state_machine: StateMachineOpener
+    ) -> None:
+        """Host `group`. Its leader moves the membership to `desired_voters`, led by the first one."""
+        validate_voters(desired_voters)
+        voters = tuple(desired_voters)
+        if group not in self._supervisors:
+            directory = self._directory / group
+            self._supervisors[group] = ReplicaSupervisor(
+                self._context, group, directory, voters, open_state_machine
+            )
+        supervisor = self._supervisors[group]
+        supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
+        supervisor.configure_core()
+        self._start_supervisors()
+
+    def _start_supervisors(self) -> None:
+        for group, supervisor in self._supervisors.items():
+            if (
+                self._tasks is not None
+                and group not in self._supervisor_tasks
+                and group not in self._removals
+            ):
+                self._supervisor_tasks[group] = self._tasks.create_task(supervisor.run())
+
+    async def remove_group(self, group: str) -> None:
+        """Stop the replica, if any, and delete its data. The membership must no longer include it."""
+        self._supervisors.pop(group, None)
+        if group not in self._removals:
+            start_task = asyncio.create_task if self._tasks is None else self._tasks.create_task
+            self._removals[group] = start_task(self._delete_group(group))
+        await asyncio.shield(self._removals[group])
+
+    async def _delete_group(self, group: str) -> None:
+        try:
+            if (task := self._supervisor_tasks.pop(group, None)) is not None:
+                task.cancel()
+                await asyncio.wait([task])
+            await run_blocking(delete_directory, self._directory / group)
+        finally:
+            del self._removals[group]
+        self._start_supervisors()
+
+    def _get_replica(self, group: str) -> Replica | None:
+        supervisor = self._supervisors.get(group)
+        return None if supervisor is None else supervisor.replica
+
+    def get_state_machine(self, group: str) -> StateMachine | None:
+        """Return None while the state machine is closed or the replica is recovering."""
+        replica = self._get_replica(group)
+        return None if replica is None or replica.core.recovery is not None else replica.state_machine
+
+    def get_leader(self, group: str) -> str | None:
+        replica = self._get_replica(group)
+        return None if replica is None else replica.core.leader_name
+
+    def get_status(self) -> dict[str, ReplicaStatus]:
+        return {group: supervisor.get_status() for group, supervisor in self._supervisors.items()}
+
+    async def hand_over_leadership(self) -> None:
+        """Stop leading for good. Waits up to two election timeouts for other voters to take over."""
+        settings, loop = self._context.settings, asyncio.get_running_loop()
+        self._is_retiring = True
+        for supervisor in self._supervisors.values():
+            supervisor.is_retiring = True
+            supervisor.configure_core()
+        deadline = loop.time() + 2 * settings.election_ticks * settings.tick_seconds
+        replicas = [r for s in self._supervisors.values() if (r := s.replica) is not None and r.core.leader]
+        replicas = [replica for replica in replicas if len(replica.core.log.membership.voters) > 1]
+        for replica in replicas:
+            replica.core.resign_leadership()
+            self._request_flush(replica)
+        while loop.time() < deadline and any(r.core.leader_name in (None, r.core.name) for r in replicas):
+            await asyncio.sleep(_HANDOVER_POLL_SECONDS)
+
+    def report_corruption(self, group: str, error: Exception) -> None:
+        """Stop the replica after a CorruptionError or OSError from its state; it repairs from its peers."""
+        if (replica := self._get_replica(group)) is not None:
+            replica.stop(error)
+
+    def force_recovery(self, group: str, ignored_peers: Sequence[str]) -> None:
+        """Recover without `ignored_peers`. If this disk is old, entries that only they hold are lost."""
+        replica = self._get_replica(group)
+        if replica is None:
+            raise NotFoundError(f"{self._context.name} runs no replica of {group=}")
+        if replica.core.recovery is not None:
+            logger.warning("group %s: recovering without %s by operator override", group, list(ignored_peers))
+            replica.core.recovery.ignored_peers = tuple(ignored_peers)
+
+    def receive_payload(self, payload: bytes) -> None:
+        """Raises FormatVersionError or InputError, with no effect, if `payload` cannot be read."""
+        if len(payload) < 2:
+            raise InputError(f"the Raft payload of {len(payload)} bytes has no format version")
+        check_format_version("the Raft payload", payload[1], PAYLOAD_VERSION)
+        try:
+            _, sender, messages = self._decoder.decode(payload)
+        except msgspec.DecodeError as error:
+            raise InputError(f"the Raft payload of {len(payload)} bytes is malformed: {error}") from error
+        for group, message in messages:
+            if (replica := self._get_replica(group)) is not None:
+                replica.handle_message(sender, message)
+
+    def _send_message(self, group: str, peer: str, message: AnyMessage) -> None:
+        self._outboxes.setdefault(peer, []).append((group, message))
+        self._schedule_flush()
+
+    def _request_flush(self, replica: Replica) -> None:
+        self._replicas_to_flush[replica] = None
+        self._schedule_flush()
+
+    def _schedule_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            asyncio.get_running_loop().call_soon(self._flush)
+
+    def _flush(self) -> None:
+        replicas, self._replicas_to_flush = self._replicas_to_flush, {}
+        for replica in replicas:
+            replica.flush()
+        outboxes, self._outboxes = self._outboxes, {}
+        self._is_flush_scheduled = False
+        if self._replicas_to_flush:
+            self._schedule_flush()
+        for peer, messages in outboxes.items():
+            self._send_messages(peer, messages)
+
+    def _send_messages(self, peer: str, messages: list[tuple[str, AnyMessage]]) -> None:
+        payload = self._encoder.encode((PAYLOAD_VERSION, self._context.name, messages))
+        if len(payload) <= MAX_PAYLOAD_BYTES or len(messages) == 1:
+            self._send_payload(peer, payload)
+        else:
+            self._send_messages(peer, messages[: len(messages) // 2])
+            self._send_messages(peer, messages[len(messages) // 2 :])

@@ -1,0 +1,273 @@
+"""What a leader does during one term: replication, commitment, read confirmation and handover."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from bodega.raft.messages import AppendRequest, AppendResponse, Entry, Membership, Readiness, TimeoutNow
+
+if TYPE_CHECKING:
+    from bodega.raft.core import RaftCore
+
+# A follower is caught up if it holds what was committed this many ticks ago.
+_CATCH_UP_TICKS = 4
+
+
+@dataclass(slots=True)
+class Progress:
+    next_index: int
+    # While probing, only empty requests are sent, until one finds where the logs match.
+    is_probing: bool = True
+    is_heartbeat_due: bool = True
+    match_index: int = 0
+    # What counts toward a quorum: acknowledged in the current epoch, and not while recovering.
+    counted_index: int = 0
+    counted_read_sequence: int = 0
+    sent_read_sequence: int = 0
+    readiness: Readiness = Readiness.VOTING
+    silent_ticks: int = 0
+    ready_ticks: int = 0
+
+
+class Leader:
+    def __init__(self, core: "RaftCore") -> None:
+        self._core = core
+        self._log = core.log
+        self._settings = core.settings
+        self.term = core.term
+        self.first_index = core.log.last_index + 1
+        # Entries are written and sent only up to here, so that the driver decides the batch size.
+        self.released_index = core.log.last_index
+        self.read_sequence = 0
+        self.confirmed_read_sequence = 0
+        self.transfer_target: str | None = None
+        self.followers: dict[str, Progress] = {}
+        self._is_read_requested = False
+        self._transfer_ticks = 0
+        self._is_timeout_sent = False
+        self._recent_commit_indexes = deque([self.first_index], maxlen=_CATCH_UP_TICKS)
+        self._update_followers()
+        self._append_internal_entry(None)
+
+    def append_command(self, command: bytes) -> None:
+        self._log.append_entries((Entry(self.term, command),))
+
+    def request_read(self) -> int:
+        """Return the read sequence whose confirmation proves leadership after this call."""
+        self._is_read_requested = True
+        return self.read_sequence + 1
+
+    def release_batch(self) -> None:
+        self.released_index = self._log.last_index
+        if self._is_read_requested:
+            self._is_read_requested = False
+            self.read_sequence += 1
+            self.advance_commit()
+
+    def discard_acknowledgements(self) -> None:
+        for progress in self.followers.values():
+            progress.counted_index = progress.counted_read_sequence = 0
+            progress.is_heartbeat_due = True
+
+    def handle_response(self, peer: str, response: AppendResponse) -> None:
+        progress = self.followers.get(peer)
+        if progress is None:
+            return
+        progress.silent_ticks = 0
+        if self._core.fence.observe_token(peer, response.restart_token):
+            progress.match_index = 0
+            self.discard_acknowledgements()
+        if response.epoch != self._core.fence.epoch:
+            return
+        progress.readiness = response.readiness
+        if response.rejected_index is not None:
+            self._handle_rejection(progress, response, response.rejected_index)
+        else:
+            progress.match_index = max(progress.match_index, response.match_index)
+            if response.received_index >= progress.next_index - 1:
+                progress.is_probing = False
+                progress.next_index = response.received_index + 1
+        if response.readiness is not Readiness.RECOVERING:
+            progress.counted_index = max(progress.counted_index, response.match_index)
+            progress.counted_read_sequence = max(progress.counted_read_sequence, response.read_sequence)
+            self.advance_commit()
+
+    def _handle_rejection(self, progress: Progress, response: AppendResponse, rejected_index: int) -> None:
+        if progress.is_probing and rejected_index != progress.next_index - 1:
+            return
+        if not progress.is_probing and rejected_index <= progress.match_index:
+            return
+        hint_term, hint_index = response.hint
+        previous_index = self._log.find_possible_match(min(hint_index, rejected_index - 1), hint_term)
+        progress.is_probing = True
+        progress.is_heartbeat_due |= previous_index < rejected_index
+        progress.next_index = previous_index + 1
+
+    def advance_commit(self) -> None:
+        core = self._core
+        index = self._get_quorum_value(self._log.durable_index, lambda progress: progress.counted_index)
+        if index >= self.first_index and index > core.commit_index:  # Raft paper, section 5.4.2.
+            core.commit_index = index
+        if self.confirmed_read_sequence < self.read_sequence:
+            sequence = self._get_quorum_value(self.read_sequence, lambda p: p.counted_read_sequence)
+            self.confirmed_read_sequence = max(self.confirmed_read_sequence, sequence)
+
+    def _get_quorum_value(self, own_value: int, get_value: Callable[[Progress], int]) -> int:
+        voters, name = self._log.membership.voters, self._core.name
+        values = sorted(
+            [own_value if voter == name else get_value(self.followers[voter]) for voter in voters]
+        )
+        return values[(len(values) - 1) // 2]
+
+    def send_requests(self) -> None:
+        log, settings = self._log, self._settings
+        for peer, progress in self.followers.items():
+            if progress.next_index <= log.base.index:
+                progress.next_index, progress.is_probing = log.base.index + 1, True
+            while (
+                not progress.is_probing
+                and progress.next_index <= self.released_index
+                and log.count_bytes(progress.match_index, progress.next_index - 1)
+                < settings.max_in_flight_bytes
+                and (
+                    entries := log.get_entries(
+                        progress.next_index, self.released_index, settings.max_append_bytes
+                    )
+                )
+            ):
+                self._send_append(peer, progress, entries)
+            if progress.is_heartbeat_due or progress.sent_read_sequence < self.read_sequence:
+                self._send_append(peer, progress, [])
+                progress.is_heartbeat_due = False
+        if self.transfer_target is not None and not self._is_timeout_sent:
+            # Waiting for the local apply gives every accepted proposal its result first.
+            is_drained = self._core.applied_index == log.last_index or self._core.is_disk_stalled
+            if is_drained and self.followers[self.transfer_target].counted_index == log.last_index:
+                self._core.send_message(self.transfer_target, TimeoutNow(self.term))
+                self._is_timeout_sent = True
+
+    def _send_append(self, peer: str, progress: Progress, entries: list[Entry]) -> None:
+        core, previous_index = self._core, progress.next_index - 1
+        request = AppendRequest(
+            self.term,
+            previous_index,
+            self._log.get_term(previous_index),
+            previous_index == self._log.base.index,
+            entries,
+            core.fence.epoch,
+            core.commit_index,
+            self.read_sequence,
+        )
+        core.send_message(peer, request)
+        progress.next_index += len(entries)
+        progress.sent_read_sequence = self.read_sequence
+
+    def handle_tick(self, is_heartbeat_due: bool) -> None:
+        core = self._core
+        for progress in self.followers.values():
+            progress.silent_ticks += 1
+            progress.is_heartbeat_due |= is_heartbeat_due
+            is_ready = progress.readiness is Readiness.READY and self._is_caught_up(progress)
+            progress.ready_ticks = progress.ready_ticks + 1 if is_ready else 0
+        self._recent_commit_indexes.append(max(core.commit_index, self.first_index))
+        if not self._has_active_majority(self._log.membership):
+            core.become_follower()
+        elif self.transfer_target is not None:
+            self._transfer_ticks += 1
+            self._is_timeout_sent = False
+            if self._transfer_ticks > self._settings.election_ticks:
+                self.followers[self.transfer_target].ready_ticks = 0
+                self.transfer_target = None
+        elif core.is_disk_stalled:
+            # If no follower's disk is ahead, they are all slow and another leader would gain nothing.
+            self.start_transfer(minimum_index=self._log.durable_index + 1)
+        elif core.is_retiring or core.is_resignation_pending:
+            self.start_transfer()
+        elif core.desired_voters and core.commit_index >= max(self.first_index, self._log.membership_index):
+            self._reconcile_membership(core.desired_voters)
+
+    def _is_caught_up(self, progress: Progress) -> bool:
+        is_responsive = progress.silent_ticks <= self._settings.heartbeat_ticks + _CATCH_UP_TICKS
+        return is_responsive and progress.counted_index >= self._recent_commit_indexes[0]
+
+    def _is_active(self, member: str) -> bool:
+        progress = self.followers.get(member)
+        return progress is None or (
+            progress.silent_ticks <= self._settings.election_ticks
+            and progress.readiness > Readiness.RECOVERING
+        )
+
+    def _has_active_majority(self, membership: Membership) -> bool:
+        return sum(map(self._is_active, membership.voters)) >= membership.majority_count
+
+    def start_transfer(self, minimum_index: int = 0, candidates: tuple[str, ...] | None = None) -> None:
+        """Pick the best voter that can lead, if there is one, and refuse proposals until it does."""
+        desired_voters = self._core.desired_voters
+        ranks = {
+            voter: (progress.readiness, voter in desired_voters, progress.counted_index)
+            for voter in self._log.membership.voters
+            if (candidates is None or voter in candidates)
+            and (progress := self.followers.get(voter)) is not None
+            and progress.readiness >= Readiness.RESIGNED
+            and progress.counted_index >= minimum_index
+            and self._is_caught_up(progress)
+        }
+        if ranks and self.transfer_target is None:
+            self.transfer_target = max(ranks, key=ranks.__getitem__)
+            self._transfer_ticks = 0
+            self._is_timeout_sent = False
+            self.release_batch()
+
+    def _reconcile_membership(self, desired_voters: tuple[str, ...]) -> None:
+        """Take one step: set the learners, promote one, remove one voter, or hand over leadership."""
+        voters, name = self._log.membership.voters, self._core.name
+        learners = tuple(member for member in desired_voters if member not in voters)
+        if learners != self._log.membership.learners:
+            self._append_internal_entry(Membership(voters, learners))
+            return
+        for learner in learners:
+            if self._is_caught_up(self.followers[learner]):
+                self._append_internal_entry(Membership((*voters, learner), _remove_member(learners, learner)))
+                return
+        if len(voters) > len(desired_voters):
+            # A leader never removes itself; it hands over and its successor removes it.
+            surplus_voters = [voter for voter in voters if voter not in desired_voters and voter != name]
+            for voter in sorted(surplus_voters, key=self._is_active):
+                membership = Membership(_remove_member(voters, voter), learners)
+                if self._has_active_majority(membership):
+                    self._append_internal_entry(membership)
+                    return
+            if name not in desired_voters:
+                self.start_transfer(candidates=desired_voters)
+        preferred = self.followers.get(desired_voters[0])
+        if preferred is not None and preferred.ready_ticks >= self._settings.preferred_leader_ticks:
+            self.start_transfer(candidates=desired_voters[:1])
+
+    def _append_internal_entry(self, membership: Membership | None) -> None:
+        self._log.append_entries((Entry(self.term, None, membership),))
+        self._update_followers()
+        self.release_batch()
+
+    def _update_followers(self) -> None:
+        membership = self._log.membership
+        self.followers = {
+            member: self.followers.get(member) or Progress(self.released_index + 1)
+            for member in membership.voters + membership.learners
+            if member != self._core.name
+        }
+
+    def get_retained_index(self) -> int:
+        """Return the index after which a responsive follower still needs the log."""
+        return min(
+            (
+                progress.next_index - 1 if progress.is_probing else progress.match_index
+                for progress in self.followers.values()
+                if progress.silent_ticks < self._settings.follower_retention_ticks
+            ),
+            default=self._log.last_index,
+        )
+
+
+def _remove_member(members: tuple[str, ...], removed: str) -> tuple[str, ...]:
+    return tuple(member for member in members if member != removed)

@@ -1,0 +1,180 @@
+"""Log entries and the messages between replicas. Field order is the wire and disk format."""
+
+import enum
+from typing import TypeAlias
+
+import msgspec
+
+# (term, index) of a log's last entry. Tuple order is Raft's "more up to date".
+LogPosition: TypeAlias = tuple[int, int]
+
+ENTRY_OVERHEAD_BYTES = 128
+
+
+class Membership(msgspec.Struct, frozen=True, array_like=True):
+    voters: tuple[str, ...] = ()
+    learners: tuple[str, ...] = ()
+
+    @property
+    def majority_count(self) -> int:
+        return len(self.voters) // 2 + 1
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A command, a membership change or, with neither, the first entry of a term."""
+
+    term: int
+    command: bytes | None = None
+    membership: Membership | None = None
+
+    @property
+    def byte_count(self) -> int:
+        return ENTRY_OVERHEAD_BYTES + len(self.command or b"")
+
+
+class LogBase(msgspec.Struct, frozen=True, array_like=True):
+    """The last entry that the log no longer holds, and the membership as of that entry."""
+
+    index: int = 0
+    term: int = 0
+    membership: Membership = Membership()
+
+
+class Readiness(enum.IntEnum):
+    RECOVERING = 0  # Its acknowledgements do not count.
+    VOTING = 1  # It cannot lead now: its disk or state machine is behind, or it is shutting down.
+    RESIGNED = 2  # It can lead, but declines to be the preferred leader.
+    READY = 3
+
+
+class Damage(msgspec.Struct, frozen=True, array_like=True):
+    """A replica moved its data aside. `position` is the end of the lost log, if it was readable."""
+
+    position: LogPosition | None
+
+
+class Message(msgspec.Struct, array_like=True, gc=False):
+    pass
+
+
+class TermMessage(Message):
+    term: int
+
+
+class VoteRequest(TermMessage, tag=1):
+    """A pre-vote carries the sender's current term and asks about the next one."""
+
+    is_pre_vote: bool
+    epoch: int
+    position: LogPosition
+
+
+class VoteResponse(TermMessage, tag=2):
+    is_pre_vote: bool
+    epoch: int
+    restart_token: int
+    is_granted: bool
+
+
+class LogSlice(TermMessage):
+    previous_index: int
+    previous_term: int
+    # The sender has compacted everything up to previous_index, so a mismatch needs a snapshot.
+    is_log_start: bool
+    entries: list[Entry]
+
+
+class AppendRequest(LogSlice, tag=3):
+    epoch: int
+    commit_index: int
+    read_sequence: int
+
+
+class AppendResponse(TermMessage, tag=4):
+    epoch: int
+    restart_token: int
+    readiness: Readiness
+    read_sequence: int
+    # The log equals the leader's up to received_index, and is durable up to match_index.
+    match_index: int
+    received_index: int
+    # The previous_index that did not match, and the last entry that still may.
+    rejected_index: int | None = None
+    hint: LogPosition = (0, 0)
+
+
+class TimeoutNow(TermMessage, tag=5):
+    pass
+
+
+class PollRequest(Message, tag=6):
+    nonce: int
+
+
+class PollResponse(TermMessage, tag=7):
+    nonce: int
+    position: LogPosition
+    membership: Membership
+    is_recovering: bool
+    damage: Damage | None
+
+
+class FetchRequest(Message, tag=8):
+    nonce: int
+    previous_index: int
+
+
+class FetchResponse(LogSlice, tag=9):
+    nonce: int
+    requested_index: int
+    position: LogPosition
+
+
+class SnapshotMessage(Message):
+    transfer_id: int
+
+
+class SnapshotRequest(SnapshotMessage, tag=10):
+    pass
+
+
+class SnapshotManifest(SnapshotMessage, tag=11):
+    """`base` is None while the export is still running."""
+
+    base: LogBase | None
+    file_sizes: list[tuple[str, int]]
+
+
+class ChunkRequest(SnapshotMessage, tag=12):
+    file_index: int
+    offset: int
+    byte_count: int
+
+
+class ChunkResponse(SnapshotMessage, tag=13):
+    file_index: int
+    offset: int
+    checksum: int
+    data: bytes
+
+
+class SnapshotRelease(SnapshotMessage, tag=14):
+    pass
+
+
+AnyMessage: TypeAlias = (
+    VoteRequest
+    | VoteResponse
+    | AppendRequest
+    | AppendResponse
+    | TimeoutNow
+    | PollRequest
+    | PollResponse
+    | FetchRequest
+    | FetchResponse
+    | SnapshotRequest
+    | SnapshotManifest
+    | ChunkRequest
+    | ChunkResponse
+    | SnapshotRelease
+)

@@ -1,0 +1,106 @@
+"""The restart protocol. A replica cannot tell that its disk is old, so every start goes through it.
+
+See docs/consensus.md for the argument and spec/restart.pml for the model.
+"""
+
+from collections.abc import Sequence
+
+from bodega.raft.log import Log
+from bodega.raft.messages import Damage, LogPosition, Membership, PollResponse
+
+
+class RestartFence:
+    """Keeps a vote or acknowledgement from before a restart out of any quorum formed after it.
+
+    `token` changes whenever this replica restarts or learns of a peer's restart, and goes out in
+    every response. A requester that sees a changed token starts a new `epoch`, and counts only
+    responses to requests of that epoch. So if a member of a counted quorum restarts, its polls reach
+    the other members after they responded, and their answers cover what it forgot.
+    """
+
+    def __init__(self, incarnation: int) -> None:
+        self.token = incarnation
+        self.epoch = incarnation
+        self._peer_tokens: dict[str, int] = {}
+        self._poll_nonces: dict[str, int] = {}
+
+    def observe_poll(self, peer: str, nonce: int) -> bool:
+        """Return whether the poll started a new epoch."""
+        if self._poll_nonces.get(peer) == nonce:
+            return False
+        self._poll_nonces[peer] = nonce
+        self.token += 1
+        self.epoch += 1
+        return True
+
+    def observe_token(self, peer: str, token: int) -> bool:
+        """Return whether the token started a new epoch."""
+        if self._peer_tokens.get(peer) == token:
+            return False
+        self._peer_tokens[peer] = token
+        self.epoch += 1
+        return True
+
+
+class Recovery:
+    """The poll answers of one incarnation, and what follows from them."""
+
+    def __init__(self, name: str, nonce: int, log: Log, damage: Damage | None) -> None:
+        self.nonce = nonce
+        self.damage = damage
+        self.answers: dict[str, PollResponse] = {}
+        self.ignored_peers: tuple[str, ...] = ()
+        # The outstanding fetch: its previous_index and the ticks until it is repeated.
+        self.fetch_index: int | None = None
+        self.fetch_timeout_ticks = 0
+        self._name = name
+        self._log = log
+
+    def record_answer(self, peer: str, answer: PollResponse) -> None:
+        """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
+        known = self.answers.get(peer)
+        if known is None or known.is_recovering or answer.position < known.position:
+            self.answers[peer] = answer
+
+    def get_donor(self) -> str | None:
+        """Return the peer with the most up-to-date log."""
+        return max(self.answers, key=lambda peer: self.answers[peer].position, default=None)
+
+    def get_target(self) -> LogPosition:
+        return max((answer.position for answer in self.answers.values()), default=(0, 0))
+
+    def get_membership(self) -> Membership:
+        donor = self.get_donor()
+        if donor is None or self.answers[donor].position <= self._log.position:
+            return self._log.membership
+        return self.answers[donor].membership
+
+    def get_missing_peers(self, desired_voters: Sequence[str]) -> list[str] | None:
+        """Return None once the answers cover every quorum that this replica may have joined."""
+        membership = self.get_membership()
+        # An old disk may predate the second voter, so a sole voter also waits for the desired ones.
+        candidates = (
+            membership.voters if len(membership.voters) > 1 else (*membership.voters, *desired_voters)
+        )
+        peers = [p for p in dict.fromkeys(candidates) if p != self._name and p not in self.ignored_peers]
+        if not membership.voters:
+            return peers
+        operational_count = sum(p in self.answers and not self.answers[p].is_recovering for p in peers)
+        if len(membership.voters) > 1 and operational_count >= membership.majority_count:
+            return None
+        # A recovering peer may have an old disk too, so its answer counts only if nobody is missing.
+        return [p for p in peers if p not in self.answers] or self._get_unrepairable_peers(membership) or None
+
+    def _get_unrepairable_peers(self, membership: Membership) -> list[str]:
+        """Return the damaged voters if they are a majority and may have held the only copy of an entry."""
+        damages = {peer: answer.damage for peer, answer in self.answers.items()} | {self._name: self.damage}
+        positions = {
+            voter: damage.position
+            for voter in membership.voters
+            if (damage := damages.get(voter)) is not None and voter not in self.ignored_peers
+        }
+        best_position = max(self.get_target(), self._log.position)
+        lost = [
+            voter for voter, position in positions.items() if position is None or position > best_position
+        ]
+        return lost if len(lost) >= membership.majority_count else []

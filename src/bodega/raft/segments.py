@@ -1,0 +1,233 @@
+"""The log on disk: a metadata file and append-only segments of checksummed, numbered frames.
+
+A frame is one WriteBatch, written and synced before the next one starts. So only the last frame can
+be torn, and an invalid frame that precedes a valid one is corruption. Nothing is overwritten: a frame
+whose first_index is already in the log replaces the entries from there on.
+
+Frame layout: the log's random marker, frame number, body length, XXH3-64 of the body seeded with the
+frame number (all little-endian), then the MessagePack body. A segment is named after its first frame.
+"""
+
+import os
+import secrets
+import struct
+from bisect import bisect_right
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+
+from bodega.protocol.errors import CorruptionError
+from bodega.raft.core import WriteBatch
+from bodega.raft.log import Log
+from bodega.raft.messages import Entry, LogBase
+from bodega.raft.settings import RaftSettings
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
+
+FORMAT_VERSION = 1
+METADATA_NAME = "metadata"
+_HEADER = struct.Struct("<8sQIQ")
+_SUFFIX = ".segment"
+
+
+class LogMetadata(msgspec.Struct, frozen=True):
+    # Random, so that a command cannot contain something that passes for a frame.
+    marker: bytes
+    base: LogBase = LogBase()
+    term: int = 0
+    first_segment: int = 1
+    # The received snapshot at `base` may not have replaced the state directory yet.
+    is_installing: bool = False
+
+
+class FrameLocation(NamedTuple):
+    first_index: int
+    last_index: int
+    number: int
+    segment: int
+    offset: int
+    byte_count: int
+
+
+class SegmentStore:
+    """Blocking file operations. One write may run concurrently with one other operation.
+
+    `record_frame` and the `plan_` methods do no I/O and must all be called from one thread.
+    """
+
+    def __init__(self, disk: Disk, directory: Path, settings: RaftSettings) -> None:
+        self._disk = disk
+        self._directory = directory
+        self._settings = settings
+        if not (directory / METADATA_NAME).exists():
+            if self._list_segments():
+                raise CorruptionError(f"{directory} has segments but no {METADATA_NAME} file")
+            self.write_metadata(LogMetadata(secrets.token_bytes(8)))
+        self.metadata = read_checked_file(directory / METADATA_NAME, LogMetadata, FORMAT_VERSION)
+        self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
+        self._next_number = self._segment = self.metadata.first_segment
+        self._descriptor: int | None = None
+        self._offset = 0
+        self._encoder = msgspec.msgpack.Encoder()
+        self._decoder = msgspec.msgpack.Decoder(WriteBatch)
+
+    def load_log(self) -> tuple[Log, int]:
+        """Verify every frame; return the log and the term."""
+        log, term = Log(self.metadata.base), self.metadata.term
+        self._delete_obsolete_segments()
+        segments = self._list_segments()
+        for segment in segments:
+            path = self._get_path(segment)
+            if segment != self._next_number:
+                raise CorruptionError(f"frame {self._next_number} before {path} is damaged or missing")
+            with path.open("rb") as file:
+                data = file.read()
+                if segment == segments[-1]:  # After a process crash it may be only in the page cache.
+                    self._disk.sync_file(file.fileno())
+            offset = 0
+            while (frame := self._parse_frame(data, offset)) is not None and frame[0] == self._next_number:
+                batch, byte_count = self._decoder.decode(frame[1]), _HEADER.size + len(frame[1])
+                term = max(term, batch.term)
+                # The first frames after a compaction can start above the base; a later one replaced them.
+                if batch.entries and (self._locations or batch.first_index <= log.last_index + 1):
+                    self._replay_batch(log, batch)
+                    self.record_frame(self._locate_batch(batch, segment, offset, byte_count))
+                self._next_number += 1
+                offset += byte_count
+            while (offset := data.find(self.metadata.marker, offset + 1)) >= 0:
+                if (frame := self._parse_frame(data, offset)) is not None and frame[0] >= self._next_number:
+                    raise CorruptionError(f"frame {self._next_number} of {path} does not match its checksum")
+        self._disk.sync_directory(self._directory)
+        return log, term
+
+    def _replay_batch(self, log: Log, batch: WriteBatch) -> None:
+        if batch.first_index > log.last_index + 1:
+            raise CorruptionError(
+                f"{self._directory} lacks entries {log.last_index + 1} to {batch.first_index}"
+            )
+        log.truncate_after(max(batch.first_index - 1, log.base.index))
+        log.append_entries(batch.entries[max(0, log.base.index + 1 - batch.first_index) :])
+        log.written_index = log.durable_index = log.last_index
+        log.evict_entries(self._settings.entry_cache_bytes)
+
+    def _parse_frame(self, data: bytes, offset: int) -> tuple[int, memoryview] | None:
+        """Return the number and body of the frame at `offset`, or None if it is invalid."""
+        if offset + _HEADER.size > len(data):
+            return None
+        marker, number, length, checksum = _HEADER.unpack_from(data, offset)
+        body = memoryview(data)[offset + _HEADER.size : offset + _HEADER.size + length]
+        if marker != self.metadata.marker or len(body) != length:
+            return None
+        return (number, body) if xxhash.xxh3_64_intdigest(body, number) == checksum else None
+
+    def _locate_batch(self, batch: WriteBatch, segment: int, offset: int, byte_count: int) -> FrameLocation:
+        last_index = batch.first_index + len(batch.entries) - 1
+        return FrameLocation(batch.first_index, last_index, self._next_number, segment, offset, byte_count)
+
+    def write_batch(self, batch: WriteBatch) -> FrameLocation:
+        """Make `batch` durable. After ENOSPC the call may be repeated with the same batch."""
+        frame = bytearray()
+        self._encoder.encode_into(batch, frame, _HEADER.size)
+        body = memoryview(frame)[_HEADER.size :]
+        checksum = xxhash.xxh3_64_intdigest(body, self._next_number)
+        _HEADER.pack_into(frame, 0, self.metadata.marker, self._next_number, len(body), checksum)
+        if self._descriptor is None or self._offset >= self._settings.segment_bytes:
+            self._descriptor = self._create_segment()
+        self._disk.write_at(self._descriptor, frame, self._offset)
+        self._disk.sync_file(self._descriptor)
+        location = self._locate_batch(batch, self._segment, self._offset, len(frame))
+        self._offset += len(frame)
+        self._next_number += 1
+        return location
+
+    def _create_segment(self) -> int:
+        self.close()
+        path = self._get_path(self._next_number)
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        try:
+            self._disk.sync_directory(self._directory)
+        except OSError:
+            os.close(descriptor)
+            raise
+        self._segment, self._offset = self._next_number, 0
+        return descriptor
+
+    def record_frame(self, location: FrameLocation) -> None:
+        if location.last_index < location.first_index:
+            return
+        locations = self._locations
+        while locations and locations[-1].first_index >= location.first_index:
+            locations.pop()
+        if locations and locations[-1].last_index >= location.first_index:
+            locations[-1] = locations[-1]._replace(last_index=location.first_index - 1)
+        locations.append(location)
+
+    def _find_location(self, index: int) -> int:
+        return bisect_right(self._locations, index, key=lambda location: location.first_index) - 1
+
+    def plan_read(self, first_index: int) -> list[FrameLocation]:
+        """Return consecutive frames of one segment, starting with the one that holds `first_index`."""
+        start = end = self._find_location(first_index)
+        first = self._locations[start]
+        while (
+            end < len(self._locations)
+            and self._locations[end].segment == first.segment
+            and self._locations[end].offset - first.offset < self._settings.max_append_bytes
+        ):
+            end += 1
+        return self._locations[start:end]
+
+    def read_entries(self, locations: list[FrameLocation]) -> list[Entry]:
+        start, path = locations[0].offset, self._get_path(locations[0].segment)
+        with path.open("rb", buffering=0) as file:
+            data = os.pread(file.fileno(), locations[-1].offset + locations[-1].byte_count - start, start)
+        entries: list[Entry] = []
+        for location in locations:
+            frame = self._parse_frame(data, location.offset - start)
+            if frame is None or frame[0] != location.number:
+                raise CorruptionError(f"frame {location.number} of {path} does not match its checksum")
+            entries += self._decoder.decode(frame[1]).entries[
+                : location.last_index - location.first_index + 1
+            ]
+        return entries
+
+    def plan_compaction(self, log: Log, index: int, term: int) -> LogMetadata | None:
+        """If that frees a segment, compact `log` up to `index` and return the metadata to write."""
+        end = self._find_location(index)
+        if end < 0 or self._locations[end].segment == self._locations[0].segment:
+            return None
+        segment = self._locations[end].segment
+        del self._locations[
+            : bisect_right(self._locations, segment - 1, key=lambda location: location.segment)
+        ]
+        log.compact(index)
+        return LogMetadata(self.metadata.marker, log.base, term, segment)
+
+    def plan_reset(self, base: LogBase, term: int) -> LogMetadata:
+        """Return the metadata that replaces the whole log by a snapshot. No write may be outstanding."""
+        self._locations.clear()
+        self.close()
+        return LogMetadata(self.metadata.marker, base, term, self._next_number, is_installing=True)
+
+    def write_metadata(self, metadata: LogMetadata) -> None:
+        write_checked_file(self._disk, self._directory / METADATA_NAME, metadata, FORMAT_VERSION)
+        self.metadata = metadata
+        self._delete_obsolete_segments()
+
+    def _delete_obsolete_segments(self) -> None:
+        for segment in self._list_segments():
+            if segment < self.metadata.first_segment:
+                self._get_path(segment).unlink()
+
+    def _list_segments(self) -> list[int]:
+        return sorted(int(path.stem) for path in self._directory.glob("*" + _SUFFIX))
+
+    def _get_path(self, segment: int) -> Path:
+        return self._directory / f"{segment:016d}{_SUFFIX}"
+
+    def close(self) -> None:
+        descriptor, self._descriptor = self._descriptor, None
+        if descriptor is not None:
+            os.close(descriptor)

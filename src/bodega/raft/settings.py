@@ -1,0 +1,49 @@
+"""Tunables of the Raft layer. Timeouts count ticks, so a paused process does not see them expire."""
+
+import msgspec
+
+KIB = 1 << 10
+MIB = 1 << 20
+MAX_PAYLOAD_BYTES = 8 * MIB
+MAX_COMMAND_BYTES = 4 * MIB
+
+
+class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
+    tick_seconds: float = 0.1
+    heartbeat_ticks: int = 2
+    election_ticks: int = 10
+    # A leader whose log write takes this long hands leadership to a voter with a working disk.
+    disk_stall_ticks: int = 10
+    # The preferred leader gets leadership after it has been caught up for this long.
+    preferred_leader_ticks: int = 30
+    # A replica that resigned declines to be the preferred leader for this long.
+    resignation_ticks: int = 300
+    # A follower that is silent for this long no longer delays log compaction.
+    follower_retention_ticks: int = 100
+
+    # Under concurrent load a leader starts at most one batch per interval; see journal/raft-log.md.
+    batch_interval_seconds: float = 0.004
+    max_append_bytes: int = 1 * MIB
+    max_in_flight_bytes: int = 8 * MIB
+    # Proposals are refused while this many bytes are uncommitted or unapplied.
+    max_uncommitted_bytes: int = 32 * MIB
+    # Bytes applied per event loop iteration.
+    max_apply_bytes: int = 1 * MIB
+    # Durable entries kept in memory; older ones are read back from the segments.
+    entry_cache_bytes: int = 8 * MIB
+
+    segment_bytes: int = 16 * MIB
+    # Log kept although a checkpoint covers it: always, and for a follower that is catching up.
+    min_retained_log_bytes: int = 128 * MIB
+    max_retained_log_bytes: int = 16384 * MIB
+
+    snapshot_chunk_bytes: int = 512 * KIB
+    snapshot_window_chunks: int = 8
+    snapshot_bytes_per_second: int = 256 * MIB
+    snapshot_sync_bytes: int = 32 * MIB
+    snapshot_retry_seconds: float = 1.0
+    # Either side abandons a snapshot transfer that makes no progress for this long.
+    snapshot_timeout_seconds: float = 10.0
+
+    # Delay before another attempt after a full disk or a stopped replica.
+    retry_seconds: float = 1.0

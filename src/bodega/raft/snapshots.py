@@ -1,0 +1,189 @@
+"""Streams a state machine's exported files. The receiver pulls, so it owns retries and throttling."""
+
+import asyncio
+import contextlib
+import os
+from collections import deque
+from collections.abc import Awaitable, Callable
+from pathlib import Path, PurePosixPath
+
+import xxhash
+
+from bodega.protocol.errors import InvariantError
+from bodega.raft.messages import (
+    AnyMessage,
+    ChunkRequest,
+    ChunkResponse,
+    LogBase,
+    SnapshotManifest,
+    SnapshotMessage,
+    SnapshotRelease,
+    SnapshotRequest,
+)
+from bodega.raft.settings import RaftSettings
+from bodega.raft.storage import delete_directory
+from bodega.raft.tasks import run_blocking
+from bodega.runtime.disk import Disk
+
+
+class SnapshotSender:
+    """Serves one transfer from an exported directory, which it deletes at the end."""
+
+    def __init__(
+        self, transfer_id: int, directory: Path, settings: RaftSettings, send: Callable[[AnyMessage], None]
+    ) -> None:
+        self.transfer_id = transfer_id
+        self._directory = directory
+        self._settings = settings
+        self._send = send
+        self._manifest = SnapshotManifest(transfer_id, None, [])
+        self._requests: asyncio.Queue[SnapshotMessage] = asyncio.Queue(4 * settings.snapshot_window_chunks)
+
+    def handle_message(self, message: SnapshotMessage) -> None:
+        if isinstance(message, SnapshotRequest):
+            self._send(self._manifest)
+        elif not self._requests.full():
+            self._requests.put_nowait(message)
+
+    async def run(self, export_snapshot: Callable[[Path], Awaitable[LogBase]]) -> None:
+        try:
+            self._directory.mkdir(parents=True)
+            base = await export_snapshot(self._directory)
+            self._manifest = SnapshotManifest(self.transfer_id, base, await run_blocking(self._list_files))
+            self._send(self._manifest)
+            while isinstance(request := await self._wait_for_request(), ChunkRequest):
+                self._send(await run_blocking(self._read_chunk, request))
+        finally:
+            await run_blocking(delete_directory, self._directory)
+
+    async def _wait_for_request(self) -> SnapshotMessage | None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._settings.snapshot_timeout_seconds):
+                return await self._requests.get()
+        return None
+
+    def _list_files(self) -> list[tuple[str, int]]:
+        paths = sorted(path for path in self._directory.rglob("*") if path.is_file())
+        return [(path.relative_to(self._directory).as_posix(), path.stat().st_size) for path in paths]
+
+    def _read_chunk(self, request: ChunkRequest) -> ChunkResponse:
+        with (self._directory / self._manifest.file_sizes[request.file_index][0]).open(
+            "rb", buffering=0
+        ) as file:
+            data = os.pread(file.fileno(), request.byte_count, request.offset)
+        checksum = xxhash.xxh3_64_intdigest(data)
+        return ChunkResponse(self.transfer_id, request.file_index, request.offset, checksum, data)
+
+
+class SnapshotReceiver:
+    """Copies one snapshot into `directory`, durably. Raises TimeoutError if the sender goes silent."""
+
+    def __init__(
+        self,
+        transfer_id: int,
+        directory: Path,
+        disk: Disk,
+        settings: RaftSettings,
+        send: Callable[[AnyMessage], None],
+    ) -> None:
+        self.transfer_id = transfer_id
+        self._directory = directory
+        self._disk = disk
+        self._settings = settings
+        self._send = send
+        self._loop = asyncio.get_running_loop()
+        self._manifest: SnapshotManifest | None = None
+        # Requested chunks by (file_index, offset); None until the chunk arrives.
+        self._chunks: dict[tuple[int, int], bytes | None] = {}
+        self._has_response = asyncio.Event()
+        self._response_time = self._loop.time()
+
+    def handle_message(self, message: SnapshotMessage) -> None:
+        if isinstance(message, SnapshotManifest):
+            if message.base is not None:
+                self._manifest = message
+        elif isinstance(message, ChunkResponse):
+            key = (message.file_index, message.offset)
+            if key not in self._chunks or xxhash.xxh3_64_intdigest(message.data) != message.checksum:
+                return
+            self._chunks[key] = message.data
+        self._response_time = self._loop.time()
+        self._has_response.set()
+
+    async def run(self) -> LogBase:
+        try:
+            await run_blocking(delete_directory, self._directory)
+            self._send(SnapshotRequest(self.transfer_id))
+            while self._manifest is None or self._manifest.base is None:
+                if not await self._wait_for_response():
+                    self._send(SnapshotRequest(self.transfer_id))
+            base, file_sizes = self._manifest.base, self._manifest.file_sizes
+            paths = await run_blocking(self._create_files, [name for name, _ in file_sizes])
+            await self._copy_chunks(paths, [size for _, size in file_sizes])
+            return base
+        finally:
+            self._send(SnapshotRelease(self.transfer_id))
+
+    async def _wait_for_response(self) -> bool:
+        self._has_response.clear()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._settings.snapshot_retry_seconds):
+                return await self._has_response.wait()
+        if self._loop.time() - self._response_time > self._settings.snapshot_timeout_seconds:
+            raise TimeoutError(f"no response for {self._settings.snapshot_timeout_seconds=}")
+        return False
+
+    async def _copy_chunks(self, paths: list[Path], sizes: list[int]) -> None:
+        settings, chunk_bytes = self._settings, self._settings.snapshot_chunk_bytes
+        requests = (
+            ChunkRequest(self.transfer_id, file_index, offset, min(chunk_bytes, size - offset))
+            for file_index, size in enumerate(sizes)
+            for offset in range(0, size, chunk_bytes)
+        )
+        window: deque[ChunkRequest] = deque()
+        send_time = self._loop.time()
+        while True:
+            while len(window) < settings.snapshot_window_chunks and (request := next(requests, None)):
+                if (delay_seconds := send_time - self._loop.time()) > 0:
+                    await asyncio.sleep(delay_seconds)
+                interval_seconds = request.byte_count / settings.snapshot_bytes_per_second
+                burst_seconds = interval_seconds * settings.snapshot_window_chunks
+                send_time = max(send_time, self._loop.time() - burst_seconds) + interval_seconds
+                window.append(request)
+                self._chunks[request.file_index, request.offset] = None
+                self._send(request)
+            if not window:
+                return
+            head = window[0]
+            while (data := self._chunks[head.file_index, head.offset]) is None:
+                if not await self._wait_for_response():
+                    for request in window:
+                        if self._chunks[request.file_index, request.offset] is None:
+                            self._send(request)
+            if len(data) != head.byte_count:
+                raise InvariantError(f"exported file {paths[head.file_index].name} shrank at {head.offset=}")
+            await run_blocking(
+                self._write_chunk, paths[head.file_index], sizes[head.file_index], head.offset, data
+            )
+            del self._chunks[head.file_index, head.offset]
+            window.popleft()
+
+    def _create_files(self, names: list[str]) -> list[Path]:
+        self._directory.mkdir()
+        for name in names:
+            if PurePosixPath(name).is_absolute() or ".." in PurePosixPath(name).parts:
+                raise InvariantError(f"snapshot file {name=} is outside the snapshot directory")
+            (self._directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (self._directory / name).touch(0o600)
+        for directory, _, _ in os.walk(self._directory):
+            self._disk.sync_directory(Path(directory))
+        self._disk.sync_directory(self._directory.parent)
+        return [self._directory / name for name in names]
+
+    def _write_chunk(self, path: Path, file_size: int, offset: int, data: bytes) -> None:
+        """Sync at intervals too: one large writeback would stall the logs on the same disk."""
+        end, sync_bytes = offset + len(data), self._settings.snapshot_sync_bytes
+        with path.open("r+b", buffering=0) as file:
+            self._disk.write_at(file.fileno(), data, offset)
+            if end == file_size or end // sync_bytes > offset // sync_bytes:
+                self._disk.sync_file(file.fileno())

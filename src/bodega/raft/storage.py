@@ -1,0 +1,115 @@
+"""The directory of one replica, and its crash-safe transitions. Every function blocks.
+
+log/       metadata and segments
+state/     the state machine
+incoming/  a snapshot that is being received
+exports/   snapshots that are being sent
+damaged/   the log and state that failed a check, until the replica is repaired
+repair     present from the failed check until the replica is repaired
+"""
+
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from bodega.protocol.errors import CorruptionError, InputError
+from bodega.raft.core import WriteBatch
+from bodega.raft.messages import Damage, Entry, LogPosition, Membership
+from bodega.raft.segments import FORMAT_VERSION, METADATA_NAME, LogMetadata, SegmentStore
+from bodega.raft.settings import RaftSettings
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
+
+
+def bootstrap_replica(disk: Disk, directory: Path, voters: Sequence[str]) -> None:
+    """Create one of the initial replicas of a new group. Each must get the same `voters`."""
+    validate_voters(voters)
+    if directory.exists() and any(directory.iterdir()):
+        raise InputError(f"cannot bootstrap a replica in {directory}: the directory is not empty")
+    store = ReplicaDirectory(disk, directory).open_store(RaftSettings())
+    try:
+        store.write_batch(WriteBatch(1, 1, [Entry(1, None, Membership(tuple(voters)))]))
+    finally:
+        store.close()
+
+
+def validate_voters(voters: Sequence[str]) -> None:
+    if isinstance(voters, str) or not voters or len(set(voters)) != len(voters):
+        raise InputError(f"{voters=} must be a non-empty sequence of distinct process names")
+
+
+def delete_directory(directory: Path) -> None:
+    if directory.exists():
+        shutil.rmtree(directory)
+
+
+class ReplicaDirectory:
+    def __init__(self, disk: Disk, path: Path) -> None:
+        self._disk = disk
+        self.path = path
+        self.log_path = path / "log"
+        self.state_path = path / "state"
+        self.incoming_path = path / "incoming"
+        self.exports_path = path / "exports"
+        self.damaged_path = path / "damaged"
+        self._repair_path = path / "repair"
+
+    def open_store(self, settings: RaftSettings) -> SegmentStore:
+        has_state = self.state_path.exists() and any(self.state_path.iterdir())
+        if has_state and not (self.log_path / METADATA_NAME).exists():
+            raise CorruptionError(f"{self.path} has a state machine but no log")
+        self.log_path.mkdir(parents=True, exist_ok=True)
+        store = SegmentStore(self._disk, self.log_path, settings)
+        if store.metadata.is_installing:
+            self._swap_state(store)
+        delete_directory(self.incoming_path)
+        delete_directory(self.exports_path)
+        self.state_path.mkdir(exist_ok=True)
+        self._disk.sync_directory(self.path)
+        self._disk.sync_directory(self.path.parent)
+        return store
+
+    def install_snapshot(self, store: SegmentStore, metadata: LogMetadata) -> None:
+        """Replace the log and state by the synced snapshot in incoming/. The metadata is the commit point."""
+        store.write_metadata(metadata)
+        self._swap_state(store)
+
+    def _swap_state(self, store: SegmentStore) -> None:
+        if self.incoming_path.exists():
+            delete_directory(self.state_path)
+            self.incoming_path.rename(self.state_path)
+        self._disk.sync_directory(self.path)
+        store.write_metadata(msgspec.structs.replace(store.metadata, is_installing=False))
+
+    def read_damage(self) -> Damage | None:
+        try:
+            return read_checked_file(self._repair_path, Damage, FORMAT_VERSION)
+        except FileNotFoundError:
+            return None
+        except CorruptionError:
+            return Damage(None)
+
+    def quarantine_data(self, position: LogPosition | None) -> None:
+        """Move the log and state to damaged/, which holds one copy.
+
+        During an unfinished repair the first copy stays, since the newer data came from the peers.
+        """
+        if not self._repair_path.exists():
+            delete_directory(self.damaged_path)
+            write_checked_file(self._disk, self._repair_path, Damage(position), FORMAT_VERSION)
+        self.damaged_path.mkdir(exist_ok=True)
+        for path in (self.log_path, self.state_path):
+            if (self.damaged_path / path.name).exists():
+                delete_directory(path)
+            elif path.exists():
+                path.rename(self.damaged_path / path.name)
+        self._disk.sync_directory(self.damaged_path)
+        self._disk.sync_directory(self.path)
+
+    def finish_repair(self, keeps_damaged_data: bool) -> None:
+        self._repair_path.unlink(missing_ok=True)
+        self._disk.sync_directory(self.path)
+        if not keeps_damaged_data:
+            delete_directory(self.damaged_path)

@@ -1,0 +1,147 @@
+"""Keeps one group's replica running: restarts it after an error, and repairs it after corruption."""
+
+import asyncio
+import logging
+from pathlib import Path
+from typing import Literal, TypeAlias
+
+import msgspec
+
+from bodega.protocol.errors import CorruptionError, FormatVersionError
+from bodega.raft.core import RaftCore
+from bodega.raft.interface import StateMachineOpener
+from bodega.raft.log import Log
+from bodega.raft.replica import HostContext, Replica
+from bodega.raft.storage import ReplicaDirectory
+from bodega.raft.tasks import is_resource_error, list_leaf_errors, run_blocking, run_subtask
+
+logger = logging.getLogger(__name__)
+
+Role: TypeAlias = Literal["leader", "follower", "candidate", "learner", "recovering", "stopped"]
+
+_MAX_RETRY_FACTOR = 32
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
+    role: Role
+    term: int = 0
+    leader: str | None = None
+    voters: tuple[str, ...] = ()
+    learners: tuple[str, ...] = ()
+    is_membership_committed: bool = False
+    commit_index: int = 0
+    applied_index: int = 0
+    last_index: int = 0
+    # The peers whose poll answers or log a recovering replica still needs.
+    waiting_for: tuple[str, ...] = ()
+    error: str | None = None
+
+
+class ReplicaSupervisor:
+    def __init__(
+        self,
+        context: HostContext,
+        group: str,
+        directory: Path,
+        desired_voters: tuple[str, ...],
+        open_state_machine: StateMachineOpener,
+    ) -> None:
+        self.replica: Replica | None = None
+        self.desired_voters = desired_voters
+        self.is_retiring = False
+        self._context = context
+        self._group = group
+        self._directory = ReplicaDirectory(context.disk, directory)
+        self._open_state_machine = open_state_machine
+        self._log: Log | None = None
+        self._error: str | None = None
+
+    async def run(self) -> None:
+        """Run until cancelled. Only FormatVersionError escapes."""
+        loop, retry_seconds = asyncio.get_running_loop(), self._context.settings.retry_seconds
+        retry_factor = 0
+        while True:
+            start_time = loop.time()
+            try:
+                await run_subtask(self._run_replica())
+            except Exception as error:
+                await self._handle_errors(list_leaf_errors(error))
+            if loop.time() - start_time > retry_seconds * _MAX_RETRY_FACTOR:
+                retry_factor = 0
+            await asyncio.sleep(retry_seconds * retry_factor)
+            retry_factor = min(2 * retry_factor or 1, _MAX_RETRY_FACTOR)
+
+    async def _run_replica(self) -> None:
+        context, directory = self._context, self._directory
+        self._log = None
+        store = await run_blocking(directory.open_store, context.settings)
+        self._log, term = await run_blocking(store.load_log)
+        damage = await run_blocking(directory.read_damage)
+        core = RaftCore(context.name, self._log, term, context.settings, context.random, damage)
+        self.replica = Replica(context, self._group, directory, store, core, self._open_state_machine)
+        self.configure_core()
+        if damage is None:
+            self._error = None
+        try:
+            await self.replica.run()
+        finally:
+            self.replica = None
+
+    def configure_core(self) -> None:
+        if self.replica is not None:
+            self.replica.core.desired_voters = self.desired_voters
+            self.replica.core.is_retiring = self.is_retiring
+
+    async def _handle_errors(self, errors: list[BaseException]) -> None:
+        for error in errors:
+            if isinstance(error, FormatVersionError):
+                self._error = str(error)
+                raise error
+        damage_errors = [
+            e for e in errors if isinstance(e, CorruptionError | OSError) and not is_resource_error(e)
+        ]
+        error = (damage_errors or errors)[0]
+        self._error = f"{type(error).__name__}: {error}"
+        logger.error("group %s: replica stopped: %s", self._group, self._error, exc_info=error)
+        if not damage_errors:
+            return
+        log = self._log
+        voters = log.membership.voters if log is not None and log.membership.voters else self.desired_voters
+        if voters == (self._context.name,):
+            self._error += "; no other voter has a copy, so the data stays in place"
+            return
+        try:
+            await run_blocking(self._directory.quarantine_data, None if log is None else log.position)
+        except OSError as quarantine_error:
+            self._error += f"; moving the data aside failed: {quarantine_error}"
+
+    def get_status(self) -> ReplicaStatus:
+        if self.replica is None:
+            return ReplicaStatus(role="stopped" if self._error else "recovering", error=self._error)
+        core, log = self.replica.core, self.replica.core.log
+        waiting_for: list[str] | None = []
+        role: Role
+        if core.recovery is not None:
+            role = "recovering"
+            waiting_for = core.recovery.get_missing_peers(self.desired_voters)
+            if waiting_for is None and (donor := core.leader_name or core.recovery.get_donor()) is not None:
+                waiting_for = [donor]
+        elif core.leader is not None:
+            role = "leader"
+        elif core.campaign is not None:
+            role = "candidate"
+        else:
+            role = "follower" if core.name in log.membership.voters else "learner"
+        return ReplicaStatus(
+            role=role,
+            term=core.term,
+            leader=core.leader_name,
+            voters=log.membership.voters,
+            learners=log.membership.learners,
+            is_membership_committed=0 < log.membership_index <= core.commit_index,
+            commit_index=core.commit_index,
+            applied_index=core.applied_index,
+            last_index=log.last_index,
+            waiting_for=tuple(waiting_for or ()),
+            error=self.replica.resource_error or (self._error if core.recovery is not None else None),
+        )

@@ -1,0 +1,286 @@
+"""The driver on real files."""
+
+import asyncio
+import errno
+import functools
+import shutil
+
+import pytest
+
+from bodega.protocol.errors import (
+    CorruptionError,
+    FormatVersionError,
+    InputError,
+    NotLeaderError,
+    OutcomeUnknownError,
+    RequestRefusedError,
+)
+from bodega.raft.segments import FORMAT_VERSION
+from bodega.raft.settings import MAX_COMMAND_BYTES
+from bodega.raft.storage import bootstrap_replica
+from bodega.runtime.checked_file import write_checked_file
+from bodega.runtime.disk import Disk
+from tests.raft.host_cluster import GROUP, HostCluster, wait_until
+
+
+def run_async(test):
+    @functools.wraps(test)
+    def run_test(*arguments, **keywords):
+        asyncio.run(asyncio.wait_for(test(*arguments, **keywords), 120))
+
+    return run_test
+
+
+def flip_bit(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+def list_segments(directory):
+    return sorted((directory / GROUP / "log").glob("*.segment"))
+
+
+@pytest.mark.parametrize("voters", ["a", "abc", "abcde"])
+@run_async
+async def test_commands_survive_a_restart_of_every_replica(tmp_path, voters):
+    async with HostCluster(tmp_path, voters, checkpoint_bytes=3000) as cluster:
+        await cluster.wait_for_leader("a")
+        await cluster.commit_commands(100)
+        for name in voters:
+            await cluster.stop_host(name)
+        for name in voters:
+            cluster.start_host(name)
+        await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("checkpoint_bytes", [3000, 1 << 30])
+@pytest.mark.parametrize("disk_state", ["old", "empty"])
+@run_async
+async def test_stale_disk_waits_for_the_only_replica_with_the_data(tmp_path, disk_state, checkpoint_bytes):
+    async with HostCluster(tmp_path, checkpoint_bytes=checkpoint_bytes) as cluster:
+        await cluster.check_convergence()
+        await cluster.stop_host("b")
+        shutil.copytree(tmp_path / "b", tmp_path / "backup")
+        cluster.start_host("b")
+        await cluster.check_convergence()
+        await cluster.stop_host("c")
+        await cluster.commit_commands(100)
+        await cluster.stop_host("a")
+        await cluster.stop_host("b")
+        cluster.wipe_disk("b")
+        if disk_state == "old":
+            (tmp_path / "backup").rename(tmp_path / "b")
+        cluster.start_host("b")
+        cluster.start_host("c")
+        await wait_until(lambda: all(cluster.get_status(name).waiting_for == ("a",) for name in "bc"))
+        await asyncio.sleep(0.6)
+        assert [cluster.get_status(name).role for name in "bc"] == ["recovering"] * 2
+        cluster.start_host("a")
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_operator_override_ends_the_wait_for_a_dead_replica(tmp_path):
+    async with HostCluster(tmp_path) as cluster:
+        await cluster.check_convergence()
+        await cluster.stop_host("a")
+        await cluster.stop_host("b")
+        cluster.start_host("b")
+        await wait_until(lambda: cluster.get_status("b").waiting_for == ("a",))
+        cluster.hosts["b"].force_recovery(GROUP, ["a"])
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_dead_voter_is_replaced_by_snapshot_under_load_and_loss(tmp_path):
+    async with HostCluster(tmp_path, checkpoint_bytes=3000, snapshot_bytes_per_second=50_000) as cluster:
+        await cluster.commit_commands(200)
+        await cluster.check_convergence()
+        await cluster.stop_host("a")
+        cluster.loss_probability = 0.03
+        cluster.set_voters("dbc")
+        cluster.start_host("d")
+        while set(cluster.get_status("d").voters) != set("bcd") or not cluster.get_leadership("d"):
+            await cluster.commit_commands(5)
+            await asyncio.sleep(0.02)
+        await cluster.check_convergence()
+        assert not (tmp_path / "d" / GROUP / "incoming").exists()
+
+
+@run_async
+async def test_group_moves_to_other_processes_and_old_replicas_are_deleted(tmp_path):
+    async with HostCluster(tmp_path, "a") as cluster:
+        await cluster.commit_commands(20)
+        cluster.set_voters("bcd")
+        for name in "bcd":
+            cluster.start_host(name)
+        await wait_until(lambda: set(cluster.get_status("b").voters) == set("bcd"))
+        await wait_until(lambda: cluster.get_status("b").is_membership_committed)
+        await cluster.hosts["a"].remove_group(GROUP)
+        assert not (tmp_path / "a" / GROUP).exists()
+        await cluster.check_convergence("bcd")
+
+
+@run_async
+async def test_log_is_compacted_after_checkpoints(tmp_path):
+    async with HostCluster(tmp_path, "a", checkpoint_bytes=3000) as cluster:
+        await cluster.commit_commands(500)
+        await wait_until(lambda: len(list_segments(tmp_path / "a")) < 8)
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_isolated_leader_fails_its_proposals_and_reads(tmp_path):
+    async with HostCluster(tmp_path, max_uncommitted_bytes=1000) as cluster:
+        await cluster.check_convergence()
+        leader = await cluster.wait_for_leader()
+        leadership = cluster.get_leadership(leader)
+        await leadership.confirm_leadership()
+        cluster.isolated = {leader}
+        read, proposal = leadership.confirm_leadership(), leadership.propose_command(bytes(1000))
+        with pytest.raises(RequestRefusedError, match="pending_bytes"):
+            leadership.propose_command(b"")
+        with pytest.raises(NotLeaderError):
+            await read
+        with pytest.raises(OutcomeUnknownError):
+            await proposal
+        with pytest.raises(NotLeaderError):
+            leadership.propose_command(b"")
+        await cluster.commit_commands(10)
+        cluster.isolated = set()
+        await cluster.check_convergence()
+        assert bytes(1000) not in cluster.hosts[leader].get_state_machine(GROUP).commands
+
+
+@run_async
+async def test_largest_commands_are_split_over_payloads(tmp_path):
+    async with HostCluster(tmp_path, max_in_flight_bytes=1 << 25) as cluster:
+        await cluster.commit_commands(4, MAX_COMMAND_BYTES)
+        with pytest.raises(InputError, match="MAX_COMMAND_BYTES"):
+            await cluster.commit_commands(1, MAX_COMMAND_BYTES + 1)
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_handover_and_resignation_move_leadership(tmp_path):
+    async with HostCluster(tmp_path, resignation_ticks=100_000) as cluster:
+        await cluster.check_convergence()
+        await cluster.wait_for_leader("a")
+        cluster.get_leadership("a").resign_leadership()
+        second = await cluster.wait_for_leader("bc")
+        await asyncio.sleep(0.5)
+        assert cluster.get_status("a").role != "leader"
+        await cluster.hosts[second].hand_over_leadership()
+        await cluster.wait_for_leader(set("abc") - {second})
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_leader_with_a_stalled_disk_is_replaced(tmp_path):
+    async with HostCluster(tmp_path) as cluster:
+        await cluster.check_convergence()
+        await cluster.wait_for_leader("a")
+        cluster.disks["a"].is_running.clear()
+        await cluster.commit_commands(10)
+        assert cluster.get_status("a").role != "leader"
+        cluster.disks["a"].is_running.set()
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_full_disks_lose_nothing_and_resume(tmp_path):
+    async with HostCluster(tmp_path, checkpoint_bytes=500) as cluster:
+        await cluster.commit_commands(30)
+        for disk in cluster.disks.values():
+            disk.write_error = errno.ENOSPC
+        load = asyncio.create_task(cluster.commit_commands(30))
+        await wait_until(lambda: any("injected" in (cluster.get_status(n).error or "") for n in "abc"))
+        await asyncio.sleep(0.6)
+        assert not load.done()
+        for disk in cluster.disks.values():
+            disk.write_error = None
+        await load
+        await cluster.check_convergence()
+        assert [cluster.get_status(name).error for name in "abc"] == [None] * 3
+
+
+@pytest.mark.parametrize("fault", ["log_bit", "missing_segment", "metadata", "state_bit", "sync", "reported"])
+@run_async
+async def test_damaged_preferred_leader_repairs_from_its_peers(tmp_path, fault, caplog):
+    async with HostCluster(tmp_path, checkpoint_bytes=3000, min_retained_log_bytes=15_000) as cluster:
+        await cluster.commit_commands(150)
+        await cluster.check_convergence()
+        if fault == "sync":
+            cluster.disks["a"].next_sync_error = errno.EIO
+        elif fault == "reported":
+            cluster.hosts["a"].report_corruption(GROUP, CorruptionError("bad block"))
+        else:
+            await cluster.stop_host("a")
+            if fault == "missing_segment":
+                list_segments(tmp_path / "a")[-2].unlink()
+            elif fault == "log_bit":
+                flip_bit(list_segments(tmp_path / "a")[-2], 50)
+            else:
+                flip_bit(
+                    tmp_path / "a" / GROUP / ("log/metadata" if fault == "metadata" else "state/data/list"),
+                    20,
+                )
+            cluster.start_host("a")
+        await cluster.commit_commands(10)
+        await wait_until(lambda: "replica stopped" in caplog.text)
+        await cluster.check_convergence()
+        await cluster.wait_for_leader("a")
+        await wait_until(lambda: not (tmp_path / "a" / GROUP / "damaged").exists())
+
+
+@run_async
+async def test_sole_voter_keeps_its_damaged_data(tmp_path):
+    async with HostCluster(tmp_path, "a") as cluster:
+        await cluster.commit_commands(50)
+        await cluster.stop_host("a")
+        segment = list_segments(tmp_path / "a")[1]
+        flip_bit(segment, 50)
+        cluster.start_host("a")
+        await wait_until(lambda: "no other voter" in (cluster.get_status("a").error or ""))
+        assert cluster.get_status("a").role == "stopped"
+        flip_bit(segment, 50)
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_damaged_majority_does_not_recover_from_a_lagging_replica(tmp_path):
+    async with HostCluster(tmp_path) as cluster:
+        await cluster.check_convergence()
+        cluster.isolated = {"c"}
+        await cluster.commit_commands(10)
+        for name in "ab":
+            cluster.hosts[name].report_corruption(GROUP, CorruptionError("bad block"))
+        cluster.isolated = set()
+        await wait_until(lambda: all(cluster.get_status(name).waiting_for == ("a", "b") for name in "ab"))
+        assert all(list((tmp_path / name / GROUP / "damaged" / "log").iterdir()) for name in "ab")
+
+
+@run_async
+async def test_newer_format_is_fatal_and_leaves_the_data(tmp_path):
+    cluster = HostCluster(tmp_path, "a")
+    write_checked_file(Disk(), tmp_path / "a" / GROUP / "log" / "metadata", [], FORMAT_VERSION + 1)
+    files = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+    cluster.start_host("a")
+    with pytest.raises(FormatVersionError, match="upgrade"):
+        await cluster.tasks["a"]
+    assert files == {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+
+@run_async
+async def test_bad_input_is_refused(tmp_path):
+    async with HostCluster(tmp_path, "a") as cluster:
+        with pytest.raises(InputError, match="not empty"):
+            bootstrap_replica(Disk(), tmp_path / "a" / GROUP, ["a"])
+        with pytest.raises(InputError, match="distinct"):
+            bootstrap_replica(Disk(), tmp_path / "b" / GROUP, ["b", "b"])
+        with pytest.raises(FormatVersionError):
+            cluster.hosts["a"].receive_payload(b"\x93\x02\xa1b\x90")
+        with pytest.raises(InputError, match="malformed"):
+            cluster.hosts["a"].receive_payload(b"\x93\x01\xa1b")
+        await cluster.check_convergence()
