@@ -17,6 +17,7 @@ from bodega.index import audit
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
 from bodega.index.memtable import Memtable
+from bodega.index.merge_policy import plan_merges
 from bodega.index.page_cache import ExtentArray, ResidencySampler, read_extents
 from bodega.index.run_file import RunDirectory, RunReader
 from bodega.index.run_set import RunSet
@@ -193,6 +194,7 @@ class TagIndex:
 
     def get_metrics(self) -> dict[str, int]:
         store = self._store
+        entry_counts = [run.descriptor.entry_count for run in store.run_set.runs]
         counter_names = (
             *("lookup_count", "bucket_read_count", "disk_read_count", "flushed_bytes", "merged_bytes"),
             *("merge_count", "postponed_merge_count", "scrub_pass_count"),
@@ -201,6 +203,8 @@ class TagIndex:
             "tag_count": self.tag_count,
             "memtable_tag_count": self.memtable_tag_count,
             "memtable_bytes": sum(memtable.memory_bytes for memtable in self._memtables),
+            "pending_flush_count": sum(bool(memtable.tag_count) for memtable in self._memtables),
+            "pending_merge_count": len(plan_merges(entry_counts, self._directory.settings)),
             "run_count": len(store.run_set.runs),
             "disk_bytes": sum(run.size_bytes for run in (*store.run_set.runs, *store.retired_runs)),
             "filter_bytes": sum(resident.lines.nbytes for resident in store.filters.values()),

@@ -8,9 +8,8 @@ class ShardSettings(msgspec.Struct, frozen=True):
     max_open_tags_per_member: int = 8_000_000
     min_free_disk_bytes: int = 512 * 2**20  # Below this, new claims and registrations are refused.
     checkpoint_log_bytes: int = 32 * 2**20  # The least log growth between two checkpoints.
-    merge_checkpoint_seconds: float = (
-        60.0  # After a merge, a checkpoint this old is renewed to free the disk.
-    )
+    # After this long without a new index entry, a checkpoint frees the memtables and the inputs of merges.
+    idle_checkpoint_seconds: float = 60.0
     slice_tag_count: int = 65_536  # Claim table work between two yields to the event loop.
     readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.
 

@@ -48,6 +48,7 @@ class ShardStorage:
         self.holders = holders
         self._record_checkpoint(checkpoint)
         self.state = ShardState(done, holders, checkpoint.progress, checkpoint.sessions)
+        self._memtable_bytes = 0
         self._write: asyncio.Future[None] | None = None
 
     @classmethod
@@ -70,14 +71,15 @@ class ShardStorage:
         return self._disk.get_free_bytes(self._directory)
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
-        """A checkpoint rewrites the open claims, so it waits for at least their size in new data."""
+        """A checkpoint rewrites the open claims, so it waits for their size in new data, or for idleness."""
+        now = asyncio.get_running_loop().time()
         memtable_bytes = TAG_BYTES * (self.done.memtable_tag_count + self.holders.memtable_tag_count)
-        if max(log_byte_count, memtable_bytes) >= max(
-            self._settings.checkpoint_log_bytes, self._saved_claim_bytes
-        ):
-            return True
-        return (self.done.needs_checkpoint or self.holders.needs_checkpoint) and (
-            asyncio.get_running_loop().time() - self._save_time >= self._settings.merge_checkpoint_seconds
+        if memtable_bytes != self._memtable_bytes:
+            self._memtable_bytes, self._change_time = memtable_bytes, now
+        min_byte_count = max(self._settings.checkpoint_log_bytes, self._saved_claim_bytes)
+        return max(log_byte_count, memtable_bytes) >= min_byte_count or (
+            now - self._change_time >= self._settings.idle_checkpoint_seconds
+            and (memtable_bytes > 0 or self.done.needs_checkpoint or self.holders.needs_checkpoint)
         )
 
     async def save_checkpoint(self) -> int:
@@ -147,7 +149,7 @@ class ShardStorage:
         self._saved_claim_bytes = sum(
             len(claim.tags) for session in checkpoint.sessions.values() for claim in session.claims
         )
-        self._save_time = asyncio.get_running_loop().time()
+        self._change_time = asyncio.get_running_loop().time()
 
 
 def _count_next_chunk(

@@ -1,0 +1,243 @@
+"""The steady load of one worker: sessions that claim records and submit what they win, without training."""
+
+import asyncio
+import collections
+import random
+import time
+from typing import Any, NamedTuple, Self
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from bodega.bench.answers import AnswerLog
+from bodega.bench.options import BenchOptions
+from bodega.bench.workload import IdArray, RecordStream, compute_tags
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
+from bodega.client.session import Session
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import SessionExpiredError
+from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
+from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, WaitUntilSaved
+from bodega.protocol.tags import TagArray
+from bodega.protocol.tensors import encode_update
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+_RECORDS_PER_SHARD_VISIT = 50_000  # A client walks its corpus shard by shard.
+_MAX_SUBMISSIONS_PER_SESSION = 2
+_RETRY_DELAY_SECONDS = 0.05
+_SAVE_WAIT_SECONDS = 5.0
+
+
+class LoadConfig(msgspec.Struct):
+    options: BenchOptions
+    members: list[Credentials]  # One session each.
+    first_stream_number: int
+
+
+class LoadPhase(msgspec.Struct):
+    start_time: float  # CLOCK_MONOTONIC.
+    duration_seconds: float
+    claims_per_second: float | None = None  # Of this worker, in Poisson arrivals. None is a closed loop.
+
+
+class PhaseResult(msgspec.Struct):
+    settled_record_count: int = 0  # Records that their client knows to be done.
+    newly_done_count: int = 0  # Those of them that it submitted itself.
+    claim_count: int = 0
+    update_count: int = 0
+    end_time: float = 0.0
+    cpu_seconds: float = 0.0
+    claim_start_times: list[
+        float
+    ] = []  # When each claim was due, which in an open loop may precede its sending.
+    claim_latencies: list[float] = []
+
+
+class _Grant(NamedTuple):
+    shard: int
+    offsets: npt.NDArray[np.uint32]
+    record_ids: IdArray
+
+
+class _Schedule:
+    """Gives each claim's start time to whichever session is free, so a slow reply delays no arrival."""
+
+    def __init__(self, phase: LoadPhase, generator: random.Random) -> None:
+        self._phase = phase
+        self._generator = generator
+        self._arrival_time = phase.start_time
+
+    async def wait_for_arrival(self) -> float | None:
+        """Return when the next claim was due, or None if the phase is over."""
+        phase = self._phase
+        if phase.claims_per_second is None:
+            self._arrival_time = max(phase.start_time, time.monotonic())
+        else:
+            self._arrival_time += self._generator.expovariate(phase.claims_per_second)
+        if (arrival_time := self._arrival_time) >= phase.start_time + phase.duration_seconds:
+            return None
+        if (delay_seconds := arrival_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay_seconds)
+        return min(arrival_time, time.monotonic())
+
+
+class _LoadSession:
+    def __init__(
+        self, options: BenchOptions, credentials: Credentials, stream_number: int, log: AnswerLog
+    ) -> None:
+        self.router = Router(create_runtime(credentials.tls), credentials.topology)
+        self.session = Session(self.router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
+        self._options = options
+        self._log = log
+        self._shard_count = credentials.manifest.shard_count
+        self._stream = RecordStream(stream_number, self._shard_count, options.shared_fraction, options.seed)
+        self._drawn_count = stream_number * _RECORDS_PER_SHARD_VISIT
+        self._current_shard = -1
+        self._batches: collections.deque[tuple[int, IdArray, TagArray]] = collections.deque()
+        self._grants: collections.deque[_Grant] = collections.deque()
+        self._granted_count = 0  # Of `_grants`.
+        self._contested_ids: dict[int, list[IdArray]] = {}  # By shard.
+        self._update_count = 0
+        self._submission_slots = asyncio.Semaphore(_MAX_SUBMISSIONS_PER_SESSION)
+
+    async def run_phase(self, schedule: _Schedule, result: PhaseResult) -> None:
+        """Claim until the schedule ends, then settle every record that was asked about."""
+        async with asyncio.TaskGroup() as submissions:
+            while True:
+                if not self._batches:
+                    await self._prepare_batches(result)
+                if (start_time := await schedule.wait_for_arrival()) is None:
+                    break
+                await self._claim_records(*self._batches.popleft(), result)
+                result.claim_start_times.append(start_time)
+                result.claim_latencies.append(time.monotonic() - start_time)
+                await self._start_submissions(self._options.update_size, submissions, result)
+            await self._start_submissions(1, submissions, result)
+            while self._contested_ids:
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                for shard in list(self._contested_ids):
+                    await self._retry_contested_records(shard, result)
+                await self._start_submissions(1, submissions, result)
+
+    async def _prepare_batches(self, result: PhaseResult) -> None:
+        claim_size = self._options.claim_size
+        shard = self._drawn_count // _RECORDS_PER_SHARD_VISIT % self._shard_count
+        if shard != self._current_shard:
+            self._current_shard = shard
+            if shard in self._contested_ids:  # Since the previous visit.
+                await self._retry_contested_records(shard, result)
+        batch_count = MAX_REGISTER_TAGS // claim_size if self._options.register else 1
+        record_ids = np.concatenate(
+            [self._stream.draw_record_ids(shard, claim_size) for _ in range(batch_count)]
+        )
+        tags = compute_tags(record_ids, self._shard_count)
+        self._drawn_count += len(record_ids)
+        if self._options.register:
+            sharing = (await self.router.call_leader(RegisterTags(shard, tags.tobytes()))).sharing
+            is_done = np.frombuffer(sharing, np.uint8) == Sharing.DONE.value
+            self._log.record_done(record_ids[is_done], time.monotonic())
+        for start in range(0, len(record_ids), claim_size):
+            self._batches.append(
+                (shard, record_ids[start : start + claim_size], tags[start : start + claim_size])
+            )
+
+    async def _retry_contested_records(self, shard: int, result: PhaseResult) -> None:
+        contested_ids = np.concatenate(self._contested_ids.pop(shard))
+        for start in range(0, len(contested_ids), MAX_CLAIM_TAGS):
+            record_ids = contested_ids[start : start + MAX_CLAIM_TAGS]
+            await self._claim_records(shard, record_ids, compute_tags(record_ids, self._shard_count), result)
+
+    async def _claim_records(
+        self, shard: int, record_ids: IdArray, tags: TagArray, result: PhaseResult
+    ) -> None:
+        send_time = time.monotonic()
+        outcome = await self.session.claim(shard, tags)
+        self._log.record_claim(record_ids, outcome.states, send_time, time.monotonic())
+        result.claim_count += 1
+        result.settled_record_count += int(np.count_nonzero(outcome.states == TagState.DONE.value))
+        if len(won_ids := record_ids[outcome.states == TagState.WON.value]):
+            self._grants.append(_Grant(shard, outcome.offsets, won_ids))
+            self._granted_count += len(won_ids)
+        if len(contested_ids := record_ids[outcome.states == TagState.CONTESTED.value]):
+            self._contested_ids.setdefault(shard, []).append(contested_ids)
+
+    async def _start_submissions(
+        self, min_record_count: int, tasks: asyncio.TaskGroup, result: PhaseResult
+    ) -> None:
+        while self._granted_count >= min_record_count:
+            await self._submission_slots.acquire()
+            tasks.create_task(self._submit_update(self._take_grants(), result))
+
+    def _take_grants(self) -> list[_Grant]:
+        missing_count = min(self._options.update_size, self._granted_count)
+        self._granted_count -= missing_count
+        grants = []
+        while missing_count:
+            shard, offsets, record_ids = self._grants.popleft()
+            if len(offsets) > missing_count:
+                self._grants.appendleft(_Grant(shard, offsets[missing_count:], record_ids[missing_count:]))
+            grants.append(_Grant(shard, offsets[:missing_count], record_ids[:missing_count]))
+            missing_count -= len(grants[-1].offsets)
+        return grants
+
+    async def _submit_update(self, grants: list[_Grant], result: PhaseResult) -> None:
+        record_ids = np.concatenate([grant.record_ids for grant in grants])
+        offsets = {
+            shard: np.concatenate([grant.offsets for grant in grants if grant.shard == shard])
+            for shard in {grant.shard for grant in grants}
+        }
+        delta = create_fake_model()
+        delta[FAKE_TENSOR_NAME].view(np.uint64)[:2] = len(record_ids), record_ids.sum()
+        update = encode_update(delta, self.router.runtime.random.randbytes(16))
+        self._update_count += 1
+        send_time = time.monotonic()
+        try:
+            verdict = await self.session.submit(f"update-{self._update_count}", 0, offsets, update)
+        finally:
+            self._submission_slots.release()
+        if not verdict.accepted:
+            raise SessionExpiredError(f"an update of a healthy session was rejected: {verdict.rejection}")
+        self._log.record_acceptance(record_ids, send_time)
+        for shard in offsets:
+            request = WaitUntilSaved(shard, verdict.ledger_position, _SAVE_WAIT_SECONDS)
+            while (await self.router.call_leader(request)).ledger_position < verdict.ledger_position:
+                pass
+        result.settled_record_count += len(record_ids)
+        result.newly_done_count += len(record_ids)
+        result.update_count += 1
+
+
+class SteadyLoad:
+    """A worker class; see workers.py. Each session has its own member, connections and record stream."""
+
+    def __init__(self, config: LoadConfig) -> None:
+        self._log = AnswerLog()
+        self._generator = random.Random(f"{config.options.seed} {config.first_stream_number}")
+        self._sessions = [
+            _LoadSession(config.options, credentials, stream_number, self._log)
+            for stream_number, credentials in enumerate(config.members, config.first_stream_number)
+        ]
+
+    async def __aenter__(self) -> Self:
+        await asyncio.gather(*(load.session.open() for load in self._sessions))
+        return self
+
+    async def __aexit__(self, *_: Any) -> None:
+        await asyncio.gather(*(load.session.close() for load in self._sessions))
+        await asyncio.gather(*(load.router.close() for load in self._sessions))
+
+    async def run_phase(self, phase: LoadPhase) -> PhaseResult:
+        schedule = _Schedule(phase, self._generator)
+        result = PhaseResult()
+        start_cpu_seconds = time.process_time()
+        async with asyncio.TaskGroup() as tasks:
+            for load in self._sessions:
+                tasks.create_task(load.run_phase(schedule, result))
+        result.end_time = time.monotonic()
+        result.cpu_seconds = time.process_time() - start_cpu_seconds
+        return result
+
+    async def get_answer_log(self) -> AnswerLog:
+        return self._log

@@ -1,0 +1,48 @@
+"""What the user chooses about a benchmark run."""
+
+import os
+
+import msgspec
+
+from bodega.protocol.errors import InputError
+
+_MAX_WORKER_COUNT = 6
+
+
+class BenchOptions(msgspec.Struct, frozen=True):
+    claim_size: int = 1000
+    update_size: int = 10_000
+    shared_fraction: float = 1 / 3
+    register: bool = False
+    duration_seconds: float = 12.0
+    session_count: int | None = None  # Default: the scenario's own.
+    server_cpus: list[int] | None = None  # Default: not pinned.
+    client_cpus: list[int] | None = None  # Default: the CPUs that `server_cpus` leaves, if any.
+    shard_count: int | None = None  # Default: one per registry process.
+    directory: str | None = None  # Where to create the cluster. Default: the temporary directory.
+    settings: dict[str, dict[str, object]] = {}  # Overrides of the servers' settings.
+    seed: int = 0
+
+    def choose_client_cpus(self) -> list[int] | None:
+        if self.client_cpus is not None or self.server_cpus is None:
+            return self.client_cpus
+        return sorted(os.sched_getaffinity(0) - set(self.server_cpus)) or None
+
+    def choose_worker_count(self) -> int:
+        if self.client_cpus is not None:
+            return len(self.client_cpus)
+        cpu_count = len(self.choose_client_cpus() or ()) or len(os.sched_getaffinity(0)) // 2
+        return min(max(1, cpu_count), _MAX_WORKER_COUNT)
+
+
+def parse_cpu_list(text: str) -> list[int]:
+    """Parse a list such as `0-5,8`, whose CPUs must be online."""
+    cpus: set[int] = set()
+    cpu_count = os.cpu_count() or 1
+    for part in text.split(","):
+        first, separator, last = part.strip().partition("-")
+        last = last if separator else first
+        if not (first.isdecimal() and last.isdecimal() and int(first) <= int(last) < cpu_count):
+            raise InputError(f"{text!r} is not a list of CPUs from 0 to {cpu_count - 1}, such as 0-1,3")
+        cpus.update(range(int(first), int(last) + 1))
+    return sorted(cpus)

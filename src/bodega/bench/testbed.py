@@ -1,0 +1,134 @@
+"""A temporary three-node cluster on this machine, and what the operating system measures about it."""
+
+import asyncio
+import collections
+import contextlib
+import logging
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import psutil
+
+from bodega.bench.options import BenchOptions
+from bodega.cluster import launcher
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.planning import plan_credentials
+from bodega.cluster.status import survey_cluster
+from bodega.node.survey import Survey
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
+from bodega.transport.certificates import issue_identity
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+NODE_COUNT = 3
+
+_IDLE_CHECKPOINT_SECONDS = 1.0  # So that the memtables that a load leaves are flushed within its measurement.
+_POLL_SECONDS = 0.2
+_QUIESCENCE_TIMEOUT_SECONDS = 300.0
+_PENDING_WORK_METRICS = [
+    f"{index}_index_pending_{work}_count" for index in ("done", "holders") for work in ("flush", "merge")
+]
+
+
+class Testbed:
+    def __init__(self, cluster: ClusterDirectory, router: Router, pids: dict[str, int]) -> None:
+        self.cluster = cluster
+        self.router = router  # The operator's.
+        self.pids = pids  # By process name.
+        self.shard_groups = [group for group in router.topology.replicas if group != LEDGER_GROUP]
+        self._config = cluster.read_config()
+        self._member_count = 0
+
+    def create_members(self, member_count: int) -> list[Credentials]:
+        members = []
+        for number in range(self._member_count + 1, self._member_count + member_count + 1):
+            peer = Peer(Role.MEMBER, f"member-{number}", number)
+            members.append(
+                plan_credentials(self._config.plan, peer.name, issue_identity(self._config.authority, peer))
+            )
+        self._member_count += member_count
+        return members
+
+    def read_cpu_seconds(self) -> dict[ProcessRole, float]:
+        """Return the user and system time of all threads of the server processes, by role."""
+        cpu_seconds = dict.fromkeys(ProcessRole, 0.0)
+        for name, pid in self.pids.items():
+            times = psutil.Process(pid).cpu_times()
+            cpu_seconds[self.router.topology.processes[name].role] += times.user + times.system
+        return cpu_seconds
+
+    def get_filesystem_type(self) -> str:
+        mounts = [
+            m for m in psutil.disk_partitions(all=True) if self.cluster.path.is_relative_to(m.mountpoint)
+        ]
+        return str(max(mounts, key=lambda mount: len(mount.mountpoint)).fstype)
+
+    def sum_shard_metrics(self, survey: Survey) -> collections.Counter[str]:
+        """Sum each metric over all replicas of all shards."""
+        totals: collections.Counter[str] = collections.Counter()
+        for group in self.shard_groups:
+            for replica in survey.get_replicas(group):
+                totals.update({name: round(value) for name, value in replica.metrics.items()})
+        return totals
+
+    async def wait_until_quiescent(self) -> Survey:
+        """Wait until every replica has applied the load and finished the flushes and merges it caused."""
+        deadline = time.monotonic() + _QUIESCENCE_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            survey = await survey_cluster(self.router)
+            totals = self.sum_shard_metrics(survey)
+            is_replicated = all(
+                len({replica.metrics.get("done_tag_count") for replica in survey.get_replicas(group)}) == 1
+                for group in self.shard_groups
+            )
+            if (
+                is_replicated
+                and not survey.errors
+                and not any(totals[name] for name in _PENDING_WORK_METRICS)
+            ):
+                return survey
+            await asyncio.sleep(_POLL_SECONDS)
+        raise OutcomeUnknownError(
+            f"the servers are still busy {_QUIESCENCE_TIMEOUT_SECONDS:g} s after the load"
+        )
+
+
+@contextlib.asynccontextmanager
+async def start_testbed(options: BenchOptions, lease_seconds: float = 30.0) -> AsyncIterator[Testbed]:
+    """Yield a serving cluster; afterwards stop it and delete its files."""
+    shard_settings = {
+        "idle_checkpoint_seconds": _IDLE_CHECKPOINT_SECONDS,
+        **options.settings.get("shard", {}),
+    }
+    cluster_options = ClusterOptions(
+        node_count=NODE_COUNT,
+        shard_count=options.shard_count,
+        registry_process_count=max(1, len(options.server_cpus) // NODE_COUNT)
+        if options.server_cpus
+        else None,
+        key_process_count=1,
+        lease_seconds=lease_seconds,
+        settings={**options.settings, "shard": shard_settings},
+    )
+    with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:
+        cluster = initialize_cluster(Path(directory), cluster_options)
+        try:
+            logger.info("starting a cluster in %s", directory)
+            pids = launcher.start_cluster(cluster, cpus=options.server_cpus)
+            await launcher.wait_until_serving(cluster, process_names=list(pids))
+            async with cluster.connect_as_operator() as router:
+                testbed = Testbed(cluster, router, pids)
+                if (filesystem_type := testbed.get_filesystem_type()) in ("tmpfs", "ramfs"):
+                    logger.warning(
+                        "%s is on %s, where fsync is free; see --directory", directory, filesystem_type
+                    )
+                yield testbed
+        finally:
+            launcher.stop_cluster(cluster)

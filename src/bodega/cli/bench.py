@@ -1,0 +1,105 @@
+"""`bodega bench`."""
+
+import asyncio
+import signal
+import tomllib
+from typing import Any
+
+import click
+
+from bodega.bench.options import BenchOptions, parse_cpu_list
+from bodega.bench.scenarios import SCENARIOS
+from bodega.cli.options import enable_progress_log, json_option, print_json
+from bodega.protocol import limits
+from bodega.protocol.errors import BodegaError, InputError
+
+_DEFAULTS = BenchOptions()
+
+
+def _parse_cpus(context: click.Context, parameter: click.Parameter, text: str | None) -> list[int] | None:
+    return None if text is None else parse_cpu_list(text)
+
+
+def _parse_settings(
+    context: click.Context, parameter: click.Parameter, lines: tuple[str, ...]
+) -> dict[str, Any]:
+    try:
+        settings = tomllib.loads("\n".join(lines))
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"--set expects SECTION.KEY=VALUE in TOML syntax: {error}") from error
+    if not all(isinstance(section, dict) for section in settings.values()):
+        raise InputError(f"--set expects SECTION.KEY=VALUE, not {list(lines)}")
+    return settings
+
+
+@click.command("bench", context_settings={"show_default": True})
+@click.option("--scenario", type=click.Choice(list(SCENARIOS)), default="steady")
+@click.option(
+    "--claim-size",
+    type=click.IntRange(1, limits.MAX_CLAIM_TAGS),
+    default=_DEFAULTS.claim_size,
+    help="Tags per claim.",
+)
+@click.option(
+    "--update-size",
+    type=click.IntRange(1, limits.MAX_UPDATE_RECORDS),
+    default=_DEFAULTS.update_size,
+    help="Records per update.",
+)
+@click.option(
+    "--duplicate-fraction",
+    "shared_fraction",
+    type=click.FloatRange(0, 1),
+    default=_DEFAULTS.shared_fraction,
+    show_default="1/3",
+    help="Fraction of the occurrences that are shared records.",
+)
+@click.option("--register", is_flag=True, help="Register every record before claiming it.")
+@click.option(
+    "--duration",
+    "duration_seconds",
+    type=click.FloatRange(0.1, 3600),
+    default=_DEFAULTS.duration_seconds,
+    help="Seconds of peak load.",
+)
+@click.option(
+    "--sessions", "session_count", type=click.IntRange(1, 20_000), help="Default: the scenario's own."
+)
+@click.option("--shards", "shard_count", type=click.IntRange(1), help="Default: one per registry process.")
+@click.option("--server-cpus", callback=_parse_cpus, metavar="LIST", help="Pin the servers, for example 0-5.")
+@click.option(
+    "--client-cpus", callback=_parse_cpus, metavar="LIST", help="Run one load process per listed CPU."
+)
+@click.option(
+    "--directory",
+    type=click.Path(exists=True, file_okay=False),
+    help="Where to create the temporary cluster.",
+)
+@click.option(
+    "--set",
+    "settings",
+    multiple=True,
+    callback=_parse_settings,
+    metavar="SECTION.KEY=VALUE",
+    help="Override a server setting.",
+)
+@click.option("--seed", type=click.IntRange(0), default=_DEFAULTS.seed)
+@json_option
+def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
+    """Measure a temporary cluster under pre-tagged load, and check every answer."""
+    enable_progress_log()
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # Stops the cluster too.
+    figures = asyncio.run(SCENARIOS[scenario](BenchOptions(**options)))
+    if as_json:
+        print_json({"scenario": scenario, **figures})
+    else:
+        for name, value in figures.items():
+            click.echo(f"{name:<44}{_format_figure(value)}")
+    if figures["violation_count"]:
+        raise BodegaError(f"the check found {figures['violation_count']} violations")
+
+
+def _format_figure(value: object) -> str:
+    if isinstance(value, int | float):
+        return f"{value:,.0f}" if isinstance(value, int) or value >= 1000 else f"{value:,.3f}"
+    return str(value or "none")
