@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from bodega.client.batch import Batch, UnfinishedBatchWarning
     from bodega.client.blocking_client import Client
     from bodega.client.settings import ClientSettings
+    from bodega.client.sources.sequence_source import Texts
     from bodega.client.statistics import Statistics
     from bodega.client.task import AsyncTask, Task
     from bodega.client.task_state import SubmitResult
@@ -40,6 +41,7 @@ _EXPORT_MODULES = {
     "SubmitResult": "bodega.client.task_state",
     "TagKeyMismatchError": "bodega.protocol.errors",
     "Task": "bodega.client.task",
+    "Texts": "bodega.client.sources.sequence_source",
     "UnfinishedBatchWarning": "bodega.client.batch",
 }
 
@@ -59,6 +61,7 @@ __all__ = [
     "SubmitResult",
     "TagKeyMismatchError",
     "Task",
+    "Texts",
     "UnfinishedBatchWarning",
 ]
 

@@ -19,6 +19,8 @@ _COMMANDS = {
     "model": "bodega.cli.model:manage_models",
     "bench": "bodega.cli.bench:run_benchmark",
     "train": "bodega.cli.train:train_records",
+    "overlap": "bodega.cli.overlap:report_overlap",
+    "lookup": "bodega.cli.lookup:look_up_records",
     "simulate": "bodega.cli.simulate:run_simulation",
     "workload": "bodega.cli.simulate:write_workload",
     "simulate-seeds": "bodega.cli.seeds:run_seeds",

@@ -6,6 +6,8 @@ from typing import Any, TypeVar
 
 import click
 
+from bodega.client.sources.options import SourceFormat
+
 CommandT = TypeVar("CommandT", bound=Callable[..., Any])
 
 credentials_option = click.option(
@@ -25,13 +27,17 @@ def add_source_options(command: CommandT) -> CommandT:
         click.option(
             "--state-directory",
             type=click.Path(path_type=Path, file_okay=False),
-            help="Where tags are cached.  [default: bodega under $XDG_CACHE_HOME or ~/.cache]",
+            help="Where tags are cached.  [default: under $XDG_CACHE_HOME or ~/.cache]",
         ),
         click.option(
             "--text-field", default="text", show_default=True, help="The field that holds the text."
         ),
         click.option("--encoding", default="utf-8", show_default=True, help="The encoding of text files."),
-        click.option("--format", help="The format of every file.  [default: from its extension]"),
+        click.option(
+            "--format",
+            type=click.Choice([member.value for member in SourceFormat]),
+            help="The format of every file.  [default: from its extension]",
+        ),
         click.option("--skip-invalid", is_flag=True, help="Skip and count malformed records."),
         click.option(
             "--tagging-workers",

@@ -141,8 +141,10 @@ async def _run_client(client: AsyncClient, train: Callable[[], Awaitable[None]])
 
 def _format_summary(summary: dict[str, Any]) -> str:
     distinct = f" ({summary['distinct_record_count']:,} distinct)" if summary["is_complete"] else ""
+    invalid_count = summary["invalid_record_count"]
     return (
         f"{summary['record_count']:,} records{distinct}: trained {summary['trained_record_count']:,} in "
         f"{summary['accepted_update_count']:,} updates, skipped {summary['skipped_record_count']:,} that "
         "were done already or duplicates"
+        + (f"; left out {invalid_count:,} invalid records" if invalid_count else "")
     )

@@ -66,7 +66,8 @@ class TrainingProgress:
 
     def _describe_progress(self, statistics: Statistics) -> dict[str, str]:
         rows = {
-            "tagged": f"{statistics.record_count:,}" + (" so far" if statistics.is_tagging else ""),
+            "tagged": f"{statistics.record_count:,}"
+            + (f" ({statistics.fraction_read:.0%} of the input)" if statistics.is_tagging else ""),
             "registered": f"{statistics.registered_record_count:,}",
             "unique": f"{statistics.unique_record_count:,} to claim",
             "hot queue": f"{statistics.hot_record_count:,}",

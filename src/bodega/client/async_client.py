@@ -4,14 +4,18 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
-from typing import Any, Self
+from typing import Self
+
+import msgspec
 
 from bodega.client.corpus import Corpus
 from bodega.client.engine import Engine
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.source import Source
 from bodega.client.statistics import Statistics
+from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.task import AsyncTask, check_positive_integer
 from bodega.client.task_state import TaskState
 from bodega.protocol.config import Credentials
@@ -27,14 +31,14 @@ class AsyncClient:
     """Trains one member's records so that each distinct record of the run enters the model once.
 
     Use it with `async with`, which returns once a session is open. `source` is a list of files,
-    directories or globs, or any other source that `bodega.client.sources` reads. `state_directory`
-    caches tags, and defaults to `bodega` under the user's cache directory; losing it costs only time.
+    directories or globs, a sequence of mappings such as a Hugging Face dataset, or `Texts`.
+    `state_directory` caches tags, and is by default under the user's cache directory; losing it costs only time.
     """
 
     def __init__(
         self,
         credentials: PathArgument | Credentials,
-        source: Any,
+        source: Source,
         state_directory: PathArgument | None = None,
         *,
         text_field: str = "text",
@@ -53,6 +57,7 @@ class AsyncClient:
             member = await resources.enter_async_context(
                 open_member_corpus(self.credentials, source, options, state_directory, tagging_worker_count)
             )
+            self._cached_corpus = member.corpus
             return Engine(
                 self.credentials,
                 member.corpus,
@@ -66,6 +71,7 @@ class AsyncClient:
         self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine
         self._resources = contextlib.AsyncExitStack()
         self._engine: Engine | None = None
+        self._cached_corpus: CachedCorpus | None = None
         self._is_opened = False
         self.is_stopping = False
         self._task: TaskState | None = None
@@ -101,7 +107,7 @@ class AsyncClient:
                 use_renewal_process,
             )
 
-        client = cls(credentials, source=None)
+        client = cls(credentials, source=[])
         client._create_engine = create_engine
         return client
 
@@ -163,7 +169,15 @@ class AsyncClient:
             self._engine.request_stop()
 
     def get_statistics(self) -> Statistics:
-        return self._engine.get_statistics() if self._engine else Statistics()
+        statistics = self._engine.get_statistics() if self._engine else Statistics()
+        if (corpus := self._cached_corpus) is None:
+            return statistics
+        return msgspec.structs.replace(
+            statistics,
+            fraction_read=corpus.fraction_read,
+            cached_record_count=corpus.cached_record_count,
+            invalid_record_count=corpus.skipped_record_count,
+        )
 
     async def count_distinct_records(self) -> int:
         """Wait until every record is tagged, and count the distinct ones."""

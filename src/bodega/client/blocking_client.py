@@ -3,11 +3,12 @@
 import asyncio
 import threading
 from collections.abc import Iterator
-from typing import Any, Self
+from typing import Self
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.opening import PathArgument
 from bodega.client.settings import ClientSettings
+from bodega.client.sources.source import Source
 from bodega.client.statistics import Statistics
 from bodega.client.task import Task, call_on_loop
 from bodega.protocol.config import Credentials
@@ -19,7 +20,7 @@ class Client:
     def __init__(
         self,
         credentials: PathArgument | Credentials,
-        source: Any,
+        source: Source,
         state_directory: PathArgument | None = None,
         *,
         text_field: str = "text",

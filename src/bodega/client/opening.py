@@ -6,12 +6,13 @@ import dataclasses
 import os
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.source import Source
+from bodega.client.state_directory import get_default_state_directory, lock_state_directory
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.tagger import Tagger
 from bodega.transport.router import Router
@@ -36,10 +37,6 @@ def load_credentials(credentials: PathArgument | Credentials) -> Credentials:
     return read_config_file(Path(credentials), Credentials)
 
 
-def get_default_state_directory() -> Path:
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "bodega"
-
-
 @contextlib.asynccontextmanager
 async def open_tagger(
     credentials: Credentials, worker_count: int | None
@@ -58,19 +55,16 @@ async def open_tagger(
 @contextlib.asynccontextmanager
 async def open_member_corpus(
     credentials: Credentials,
-    source: Any,
+    source: Source,
     options: SourceOptions,
     state_directory: PathArgument | None,
     tagging_worker_count: int | None,
 ) -> AsyncIterator[MemberCorpus]:
-    directory = get_default_state_directory() if state_directory is None else Path(state_directory)
-    try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    except OSError as error:
-        raise InputError(f"cannot create state_directory {directory}: {error.strerror}") from error
-    async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
-        corpus = await asyncio.to_thread(
-            CachedCorpus, source, options, tagger, credentials.manifest.tags, directory
-        )
-        with contextlib.closing(corpus):
-            yield MemberCorpus(router, tagger, corpus, directory)
+    root = get_default_state_directory(credentials) if state_directory is None else Path(state_directory)
+    with lock_state_directory(root, source) as directory:
+        async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
+            corpus = await asyncio.to_thread(
+                CachedCorpus, source, options, tagger, credentials.manifest.tags, directory
+            )
+            with contextlib.closing(corpus):
+                yield MemberCorpus(router, tagger, corpus, directory)

@@ -9,6 +9,9 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     is_complete: bool = False  # Every record is in an accepted update, this client's or another's.
     is_tagging: bool = True
     record_count: int = 0  # Tagged so far.
+    fraction_read: float = 0.0  # Of the source.
+    cached_record_count: int = 0  # Not tagged again, because the state directory had their tags.
+    invalid_record_count: int = 0  # Left out by skip_invalid, and not part of record_count.
     registered_record_count: int = 0
     unique_record_count: int = 0  # Waiting to be claimed; no other member had registered them.
     shared_record_count: int = 0  # Cold queue: shared, and not yet claimed.

@@ -1,0 +1,120 @@
+"""`bodega overlap`: which of a member's records are unique, shared or done."""
+
+import asyncio
+import contextlib
+import json
+import logging
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import click
+import numpy as np
+import numpy.typing as npt
+
+from bodega.cli.member_options import add_source_options, credentials_option, json_option
+from bodega.client.opening import load_credentials, open_member_corpus
+from bodega.client.queries import register_tags
+from bodega.client.sources.options import SourceOptions
+from bodega.client.tag_cache.cached_corpus import CachedCorpus
+from bodega.protocol.shard_messages import Sharing
+
+logger = logging.getLogger(__name__)
+
+_STATE_NAMES = {state.value: state.name.lower() for state in Sharing}
+_LISTING_RECORD_COUNT = 65_536
+_PROGRESS_SECONDS = 5.0
+
+
+@click.command(name="overlap")
+@credentials_option
+@add_source_options
+@click.option(
+    "--list",
+    "listed_states",
+    multiple=True,
+    type=click.Choice(list(_STATE_NAMES.values())),
+    help="List the records in this state by file and line. May be repeated.",
+)
+@json_option
+def report_overlap(
+    credentials: Path,
+    data: tuple[str, ...],
+    state_directory: Path | None,
+    tagging_worker_count: int | None,
+    listed_states: tuple[str, ...],
+    as_json: bool,
+    **source_options: Any,
+) -> None:
+    """Count the records in DATA that are unique, shared with another member, or done.
+
+    This registers the records, as training does, so other members then see them as shared. It claims
+    nothing. Records that repeat within DATA are counted each time.
+    """
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
+    member_credentials = load_credentials(credentials)
+
+    async def run_report() -> None:
+        loop = asyncio.get_running_loop()
+        progress_time = loop.time() + _PROGRESS_SECONDS
+        options = SourceOptions(**source_options)
+        states = bytearray()
+        async with (
+            open_member_corpus(
+                member_credentials, list(data), options, state_directory, tagging_worker_count
+            ) as member,
+            contextlib.aclosing(member.corpus.iter_tags()) as windows,
+        ):
+            async for tags in windows:
+                states += (
+                    await register_tags(member.router, member_credentials.manifest.shard_count, tags)
+                ).data
+                if loop.time() > progress_time:
+                    progress_time = loop.time() + _PROGRESS_SECONDS
+                    logger.info("registered %s records", f"{len(states):,}")
+            counts = {
+                "record_count": len(states),
+                "distinct_record_count": await asyncio.to_thread(member.corpus.count_distinct_records),
+                **{f"{name}_record_count": states.count(value) for value, name in _STATE_NAMES.items()},
+                "invalid_record_count": member.corpus.skipped_record_count,
+            }
+            records = _iter_listed_records(member.corpus, np.frombuffer(states, np.uint8), listed_states)
+            (_print_json_report if as_json else _print_text_report)(
+                counts, records if listed_states else None
+            )
+
+    asyncio.run(run_report())
+
+
+def _iter_listed_records(
+    corpus: CachedCorpus, states: npt.NDArray[np.uint8], listed_states: tuple[str, ...]
+) -> Iterator[tuple[str, int, str]]:
+    listed_values = [value for value, name in _STATE_NAMES.items() if name in listed_states]
+    for start in range(0, len(states), _LISTING_RECORD_COUNT):
+        indexes = start + np.flatnonzero(
+            np.isin(states[start : start + _LISTING_RECORD_COUNT], listed_values)
+        )
+        for (file, line), state in zip(corpus.locate_records(indexes), states[indexes].tolist(), strict=True):
+            yield file, line, _STATE_NAMES[state]
+
+
+def _print_json_report(counts: dict[str, int], records: Iterator[tuple[str, int, str]] | None) -> None:
+    if records is None:
+        print(json.dumps(counts))
+        return
+    print(json.dumps(counts).removesuffix("}") + ', "records": [')  # Streamed: the list may be huge.
+    for index, (file, line, state) in enumerate(records):
+        print("," if index else " ", json.dumps({"file": file, "line": line, "state": state}))
+    print("]}")
+
+
+def _print_text_report(counts: dict[str, int], records: Iterator[tuple[str, int, str]] | None) -> None:
+    for file, line, state in records or ():
+        print(f"{file}:{line}\t{state}")
+    summary = (
+        "{record_count:,} records ({distinct_record_count:,} distinct): {unique_record_count:,} unique, "
+        "{shared_record_count:,} shared, {done_record_count:,} done"
+    ).format(**counts)
+    if counts["invalid_record_count"]:
+        summary += f"; skipped {counts['invalid_record_count']:,} invalid records"
+    click.echo(summary, err=records is not None)

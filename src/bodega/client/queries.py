@@ -1,0 +1,70 @@
+"""Questions about a member's records that need no session."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.backlog import create_entries, split_by_shard
+from bodega.client.record_queue import Entries
+from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
+from bodega.protocol.shard_messages import LookUpTags, RegisterTags
+from bodega.protocol.tags import TagArray
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+_MAX_CALLS_IN_FLIGHT = 16
+_FIRST_WARNING_SECONDS = 3.0
+_WARNING_INTERVAL_SECONDS = 30.0
+
+
+async def register_tags(router: Router, shard_count: int, tags: TagArray) -> npt.NDArray[np.uint8]:
+    """Register `tags` for this member, and return each one's Sharing."""
+
+    async def call_shard(shard: int, data: bytes) -> bytes:
+        return (await router.call_leader(RegisterTags(shard, data))).sharing
+
+    return await _ask_shards(router, shard_count, tags, MAX_REGISTER_TAGS, call_shard)
+
+
+async def look_up_tags(router: Router, shard_count: int, tags: TagArray) -> npt.NDArray[np.uint8]:
+    """Return each tag's TagState, and change nothing."""
+
+    async def call_shard(shard: int, data: bytes) -> bytes:
+        return (await router.call_leader(LookUpTags(shard, data))).states
+
+    return await _ask_shards(router, shard_count, tags, MAX_CLAIM_TAGS, call_shard)
+
+
+async def _ask_shards(
+    router: Router,
+    shard_count: int,
+    tags: TagArray,
+    max_tag_count: int,
+    call_shard: Callable[[int, bytes], Awaitable[bytes]],
+) -> npt.NDArray[np.uint8]:
+    answers = np.empty(len(tags), np.uint8)
+    slots = asyncio.Semaphore(_MAX_CALLS_IN_FLIGHT)
+
+    async def ask_shard(shard: int, entries: Entries) -> None:
+        for start in range(0, len(entries), max_tag_count):
+            part = entries[start : start + max_tag_count]
+            async with slots:
+                answer = await call_shard(shard, part["tag"].tobytes())
+            answers[part["record_index"]] = np.frombuffer(answer, np.uint8)
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            entries_by_shard = split_by_shard(create_entries(tags, 0), shard_count)
+            calls = [tasks.create_task(ask_shard(shard, entries)) for shard, entries in entries_by_shard]
+            timeout_seconds = _FIRST_WARNING_SECONDS
+            while calls and (await asyncio.wait(calls, timeout=timeout_seconds))[1]:
+                cause = router.last_error or "no answer"
+                logger.warning("the service is unreachable or busy: %s; retrying", cause)
+                timeout_seconds = _WARNING_INTERVAL_SECONDS
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from None
+    return answers

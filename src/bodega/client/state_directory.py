@@ -1,0 +1,72 @@
+"""Chooses the directory of a run's tag cache. A cache serves one running client at a time."""
+
+import contextlib
+import fcntl
+import hashlib
+import itertools
+import logging
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+_SLOT_PREFIX = "concurrent-"
+_LOCK_FILE_NAME = "client.lock"  # Holds a digest of the source that the slot was last used for.
+
+
+def get_default_state_directory(credentials: Credentials) -> Path:
+    """Return one directory per member and tag key, so that a new run with the same key reuses the tags."""
+    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    digest = hashlib.sha256(credentials.manifest.tags.public_key + credentials.name.encode())
+    return cache_directory / "bodega" / digest.hexdigest()[:16]
+
+
+@contextlib.contextmanager
+def lock_state_directory(root: Path, source: object) -> Iterator[Path]:
+    """Yield `root`, or a numbered subdirectory while other clients use it.
+
+    A slot that was last used for the same source is preferred, so each concurrent run finds its own
+    cache again, in whatever order they restart.
+    """
+    source_digest = _compute_source_digest(source)
+    with contextlib.ExitStack() as stack:
+        try:
+            slot = next(slot for slot in _iter_slots(root, source_digest) if _try_lock(slot, stack))
+            (slot / _LOCK_FILE_NAME).write_bytes(source_digest)
+        except OSError as error:
+            raise InputError(f"cannot use state_directory {root}: {error}") from error
+        if slot != root:
+            logger.info("%s serves another client, so this one caches its tags in %s", root, slot)
+        yield slot
+
+
+def _compute_source_digest(source: object) -> bytes:
+    paths = [source] if isinstance(source, str | os.PathLike) else source
+    elements = paths if isinstance(paths, Sequence) else []
+    names = itertools.takewhile(lambda element: isinstance(element, str | os.PathLike), elements)
+    return hashlib.sha256(repr([os.path.abspath(name) for name in names]).encode()).hexdigest().encode()
+
+
+def _iter_slots(root: Path, source_digest: bytes) -> Iterator[Path]:
+    for lock_path in [*root.glob(_LOCK_FILE_NAME), *sorted(root.glob(f"{_SLOT_PREFIX}*/{_LOCK_FILE_NAME}"))]:
+        if lock_path.read_bytes() == source_digest:
+            yield lock_path.parent
+    yield root
+    for number in itertools.count(1):
+        yield root / f"{_SLOT_PREFIX}{number}"
+
+
+def _try_lock(slot: Path, stack: contextlib.ExitStack) -> bool:
+    slot.mkdir(mode=0o700, parents=True, exist_ok=True)
+    descriptor = os.open(slot / _LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
+    stack.callback(os.close, descriptor)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+    return True
