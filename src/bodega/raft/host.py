@@ -16,8 +16,9 @@ from bodega.raft.interface import StateMachine, StateMachineOpener
 from bodega.raft.messages import AnyMessage
 from bodega.raft.replica import HostContext, Replica
 from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
+from bodega.raft.status import ReplicaStatus
 from bodega.raft.storage import delete_directory, validate_voters
-from bodega.raft.supervisor import ReplicaStatus, ReplicaSupervisor
+from bodega.raft.supervisor import ReplicaSupervisor
 from bodega.raft.tasks import list_leaf_errors, run_blocking
 from bodega.runtime.disk import Disk
 

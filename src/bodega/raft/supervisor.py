@@ -3,38 +3,20 @@
 import asyncio
 import logging
 from pathlib import Path
-from typing import Literal, TypeAlias
-
-import msgspec
 
 from bodega.protocol.errors import CorruptionError, FormatVersionError
 from bodega.raft.core import RaftCore
 from bodega.raft.interface import StateMachineOpener
 from bodega.raft.log import Log
 from bodega.raft.replica import HostContext, Replica
+from bodega.raft.status import ReplicaStatus, Role
 from bodega.raft.storage import ReplicaDirectory
 from bodega.raft.tasks import is_resource_error, list_leaf_errors, run_blocking, run_subtask
 
 logger = logging.getLogger(__name__)
 
-Role: TypeAlias = Literal["leader", "follower", "candidate", "learner", "recovering", "stopped"]
 
 _MAX_RETRY_FACTOR = 32
-
-
-class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
-    role: Role
-    term: int = 0
-    leader: str | None = None
-    voters: tuple[str, ...] = ()
-    learners: tuple[str, ...] = ()
-    is_membership_committed: bool = False
-    commit_index: int = 0
-    applied_index: int = 0
-    last_index: int = 0
-    # The peers whose poll answers or log a recovering replica still needs.
-    waiting_for: tuple[str, ...] = ()
-    error: str | None = None
 
 
 class ReplicaSupervisor:

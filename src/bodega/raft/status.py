@@ -1,0 +1,22 @@
+"""What a replica reports about itself."""
+
+from typing import Literal, TypeAlias
+
+import msgspec
+
+Role: TypeAlias = Literal["leader", "follower", "candidate", "learner", "recovering", "stopped"]
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
+    role: Role
+    term: int = 0
+    leader: str | None = None
+    voters: tuple[str, ...] = ()
+    learners: tuple[str, ...] = ()
+    is_membership_committed: bool = False
+    commit_index: int = 0
+    applied_index: int = 0
+    last_index: int = 0
+    # The peers whose poll answers or log a recovering replica still needs.
+    waiting_for: tuple[str, ...] = ()
+    error: str | None = None
