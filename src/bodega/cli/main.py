@@ -16,6 +16,7 @@ _COMMANDS = {
     "status": "bodega.cli.status:show_status",
     "member": "bodega.cli.member:manage_members",
     "key": "bodega.cli.key:manage_keys",
+    "node": "bodega.cli.node:manage_nodes",
     "model": "bodega.cli.model:manage_models",
     "bench": "bodega.cli.bench:run_benchmark",
     "train": "bodega.cli.train:train_records",

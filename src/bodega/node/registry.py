@@ -9,10 +9,17 @@ import msgspec
 
 from bodega.ledger import service as ledger_service
 from bodega.node.admission import Admission, AdmissionSettings
+from bodega.node.healing import Healer, HealingSettings
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.identity import Peer
-from bodega.protocol.process_messages import DeliverRaftPayload, GetStateDigest, GroupStatus, StateDigest
+from bodega.protocol.process_messages import (
+    DeliverRaftPayload,
+    ForceRecovery,
+    GetStateDigest,
+    GroupStatus,
+    StateDigest,
+)
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
 from bodega.raft.host import ReplicaHost
@@ -41,6 +48,11 @@ class RegistryService:
                 name, DeliverRaftPayload(payload)
             ),
         )
+        self._healer = Healer(
+            context.router,
+            context.config.get_settings("healing", HealingSettings),
+            lambda: self.host.get_leader(LEDGER_GROUP) == context.process_name,
+        )
 
     def get_handlers(self) -> Handlers:
         shard_handler: Handler = functools.partial(self._admission.run_request, handler=self._call_group)
@@ -48,6 +60,7 @@ class RegistryService:
             **dict.fromkeys(ledger_service.REQUEST_TYPES, self._call_group),
             **dict.fromkeys(shard_service.REQUEST_TYPES, shard_handler),
             GetStateDigest: self._compute_state_digest,
+            ForceRecovery: self._force_recovery,
         }
 
     def get_notification_handlers(self) -> NotificationHandlers:
@@ -72,6 +85,7 @@ class RegistryService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_topology())
             tasks.create_task(self.host.run())
+            tasks.create_task(self._healer.run())
 
     async def _follow_topology(self) -> None:
         router = self._context.router
@@ -114,3 +128,6 @@ class RegistryService:
         except CorruptionError as error:
             self.host.report_corruption(request.group, error)
             raise
+
+    async def _force_recovery(self, peer: Peer, request: ForceRecovery) -> None:
+        self.host.force_recovery(request.group, request.ignored_peers)

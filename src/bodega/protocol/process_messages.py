@@ -47,3 +47,11 @@ class GetStateDigest(Request[StateDigest]):
 
     roles = OPERATORS
     group: str
+
+
+class ForceRecovery(Request[None]):
+    """Let a restarted replica vote without hearing from `ignored_peers`. It may lose committed entries."""
+
+    roles = OPERATORS
+    group: str
+    ignored_peers: list[str]

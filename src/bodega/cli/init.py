@@ -1,0 +1,90 @@
+"""`bodega init`."""
+
+from pathlib import Path
+from typing import Any
+
+import click
+
+from bodega.cli.options import PATH, print_progress
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.machines import MachinesFile
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Aggregation, TagScheme
+from bodega.runtime.config_file import read_config_file
+
+
+@click.command("init")
+@click.argument("directory", metavar="DIR", type=PATH)
+@click.option("--nodes", "node_count", type=int, help="Server nodes on this host.  [default: 3]")
+@click.option(
+    "--shards", "shard_count", type=int, help="Fixed for the run.  [default: one per registry process]"
+)
+@click.option(
+    "--registry-processes",
+    "registry_process_count",
+    type=int,
+    help="Per server node.  [default: 2, or 1 with under 4 cores]",
+)
+@click.option("--key-processes", "key_process_count", type=int, help="Per key node.  [default: cores / 6]")
+@click.option(
+    "--machines",
+    "machines_path",
+    type=PATH,
+    metavar="FILE",
+    help="A TOML file of machines and settings, instead of nodes on this host.",
+)
+@click.option(
+    "--tag-scheme",
+    type=click.Choice([scheme.value for scheme in TagScheme]),
+    help=f"[default: {TagScheme.RISTRETTO255}]",
+)
+@click.option(
+    "--tag-key", "tag_key_path", type=PATH, metavar="FILE", help="Reuse the key from `bodega key export`."
+)
+@click.option(
+    "--tag-manifest",
+    "tag_manifest_path",
+    type=PATH,
+    metavar="FILE",
+    help="From `bodega key manifest`, where a separate operator holds the key.",
+)
+@click.option("--lease-seconds", type=float, default=ClusterOptions.lease_seconds, show_default=True)
+@click.option(
+    "--progress-timeout-seconds",
+    type=float,
+    default=ClusterOptions.progress_timeout_seconds,
+    show_default=True,
+    help="A client that holds claims this long without progress gets no more renewals.",
+)
+@click.option(
+    "--model",
+    "model_path",
+    type=PATH,
+    metavar="FILE",
+    help="The initial model, as safetensors.  [default: the fake trainer's]",
+)
+@click.option(
+    "--aggregation",
+    type=click.Choice([aggregation.value for aggregation in Aggregation]),
+    help="[default: mean with --model, else sum]",
+)
+def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) -> None:
+    """Write a cluster's configuration and keys into an empty directory."""
+    arguments = {name: value for name, value in arguments.items() if value is not None}
+    if machines_path is not None:
+        if arguments.keys() & {"node_count", "registry_process_count", "key_process_count"}:
+            raise InputError("--machines replaces --nodes, --registry-processes and --key-processes")
+        machines_file = read_config_file(machines_path, MachinesFile)
+        arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
+    cluster = initialize_cluster(directory, ClusterOptions(**arguments))
+    plan = cluster.read_config().plan
+    print_progress(
+        f"Created {cluster.path}: {len(plan.topology.processes)} processes, {plan.manifest.shard_count} "
+        f"shards, {plan.manifest.tags.scheme} tags, {plan.manifest.aggregation} aggregation."
+    )
+    if "tag_manifest_path" in arguments:
+        print_progress("The key's operator must run `bodega key install` on each key service node.")
+    if cluster.list_local_processes():
+        print_progress(f"Next: bodega up {directory} --detach")
+    else:
+        print_progress(f"Next: move each of {directory}/nodes/* to its machine and run `bodega serve` on it.")

@@ -1,0 +1,62 @@
+"""`bodega up`, `down` and `serve`."""
+
+import asyncio
+from pathlib import Path
+
+import click
+
+from bodega.cli.options import PATH, cluster_argument, enable_progress_log, print_progress
+from bodega.cluster import launcher
+from bodega.cluster.directory import ClusterDirectory
+from bodega.node.supervisor import Supervisor
+from bodega.protocol.errors import InputError
+
+
+@click.command("up")
+@cluster_argument
+@click.option(
+    "--detach", is_flag=True, help="Return once the cluster serves, and restart nothing afterwards."
+)
+@click.option(
+    "--timeout-seconds",
+    type=click.FloatRange(min=0),
+    default=launcher.SERVING_TIMEOUT_SECONDS,
+    show_default=True,
+    help="How long --detach waits.",
+)
+def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: float) -> None:
+    """Start every local process that is not running.
+
+    Without --detach, stay in the foreground and restart processes that exit.
+    """
+    if not cluster.list_local_processes():
+        raise InputError(
+            f"no node of {cluster.path} has a loopback address; copy each directory under nodes/ to its "
+            "machine and run `bodega serve` there"
+        )
+    enable_progress_log()
+    if detach:
+        print_progress("Starting the cluster...")
+        asyncio.run(launcher.launch_cluster(cluster, timeout_seconds))
+        print_progress(f"The cluster serves. Stop it with: bodega down {cluster.path}")
+    else:
+        asyncio.run(launcher.supervise_cluster(cluster))
+
+
+@click.command("down")
+@cluster_argument
+def stop_cluster(cluster: ClusterDirectory) -> None:
+    """Stop every local process. The data stays."""
+    launcher.stop_cluster(cluster)
+    print_progress("No process of this directory is running.")
+
+
+@click.command("serve")
+@click.argument("node_directory", metavar="NODE_DIR", type=PATH)
+def serve_node(node_directory: Path) -> None:
+    """Run one machine's share of the cluster, restarting processes that exit.
+
+    SIGTERM hands over leadership and stops; SIGHUP reloads the certificate.
+    """
+    enable_progress_log()
+    asyncio.run(Supervisor([node_directory]).run())

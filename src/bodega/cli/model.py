@@ -1,0 +1,31 @@
+"""`bodega model`."""
+
+import asyncio
+from pathlib import Path
+
+import click
+
+from bodega.cli.options import cluster_argument, output_option, print_progress
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.model import fetch_model_file
+from bodega.protocol.errors import InputError
+from bodega.runtime.disk import Disk
+
+
+@click.group("model")
+def manage_models() -> None:
+    """Read the trained model."""
+
+
+@manage_models.command("export")
+@cluster_argument
+@output_option
+def export_model(cluster: ClusterDirectory, output_path: Path) -> None:
+    """Write the newest model version as safetensors, after a short wait for accepted updates."""
+    if output_path.is_dir() or not output_path.parent.is_dir():
+        raise InputError(f"--output {output_path} must name a file in an existing directory")
+    model, data = asyncio.run(fetch_model_file(cluster))
+    Disk().replace_file(output_path, data)
+    print_progress(
+        f"Wrote version {model.version}, with {model.last_update_number} updates, to {output_path}."
+    )

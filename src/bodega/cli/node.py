@@ -1,0 +1,133 @@
+"""`bodega node`."""
+
+import asyncio
+from pathlib import Path
+
+import click
+
+from bodega.cli.options import PATH, cluster_argument, print_progress
+from bodega.cluster import nodes, recovery, renewal
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT
+from bodega.cluster.launcher import launch_cluster
+from bodega.cluster.machines import MachinesFile
+from bodega.protocol.errors import InputError
+from bodega.protocol.topology import ProcessInfo
+from bodega.runtime.config_file import read_config_file
+
+_timeout_option = click.option(
+    "--timeout-seconds",
+    type=click.FloatRange(min=0),
+    default=24 * 3600.0,
+    help="Stop waiting after this long; the data goes on moving.  [default: a day]",
+)
+
+
+@click.group("node")
+def manage_nodes() -> None:
+    """Change the machines of a running cluster."""
+
+
+@manage_nodes.command("add")
+@cluster_argument
+@click.option(
+    "--count",
+    "node_count",
+    type=click.IntRange(1, MAX_LOCAL_NODE_COUNT),
+    help="Server nodes to add on this host.  [default: 1]",
+)
+@click.option("--machines", "machines_path", type=PATH, metavar="FILE", help="A TOML file of new machines.")
+@_timeout_option
+def add_nodes(
+    cluster: ClusterDirectory, node_count: int | None, machines_path: Path | None, timeout_seconds: float
+) -> None:
+    """Add nodes. Replicas and leaders move to them once they run."""
+    if machines_path is None:
+        machines = nodes.plan_local_machines(cluster, node_count or 1)
+    else:
+        machines_file = read_config_file(machines_path, MachinesFile)
+        if node_count or machines_file.settings or not machines_file.machines:
+            raise InputError(f"{machines_path} must list machines and no settings, and replaces --count")
+        machines = machines_file.machines
+    asyncio.run(_start_nodes(cluster, asyncio.run(nodes.add_nodes(cluster, machines)), timeout_seconds))
+
+
+@manage_nodes.command("remove")
+@cluster_argument
+@click.argument("node_names", metavar="NODE...", nargs=-1, required=True)
+@_timeout_option
+def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout_seconds: float) -> None:
+    """Move the data off nodes, running or dead, and take them out. Safe to interrupt and repeat."""
+    print_progress("Moving data off the nodes...")
+    asyncio.run(nodes.remove_nodes(cluster, node_names, timeout_seconds))
+    print_progress(f"Removed {', '.join(node_names)}. Stop `bodega serve` there, and erase the directories.")
+
+
+@manage_nodes.command("replace")
+@cluster_argument
+@click.argument("node")
+@_timeout_option
+def replace_node(cluster: ClusterDirectory, node: str, timeout_seconds: float) -> None:
+    """Give a destroyed node an empty directory, with the same name and address.
+
+    It copies its data from its peers. For another address, use `node add`, then `node remove`.
+    """
+    asyncio.run(_start_nodes(cluster, asyncio.run(nodes.replace_node(cluster, node)), timeout_seconds))
+
+
+@manage_nodes.command("force-recovery")
+@cluster_argument
+@click.option("--group", "groups", multiple=True, help="Such as shard-3.  [default: each waiting group]")
+@click.option("--accept-data-loss", is_flag=True, help="Do it. Without this, only print what would be done.")
+def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_data_loss: bool) -> None:
+    """Let restarted replicas vote without having heard from a dead peer. A last resort.
+
+    If a restarted replica's disk is old or empty, whatever only it and the dead peer had acknowledged
+    is lost: a record may be trained twice, or an accepted update may vanish. If the dead peer is in
+    fact running, the group may get two leaders. If every restarted replica has kept its disk, nothing
+    is lost.
+    """
+    replicas = asyncio.run(recovery.plan_forced_recovery(cluster, groups))
+    if not replicas:
+        raise click.ClickException("no replica of a leaderless group is waiting for a dead peer")
+    for process_name, request in replicas:
+        print_progress(f"{request.group} on {process_name} waits for {', '.join(request.ignored_peers)}")
+    if not accept_data_loss:
+        print_progress("\n" + click.get_current_context().get_help())
+        raise InputError("nothing was changed; repeat with --accept-data-loss to take that risk")
+    asyncio.run(recovery.force_recovery(cluster, replicas))
+    print_progress("They vote again. Run `bodega audit` once the cluster serves.")
+
+
+@manage_nodes.command("renew")
+@cluster_argument
+def renew_certificates(cluster: ClusterDirectory) -> None:
+    """Issue new certificates to the operator and every node, without downtime."""
+    for path in renewal.renew_certificates(cluster):
+        print_progress(f"Run `bodega node install-certificate` on {path.stem} with {path}")
+    print_progress("Renewed the certificates of the operator and of the nodes on this host.")
+
+
+@manage_nodes.command("install-certificate")
+@click.argument("certificate_path", metavar="FILE", type=PATH)
+@click.argument("node_directory", metavar="NODE_DIR", type=PATH)
+def install_certificate(certificate_path: Path, node_directory: Path) -> None:
+    """Install a file from `node renew`. Running processes use it for new connections."""
+    renewal.install_certificate(certificate_path, node_directory)
+    print_progress(f"Installed the certificate in {node_directory}.")
+
+
+async def _start_nodes(
+    cluster: ClusterDirectory, processes: list[ProcessInfo], timeout_seconds: float
+) -> None:
+    local_processes = [process for process in processes if cluster.is_local(process)]
+    for node in dict.fromkeys(process.node for process in processes if process not in local_processes):
+        print_progress(
+            f"Move {cluster.get_node_directory(node)} to its machine and run `bodega serve` on it."
+        )
+    if local_processes:
+        local_nodes = list(dict.fromkeys(process.node for process in local_processes))
+        print_progress(f"Starting {', '.join(local_nodes)} and copying data...")
+        await launch_cluster(cluster, timeout_seconds, local_nodes)
+        await nodes.wait_until_placed(cluster, [process.name for process in local_processes], timeout_seconds)
+        print_progress("Done.")

@@ -1,0 +1,31 @@
+"""Arguments and output that the operator's commands share."""
+
+import logging
+from pathlib import Path
+
+import click
+import msgspec
+
+from bodega.cluster.directory import ClusterDirectory
+
+PATH = click.Path(path_type=Path)
+
+cluster_argument = click.argument(
+    "cluster", metavar="DIR", type=PATH, callback=lambda context, parameter, path: ClusterDirectory(path)
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON value.")
+output_option = click.option(
+    "--output", "output_path", required=True, type=PATH, metavar="FILE", help="The file to write."
+)
+
+
+def print_json(value: object) -> None:
+    click.echo(msgspec.json.format(msgspec.json.encode(value)))
+
+
+def print_progress(message: str) -> None:
+    click.echo(message, err=True)
+
+
+def enable_progress_log() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")

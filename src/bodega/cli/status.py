@@ -1,0 +1,51 @@
+"""`bodega status`."""
+
+import asyncio
+
+import click
+
+from bodega.cli.options import cluster_argument, json_option, print_json
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.status import ClusterStatus, ProcessReport, fetch_status
+
+
+@click.command("status")
+@cluster_argument
+@json_option
+def show_status(cluster: ClusterDirectory, as_json: bool) -> None:
+    """Print health and progress. Exits with 0 even if the cluster is down."""
+    status = asyncio.run(fetch_status(cluster))
+    if as_json:
+        print_json(status)
+    else:
+        click.echo(_format_status(status))
+
+
+def _format_status(status: ClusterStatus) -> str:
+    state = (
+        "healthy" if status.is_healthy else "serving, with problems" if status.is_serving else "not serving"
+    )
+    counts = {
+        "Done tags": status.done_tag_count,
+        "Accepted updates": status.accepted_update_count,
+        "Aggregated updates": status.aggregated_update_count,
+        "Model version": status.model_version,
+        "Open sessions": status.session_count,
+        "Timed-out sessions": status.timed_out_session_count,
+    }
+    lines = [f"Run {status.run_id}: {state}", ""]
+    lines += [f"{label:<20}{'unknown' if count is None else f'{count:,}'}" for label, count in counts.items()]
+    rows = [("PROCESS", "ADDRESS", "PID", "STATE", "LEADS"), *map(_format_process, status.processes)]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    lines += ["", *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)]
+    for problem in status.problems:
+        lines += ["", f"! {problem.description}", f"  {problem.action}"]
+    return "\n".join(lines)
+
+
+def _format_process(process: ProcessReport) -> tuple[str, str, str, str, str]:
+    if process.is_responding:
+        state = "ready" if process.is_ready else "catching up"
+    else:
+        state = "not responding" if process.pid else "down"
+    return process.name, process.address, str(process.pid or "-"), state, " ".join(process.leader_of)

@@ -1,0 +1,192 @@
+"""Turns a survey into what is wrong and what the operator should do about it."""
+
+import datetime
+from collections.abc import Collection, Iterator
+
+import msgspec
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.renewal import read_expiry_time
+from bodega.node.survey import Survey
+from bodega.protocol.errors import AccessDeniedError
+from bodega.protocol.ledger_messages import LedgerSummary
+from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
+
+_LOW_DISK_BYTES = 2**30
+_RENEWAL_NOTICE = datetime.timedelta(days=60)
+_MAX_LISTED_NAME_COUNT = 8
+_ROLE_OUTAGES = {
+    ProcessRole.AGGREGATOR: "No aggregator responds, so accepted updates wait in the stores.",
+    ProcessRole.KEY_SERVICE: "No key service responds, so members cannot tag records.",
+}
+
+
+class Problem(msgspec.Struct):
+    description: str
+    action: str
+
+
+class Diagnosis:
+    def __init__(
+        self, cluster: ClusterDirectory, topology: Topology, survey: Survey, running_names: Collection[str]
+    ) -> None:
+        self._cluster = cluster
+        self._topology = topology
+        self._survey = survey
+        self._running_names = running_names
+
+    def list_problems(self, summary: LedgerSummary | None, control: ControlState | None) -> list[Problem]:
+        if not self._survey.statuses:
+            return [*self._check_processes(), *self._check_certificate()]
+        return [
+            *self._check_groups(),
+            *self._check_roles(),
+            *self._check_processes(),
+            *self._check_ledger(summary, control),
+            *self._check_moves(),
+            *self._check_disks(),
+            *self._check_certificate(),
+        ]
+
+    def _check_processes(self) -> Iterator[Problem]:
+        names_by_cause: dict[tuple[str, str], list[str]] = {}
+        for name, process in self._topology.processes.items():
+            if name not in self._survey.statuses:
+                names_by_cause.setdefault(self._explain_silence(process), []).append(name)
+        for (cause, action), names in names_by_cause.items():
+            yield Problem(f"{cause}: {_format_names(names)}.", action)
+
+    def _explain_silence(self, process: ProcessInfo) -> tuple[str, str]:
+        path = self._cluster.path
+        if self._cluster.is_local(process) and process.name not in self._running_names:
+            return "Not running", f"Run `bodega up {path} --detach`; logs are in {path}/nodes/*/logs."
+        if isinstance(self._survey.errors.get(process.name), AccessDeniedError):
+            return (
+                "Failing authentication (an expired certificate, or another cluster on the port)",
+                f"Check what listens there; `bodega node renew {path}` issues new certificates.",
+            )
+        if self._cluster.is_local(process):
+            return (
+                "Running but not responding (starting, paused or overloaded)",
+                f"If it lasts, read the log, then kill the process and run `bodega up {path} --detach`.",
+            )
+        return (
+            f"Unreachable on {process.node}",
+            "Check the machine, the network and `bodega serve`. If its disk is lost, run "
+            f"`bodega node replace {path} {process.node}`.",
+        )
+
+    def _check_groups(self) -> Iterator[Problem]:
+        blocked, electing, recovering = [], [], []
+        missing_names: dict[str, None] = {}
+        for group, voters in self._topology.replicas.items():
+            silent = [n for n in self._topology.get_group_hosts(group) if n not in self._survey.statuses]
+            if self._survey.find_leader(group) is not None:
+                recovering += [
+                    f"{group} on {name}"
+                    for name in voters
+                    if name not in silent and not self._survey.is_caught_up(group, name)
+                ]
+            elif silent and self._is_quorum_missing(group):
+                blocked.append(group)
+                missing_names |= dict.fromkeys(silent)
+            else:
+                electing.append(group)
+        if blocked:
+            yield Problem(
+                f"No leader for {_format_names(blocked)}: waiting for {_format_names(list(missing_names))}. "
+                "A restarted replica does not vote until it has heard from enough of its peers.",
+                "Bring those processes back, with an empty disk if need be (`bodega node replace`). As a "
+                "last resort, see `bodega node force-recovery --help`.",
+            )
+        if electing:
+            yield Problem(
+                f"No leader for {_format_names(electing)} at the moment.",
+                "An election takes seconds. If it lasts, check the logs and the network between nodes.",
+            )
+        if recovering:
+            yield Problem(
+                f"Catching up, and not yet voting: {_format_names(recovering)}.",
+                "Wait before you restart another node.",
+            )
+        for group in self._topology.replicas:
+            for replica in self._survey.get_replicas(group):
+                if replica.status.error:
+                    yield Problem(
+                        f"{group} on {replica.process_name} reports: {replica.status.error}",
+                        "Damaged data is repaired from the peers. For any other cause, read the log.",
+                    )
+
+    def _is_quorum_missing(self, group: str) -> bool:
+        voters = self._topology.replicas[group]
+        return sum(self._survey.is_caught_up(group, name) for name in voters) <= len(voters) // 2
+
+    def _check_roles(self) -> Iterator[Problem]:
+        for role, description in _ROLE_OUTAGES.items():
+            names = self._topology.get_process_names(role)
+            if names and not any(name in self._survey.statuses for name in names):
+                yield Problem(description, "Start one, or add one with `bodega node add`. Nothing is lost.")
+        stores = set(self._topology.get_process_names(ProcessRole.STORE)) - set(
+            self._topology.retiring_stores
+        )
+        if len(stores - self._survey.statuses.keys()) >= min(2, (len(stores) + 1) // 2):
+            yield Problem("Too few stores respond, so uploads of updates wait.", "Bring the stores back.")
+
+    def _check_ledger(self, summary: LedgerSummary | None, control: ControlState | None) -> Iterator[Problem]:
+        if summary is None and self._survey.find_leader(LEDGER_GROUP) is not None:
+            yield Problem(
+                "The ledger's leader did not confirm its state in time; counts may be slightly behind.",
+                "If it lasts, check the load on the ledger's nodes and the network between them.",
+            )
+        if summary is not None and summary.model is None:
+            yield Problem("No model version is published yet.", "If it lasts, read the aggregator's log.")
+        if control is not None:
+            for member in self._cluster.list_members():
+                if member.revoked and member.number not in control.revoked_members:
+                    yield Problem(
+                        f"The ledger does not yet have the revocation of member {member.name!r}.",
+                        "Repeat `bodega member revoke`.",
+                    )
+
+    def _check_moves(self) -> Iterator[Problem]:
+        topology = self._topology
+        if topology.retiring_replicas or topology.retiring_processes:
+            yield Problem(
+                f"Data is moving: {len(topology.retiring_replicas)} groups have replicas to hand over, and "
+                f"{len(topology.retiring_processes)} processes are leaving.",
+                "Keep the old nodes running until this ends.",
+            )
+        if topology.inactive_processes:
+            yield Problem(
+                f"Holding no data until they respond: {_format_names(topology.inactive_processes)}.",
+                "Start them, or take their node out with `bodega node remove`.",
+            )
+
+    def _check_disks(self) -> Iterator[Problem]:
+        free_bytes_by_node = {
+            process.node: self._survey.statuses[name].free_disk_bytes
+            for name, process in self._topology.processes.items()
+            if name in self._survey.statuses
+        }
+        for node, free_bytes in free_bytes_by_node.items():
+            if free_bytes < _LOW_DISK_BYTES:
+                yield Problem(
+                    f"{node} has {free_bytes // 2**20} MiB of disk space left, and will refuse new work.",
+                    "Free or add space, or add a node. Never delete files under data/.",
+                )
+
+    def _check_certificate(self) -> Iterator[Problem]:
+        """The operator's certificate is issued and renewed together with the oldest of the nodes'."""
+        expiry_time = read_expiry_time(self._cluster.read_config().operator_tls)
+        if expiry_time - datetime.datetime.now(datetime.UTC) < _RENEWAL_NOTICE:
+            yield Problem(
+                f"The cluster's certificates expire on {expiry_time:%Y-%m-%d}.",
+                "Run `bodega node renew`, and `bodega member renew` for each member.",
+            )
+
+
+def _format_names(names: list[str]) -> str:
+    omitted_count = len(names) - _MAX_LISTED_NAME_COUNT
+    return ", ".join(names[:_MAX_LISTED_NAME_COUNT]) + (
+        f" and {omitted_count} more" if omitted_count > 0 else ""
+    )

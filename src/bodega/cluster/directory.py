@@ -1,0 +1,208 @@
+"""The operator's directory.
+
+cluster.toml               The plan, the certificate authority and the operator's identity.
+members.toml               Every member that was ever added.
+initial-model.safetensors  For aggregator nodes that are added later.
+nodes/<node>/              One machine's share; see bodega.node.layout.
+"""
+
+import contextlib
+import fcntl
+import os
+import unicodedata
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+import msgspec
+
+from bodega.cluster.machines import Machine, is_loopback_host
+from bodega.cluster.planning import OPERATOR, ClusterPlan, plan_credentials
+from bodega.node import layout
+from bodega.node.supervisor import LocalProcess
+from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
+from bodega.protocol.errors import InputError, QuotaExceededError
+from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.limits import MAX_MEMBER_NUMBER
+from bodega.protocol.topology import ProcessInfo, Topology
+from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
+from bodega.transport.certificates import CertificateAuthority, issue_identity
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime, split_address
+
+MAX_MEMBER_NAME_LENGTH = 256
+
+
+class ClusterConfig(msgspec.Struct, frozen=True):
+    format_version: int
+    plan: ClusterPlan
+    authority: CertificateAuthority
+    operator_tls: TlsIdentity
+    machines: dict[str, Machine]  # Every machine that was ever described, by name.
+
+
+class Member(msgspec.Struct, frozen=True):
+    number: int
+    name: str
+    revoked: bool = False
+
+
+class _MembersFile(msgspec.Struct):
+    format_version: int
+    members: list[Member]
+
+
+class ClusterDirectory:
+    """Holds no absolute path in its files, so it may be moved. Safe for concurrent commands."""
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path).resolve()
+        self.config_path = self.path / "cluster.toml"
+        self._members_path = self.path / "members.toml"
+
+    def read_config(self) -> ClusterConfig:
+        self._check_initialized()
+        return read_config_file(self.config_path, ClusterConfig)
+
+    def read_topology(self) -> Topology:
+        return self.read_config().plan.topology
+
+    def read_operator_credentials(self) -> Credentials:
+        config = self.read_config()
+        return plan_credentials(config.plan, OPERATOR.name, config.operator_tls)
+
+    def save_topology(self, topology: Topology) -> None:
+        """Remember `topology` if it is newer than the stored one."""
+        with self.lock_files():
+            config = self.read_config()
+            if topology.version > config.plan.topology.version:
+                plan = msgspec.structs.replace(config.plan, topology=topology)
+                write_config_file(self.config_path, msgspec.structs.replace(config, plan=plan))
+
+    def save_machines(self, machines: list[Machine]) -> None:
+        with self.lock_files():
+            config = self.read_config()
+            all_machines = config.machines | {machine.name: machine for machine in machines}
+            write_config_file(self.config_path, msgspec.structs.replace(config, machines=all_machines))
+
+    def get_node_directory(self, node: str) -> Path:
+        return self.path / "nodes" / node
+
+    def is_local(self, process: ProcessInfo) -> bool:
+        """Tell whether `process` runs on this host, out of this directory."""
+        host, _ = split_address(process.address)
+        return is_loopback_host(host) and self.get_node_directory(process.node).is_dir()
+
+    def get_local_process(self, process: ProcessInfo) -> LocalProcess:
+        return LocalProcess(self.get_node_directory(process.node), process.name)
+
+    def list_local_processes(self) -> list[ProcessInfo]:
+        return [process for process in self.read_topology().processes.values() if self.is_local(process)]
+
+    def list_node_directories(self) -> list[Path]:
+        """Return every node directory that is present, whether or not its node is local or a member."""
+        self._check_initialized()
+        directories = sorted((self.path / "nodes").glob("*"))
+        return [directory for directory in directories if layout.get_config_path(directory).exists()]
+
+    @contextlib.asynccontextmanager
+    async def connect_as_operator(self) -> AsyncIterator[Router]:
+        """Yield a router, and afterwards remember any newer topology that it has learned."""
+        credentials = self.read_operator_credentials()
+        router = Router(create_runtime(credentials.tls), credentials.topology)
+        try:
+            yield router
+        finally:
+            await router.close()
+            if router.topology.version > credentials.topology.version:
+                self.save_topology(router.topology)
+
+    @contextlib.contextmanager
+    def lock_files(self) -> Iterator[None]:
+        """Exclude other commands from changing cluster.toml and members.toml. Not reentrant."""
+        self._check_initialized()
+        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(descriptor)
+
+    def list_members(self) -> list[Member]:
+        self._check_initialized()
+        return read_config_file(self._members_path, _MembersFile).members
+
+    def list_revoked_numbers(self) -> list[int]:
+        return [member.number for member in self.list_members() if member.revoked]
+
+    def write_members(self, members: list[Member]) -> None:
+        write_config_file(self._members_path, _MembersFile(CONFIG_FORMAT_VERSION, members))
+
+    def add_member(self, name: str, output_path: str | os.PathLike[str]) -> Credentials:
+        """Write a new member's credentials. The name of a revoked member may be used again."""
+        _validate_member_name(name)
+        with self.lock_files():
+            members = self.list_members()
+            existing = _find_member(members, name)
+            if existing is not None and not existing.revoked:
+                raise InputError(
+                    f"member {name!r} already exists; `bodega member renew` gives it new credentials"
+                )
+            if len(members) >= MAX_MEMBER_NUMBER:
+                raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_NUMBER} members")
+            member = Member(len(members) + 1, name)
+            # The number is reserved first, so that no crash lets two members share it.
+            self.write_members([*members, member])
+            try:
+                return self._write_credentials(member, Path(output_path))
+            except InputError:
+                self.write_members(members)
+                raise
+
+    def renew_member(self, name: str, output_path: str | os.PathLike[str]) -> Credentials:
+        """Write credentials with a new certificate for the same member. The old ones stay valid."""
+        member = self._get_member(self.list_members(), name)
+        if member.revoked:
+            raise InputError(f"member {name!r} has been revoked; `bodega member add` admits it again")
+        return self._write_credentials(member, Path(output_path))
+
+    def mark_member_revoked(self, name: str) -> Member:
+        """Record the revocation. bodega.cluster.revocation delivers it to the servers."""
+        with self.lock_files():
+            members = self.list_members()
+            member = msgspec.structs.replace(self._get_member(members, name), revoked=True)
+            members[member.number - 1] = member
+            self.write_members(members)
+        return member
+
+    def _check_initialized(self) -> None:
+        if not self.config_path.exists():
+            raise InputError(
+                f"{self.path} is not a cluster directory: it has no {self.config_path.name}; "
+                "create one with `bodega init`"
+            )
+
+    def _get_member(self, members: list[Member], name: str) -> Member:
+        member = _find_member(members, name)
+        if member is None:
+            raise InputError(f"the cluster in {self.path} has no member {name!r}")
+        return member
+
+    def _write_credentials(self, member: Member, output_path: Path) -> Credentials:
+        config = self.read_config()
+        tls = issue_identity(config.authority, Peer(Role.MEMBER, member.name, member.number))
+        credentials = plan_credentials(config.plan, member.name, tls)
+        create_config_file(output_path, credentials)
+        return credentials
+
+
+def _find_member(members: list[Member], name: str) -> Member | None:
+    normalized_name = unicodedata.normalize("NFC", name)
+    matches = (m for m in reversed(members) if unicodedata.normalize("NFC", m.name) == normalized_name)
+    return next(matches, None)
+
+
+def _validate_member_name(name: str) -> None:
+    if not name.strip() or len(name) > MAX_MEMBER_NAME_LENGTH:
+        raise InputError(f"a member's name must have 1 to {MAX_MEMBER_NAME_LENGTH} characters, not all blank")
+    if any(unicodedata.category(character) in ("Cc", "Cs", "Zl", "Zp") for character in name):
+        raise InputError(f"member name {name!r} has a control character or is not valid Unicode")

@@ -1,0 +1,211 @@
+"""Creates a cluster directory."""
+
+import dataclasses
+import math
+import os
+import secrets
+import shutil
+from pathlib import Path
+from typing import Any
+
+from bodega.client.fake_trainer import create_fake_model
+from bodega.cluster import machines as machine_model
+from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.machines import Machine
+from bodega.cluster.planning import OPERATOR, ClusterPlan, describe_node_peer, plan_node_config, plan_topology
+from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.settings import validate_settings
+from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile, create_manifest_file, generate_key_file
+from bodega.node import layout
+from bodega.protocol.config import CONFIG_FORMAT_VERSION
+from bodega.protocol.errors import InputError
+from bodega.protocol.limits import MAX_UPDATE_BYTES
+from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme, TensorSpec
+from bodega.protocol.tensors import encode_tensors, read_schema, validate_update
+from bodega.protocol.topology import ProcessRole, Topology
+from bodega.raft.storage import bootstrap_replica
+from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.runtime.disk import Disk
+from bodega.transport.certificates import create_authority, issue_identity
+from bodega.transport.service import INITIAL_MODEL_FILE_NAME
+
+MAX_LOCAL_NODE_COUNT = 256
+MAX_SHARD_COUNT = 4096
+
+
+@dataclasses.dataclass(frozen=True)
+class ClusterOptions:
+    node_count: int = 3
+    shard_count: int | None = None  # Default: one per registry process.
+    registry_process_count: int | None = None  # Per node. Default: 2, or 1 with under 4 cores.
+    key_process_count: int | None = None  # Per key node. Default: scaled to the cores.
+    tag_scheme: TagScheme | None = None  # Default: that of the given key or manifest, else ristretto255.
+    lease_seconds: float = 30.0
+    progress_timeout_seconds: float = 3600.0
+    model_path: Path | None = None  # Default: the fake trainer's model.
+    aggregation: Aggregation | None = None  # Default: mean with `model_path`, else sum.
+    settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
+    machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
+    tag_key_path: Path | None = None  # Reuse an earlier run's key.
+    tag_manifest_path: Path | None = None  # A separate operator holds the key.
+
+
+def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOptions) -> ClusterDirectory:
+    """Fill the empty or missing `directory`. A failure leaves it as it was."""
+    cluster = ClusterDirectory(directory)
+    _check_empty(cluster.path)
+    _validate_options(options)
+    tags, tag_key = _choose_tag_key(options)
+    model_data, model_schema = _load_model(options.model_path)
+    is_key_shared = tags.scheme == TagScheme.SHARED_KEY
+    machines = (
+        options.machines if options.machines is not None else _plan_local_machines(options, is_key_shared)
+    )
+    topology = plan_topology(machines, options.shard_count)
+    if is_key_shared == bool(topology.get_process_names(ProcessRole.KEY_SERVICE)):
+        quantifier = "no" if is_key_shared else "a"
+        raise InputError(f"tag scheme {tags.scheme} needs {quantifier} machine with the role key-service")
+    manifest = RunManifest(
+        secrets.token_hex(8),
+        len(topology.replicas) - 1,
+        tags,
+        Aggregation(options.aggregation or (Aggregation.MEAN if options.model_path else Aggregation.SUM)),
+        options.lease_seconds,
+        options.progress_timeout_seconds,
+    )
+    plan = ClusterPlan(
+        manifest,
+        topology,
+        model_schema,
+        receipt_key=secrets.token_bytes(32),
+        fake_trainer_seed=secrets.token_bytes(32),
+        shared_tag_key=tag_key if is_key_shared else b"",
+        settings=options.settings,
+    )
+    authority = create_authority(manifest.run_id)
+    config = ClusterConfig(
+        CONFIG_FORMAT_VERSION,
+        plan,
+        authority,
+        issue_identity(authority, OPERATOR),
+        {machine.name: machine for machine in machines},
+    )
+    validate_settings(plan_node_config(plan, machines[0], config.operator_tls, tag_key))
+    _write_cluster(cluster, config, tag_key, model_data)
+    return cluster
+
+
+def write_node_directory(
+    cluster: ClusterDirectory, config: ClusterConfig, machine: Machine, tag_key: bytes
+) -> None:
+    """Create a node's directory without data. Its replicas will join their groups as learners."""
+    directory = cluster.get_node_directory(machine.name)
+    directory.mkdir(mode=0o700)
+    if ProcessRole.AGGREGATOR in machine.roles:
+        model_data = (cluster.path / INITIAL_MODEL_FILE_NAME).read_bytes()
+        Disk().replace_file(directory / INITIAL_MODEL_FILE_NAME, model_data)
+    tls = issue_identity(config.authority, describe_node_peer(config.plan.topology, machine.name))
+    write_config_file(layout.get_config_path(directory), plan_node_config(config.plan, machine, tls, tag_key))
+    Disk().sync_directory(directory.parent)
+
+
+def _check_empty(path: Path) -> None:
+    if path.exists() and (not path.is_dir() or any(path.iterdir())):
+        raise InputError(f"{path} exists and is not an empty directory; nothing was changed")
+
+
+def _validate_options(options: ClusterOptions) -> None:
+    count_limits = {
+        "node_count": MAX_LOCAL_NODE_COUNT,
+        "shard_count": MAX_SHARD_COUNT,
+        "registry_process_count": machine_model.MAX_PROCESS_COUNT,
+        "key_process_count": machine_model.MAX_PROCESS_COUNT,
+    }
+    for name, limit in count_limits.items():
+        if (count := getattr(options, name)) is not None and not 1 <= count <= limit:
+            raise InputError(f"{name}={count} must be from 1 to {limit}")
+    for name in ("lease_seconds", "progress_timeout_seconds"):
+        if not 0 < (seconds := getattr(options, name)) < math.inf:
+            raise InputError(f"{name}={seconds} must be positive and finite")
+    if options.tag_key_path and options.tag_manifest_path:
+        raise InputError("give either a tag key or a tag manifest, not both")
+
+
+def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
+    if options.tag_manifest_path:
+        tags, tag_key = read_config_file(options.tag_manifest_path, TagManifestFile).tags, b""
+        if tags.scheme == TagScheme.SHARED_KEY:
+            raise InputError(f"tag scheme {tags.scheme} has no key service, so it needs the key itself")
+    else:
+        if options.tag_key_path:
+            key = read_config_file(options.tag_key_path, TagKeyFile)
+        else:
+            key = generate_key_file(TagScheme(options.tag_scheme or TagScheme.RISTRETTO255))
+        tags, tag_key = create_manifest_file(key).tags, key.tag_key
+    if options.tag_scheme not in (None, tags.scheme):
+        path = options.tag_manifest_path or options.tag_key_path
+        raise InputError(f"{path} is for tag scheme {tags.scheme}, not tag_scheme={options.tag_scheme}")
+    return tags, tag_key
+
+
+def _load_model(path: Path | None) -> tuple[bytes, dict[str, TensorSpec]]:
+    try:
+        if path is not None and (byte_count := path.stat().st_size) > MAX_UPDATE_BYTES:
+            raise InputError(f"it has {byte_count} bytes, and an update may have {MAX_UPDATE_BYTES}")
+        data = path.read_bytes() if path else encode_tensors(create_fake_model())
+        schema = read_schema(data)
+        validate_update(schema, data)
+    except (OSError, InputError) as error:
+        raise InputError(f"cannot use {path} as the model: {error}") from error
+    return data, schema
+
+
+def _plan_local_machines(options: ClusterOptions, is_key_shared: bool) -> list[Machine]:
+    machines = machine_model.create_local_machines(
+        options.node_count,
+        options.registry_process_count or machine_model.choose_registry_process_count(),
+        0 if is_key_shared else options.key_process_count or machine_model.choose_key_process_count(),
+    )
+    first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
+    return machine_model.assign_consecutive_ports(machines, first_port)
+
+
+def _write_cluster(
+    cluster: ClusterDirectory, config: ClusterConfig, tag_key: bytes, model_data: bytes
+) -> None:
+    did_exist = cluster.path.exists()
+    nodes_directory = cluster.path / "nodes"
+    try:
+        cluster.path.mkdir(parents=True, exist_ok=True)
+        nodes_directory.mkdir(mode=0o700)  # Fails in the second of two concurrent calls.
+    except OSError as error:
+        raise InputError(f"cannot create {error.filename}: {error.strerror}") from error
+    try:
+        cluster.path.chmod(0o700)
+        Disk().replace_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
+        for machine in config.machines.values():
+            write_node_directory(cluster, config, machine, tag_key)
+        _bootstrap_replicas(cluster, config.plan.topology)
+        cluster.write_members([])
+        write_config_file(cluster.config_path, config)  # Last: it marks the directory as complete.
+        Disk().sync_directory(cluster.path.parent)
+    except BaseException:
+        shutil.rmtree(nodes_directory)
+        for path in cluster.path.iterdir():
+            path.unlink()
+        if not did_exist:
+            cluster.path.rmdir()
+        raise
+
+
+def _bootstrap_replicas(cluster: ClusterDirectory, topology: Topology) -> None:
+    disk = Disk()
+    for group, voters in topology.replicas.items():
+        for name in voters:
+            node_directory = cluster.get_node_directory(topology.processes[name].node)
+            group_directory = layout.get_group_directory(node_directory, name, group)
+            group_directory.parent.mkdir(parents=True, exist_ok=True)
+            bootstrap_replica(disk, group_directory, voters)
+    for path, _, _ in os.walk(cluster.path):
+        os.chmod(path, 0o700)
+        disk.sync_directory(Path(path))

@@ -1,0 +1,145 @@
+"""The operator's description of each machine, and the processes that follow from it."""
+
+import ipaddress
+import os
+from collections import Counter
+from collections.abc import Iterable
+from typing import Annotated, Any
+
+import msgspec
+
+from bodega.protocol.errors import InputError
+from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.transport.tls import split_address
+
+LOOPBACK_HOST = "127.0.0.1"
+SERVER_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
+MAX_PROCESS_COUNT = 128
+
+_DNS_LABEL_PATTERN = r"\A[a-z]([a-z0-9-]{0,61}[a-z0-9])?\Z"
+_HOST_PATTERN = r"\A[A-Za-z0-9_.:-]+\Z"
+_SCALED_ROLES = (ProcessRole.REGISTRY, ProcessRole.KEY_SERVICE)
+
+
+class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, msgspec.Meta(pattern=_DNS_LABEL_PATTERN)]  # The DNS name in its certificate.
+    host: Annotated[str, msgspec.Meta(pattern=_HOST_PATTERN)]
+    zone: str = ""
+    roles: Annotated[tuple[ProcessRole, ...], msgspec.Meta(min_length=1)] = SERVER_ROLES
+    # Of registry or key service processes. A machine has at most one store and one aggregator.
+    process_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 2
+    # Process i listens on base_port + i, and serves HTTP on loopback after the last such port.
+    base_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 7400
+    listen_host: str = ""  # The address to bind, where `host` is not one of the machine's own.
+
+    def list_process_roles(self) -> dict[str, ProcessRole]:
+        """Return each process's name and role."""
+        roles: dict[str, ProcessRole] = {}
+        for role in self.roles:
+            if role in _SCALED_ROLES:
+                noun = role.value.removeprefix("key-")
+                roles |= {f"{self.name}-{noun}-{index + 1}": role for index in range(self.process_count)}
+            else:
+                roles[self.name if self.name == role else f"{self.name}-{role}"] = role
+        return roles
+
+    def count_ports(self) -> int:
+        return 2 * len(self.list_process_roles())
+
+    def describe_processes(self) -> list[ProcessInfo]:
+        roles = self.list_process_roles()
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return [
+            ProcessInfo(
+                name, self.name, role, f"{host}:{port}", f"{LOOPBACK_HOST}:{port + len(roles)}", self.zone
+            )
+            for port, (name, role) in enumerate(roles.items(), self.base_port)
+        ]
+
+
+class MachinesFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    machines: list[Machine]
+    settings: dict[str, dict[str, Any]] = {}
+
+
+def create_local_machines(
+    node_count: int, registry_process_count: int, key_process_count: int
+) -> list[Machine]:
+    """Return a one-host cluster, without key nodes if `key_process_count` is 0. Ports are not assigned."""
+    servers = [
+        Machine(f"server-{number}", LOOPBACK_HOST, process_count=registry_process_count)
+        for number in range(1, node_count + 1)
+    ]
+    key_nodes = [
+        Machine(name, LOOPBACK_HOST, roles=(ProcessRole.KEY_SERVICE,), process_count=key_process_count)
+        for name in ("key-1", "key-2")
+        if key_process_count
+    ]
+    return [*servers, *key_nodes, Machine("aggregator", LOOPBACK_HOST, roles=(ProcessRole.AGGREGATOR,))]
+
+
+def assign_consecutive_ports(machines: list[Machine], first_port: int) -> list[Machine]:
+    assigned = []
+    for machine in machines:
+        assigned.append(msgspec.structs.replace(machine, base_port=first_port))
+        first_port += machine.count_ports()
+    return assigned
+
+
+def choose_registry_process_count() -> int:
+    return 2 if _count_cores() >= 4 else 1
+
+
+def choose_key_process_count() -> int:
+    """Per key node. A record costs the key service about a third of what it costs its client."""
+    return min(max(1, _count_cores() // 6), 16)
+
+
+def validate_machine(machine: Machine) -> None:
+    try:
+        msgspec.convert(msgspec.to_builtins(machine), Machine)
+    except msgspec.ValidationError as error:
+        raise InputError(f"machine {machine.name!r}: {error}") from error
+    if ProcessRole.KEY_SERVICE in machine.roles and len(set(machine.roles)) > 1:
+        raise InputError(f"machine {machine.name} holds the tag key, so key-service must be its only role")
+    if machine.base_port + machine.count_ports() > 65536:
+        raise InputError(
+            f"machine {machine.name} needs {machine.count_ports()} ports from base_port={machine.base_port}"
+        )
+
+
+def validate_processes(processes: list[ProcessInfo]) -> None:
+    """Refuse two processes with one name, or with one port on one host."""
+    _refuse_duplicates("process name", (process.name for process in processes))
+    _refuse_duplicates(
+        "address",
+        (
+            f"{split_address(process.address)[0]}:{split_address(address)[1]}"
+            for process in processes
+            for address in (process.address, process.http_address)
+        ),
+    )
+
+
+def validate_machines(machines: list[Machine]) -> None:
+    for machine in machines:
+        validate_machine(machine)
+    _refuse_duplicates("machine name", (machine.name for machine in machines))
+    validate_processes([process for machine in machines for process in machine.describe_processes()])
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _refuse_duplicates(description: str, values: Iterable[str]) -> None:
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise InputError(f"{description} {value} is used {count} times")
+
+
+def _count_cores() -> int:
+    return len(os.sched_getaffinity(0))

@@ -1,0 +1,69 @@
+"""Reading the newest model version as the operator."""
+
+import asyncio
+import logging
+from typing import Any
+
+import numpy.typing as npt
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.blobs import format_model_blob_name
+from bodega.protocol.errors import NotFoundError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ModelVersion
+from bodega.protocol.tensors import decode_tensors
+from bodega.transport.blobs import download_blob
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+_LEDGER_TIMEOUT_SECONDS = 10.0
+_AGGREGATION_WAIT_SECONDS = 20.0
+
+
+async def fetch_model(cluster: ClusterDirectory) -> dict[str, npt.NDArray[Any]]:
+    return decode_tensors((await fetch_model_file(cluster))[1])
+
+
+async def fetch_model_file(
+    cluster: ClusterDirectory, timeout_seconds: float = 120.0
+) -> tuple[ModelVersion, bytes]:
+    """Return the newest version as safetensors, once it has the updates accepted so far or after a wait."""
+    async with cluster.connect_as_operator() as router:
+        accepted_count = (
+            await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
+        ).accepted_update_count
+        await router.refresh_topology()
+        await router.call_leader(
+            GetModelVersion(accepted_count, _AGGREGATION_WAIT_SECONDS),
+            _AGGREGATION_WAIT_SECONDS + _LEDGER_TIMEOUT_SECONDS,
+        )
+        model, data = await download_newest_model(router, timeout_seconds)
+    if model.last_update_number < accepted_count:
+        logger.warning(
+            "model version %d has only %d of the %d accepted updates; `bodega status` shows why",
+            model.version,
+            model.last_update_number,
+            accepted_count,
+        )
+    return model, data
+
+
+async def download_newest_model(router: Router, timeout_seconds: float) -> tuple[ModelVersion, bytes]:
+    missing_model = None
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            while True:
+                model = await router.call_leader(GetModelVersion(), _LEDGER_TIMEOUT_SECONDS)
+                if model is None:
+                    raise NotFoundError("no model version is published yet; is the aggregator running?")
+                blob_name = format_model_blob_name(model.version, model.digest)
+                try:
+                    return model, await download_blob(router, blob_name, model.digest)
+                except NotFoundError:
+                    if model == missing_model:  # Otherwise a newer version may have replaced it.
+                        raise
+                    missing_model = model
+    except TimeoutError:
+        raise OutcomeUnknownError(
+            f"the stores did not deliver the model within {timeout_seconds:g} s"
+        ) from None

@@ -1,0 +1,171 @@
+"""Adds, removes and replaces nodes of a running cluster. bodega.node.healing moves the data."""
+
+import asyncio
+import contextlib
+import tempfile
+from collections.abc import Callable, Collection
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from bodega.cluster import machines as machine_model
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initialize import write_node_directory
+from bodega.cluster.machines import Machine
+from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.status import survey_cluster
+from bodega.cluster.tag_keys import find_tag_key
+from bodega.node import topology_changes
+from bodega.node.supervisor import list_started_processes, terminate_node_processes
+from bodega.protocol.errors import ConflictError, InputError, NotFoundError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import SetTopology, WatchControlState
+from bodega.protocol.manifest import TagScheme
+from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.transport.router import Router
+
+_LEDGER_TIMEOUT_SECONDS = 15.0
+_MAX_CONFLICT_COUNT = 10
+_POLL_SECONDS = 0.25
+
+
+def plan_local_machines(cluster: ClusterDirectory, node_count: int) -> list[Machine]:
+    """Describe more servers on this host, with as many processes as the last one."""
+    machines = cluster.read_config().machines
+    servers = [machine for machine in machines.values() if ProcessRole.REGISTRY in machine.roles]
+    if not machine_model.is_loopback_host(servers[-1].host):
+        raise InputError("the cluster's servers are on other hosts; describe the new ones with --machines")
+    numbers = range(1, len(machines) + node_count + 1)
+    names = [name for number in numbers if (name := f"server-{number}") not in machines][:node_count]
+    added = [Machine(name, servers[-1].host, process_count=servers[-1].process_count) for name in names]
+    used_ports = {
+        port
+        for machine in machines.values()
+        for port in range(machine.base_port, machine.base_port + machine.count_ports())
+    }
+    first_port = reserve_port_range(sum(machine.count_ports() for machine in added), used_ports)
+    return machine_model.assign_consecutive_ports(added, first_port)
+
+
+async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[ProcessInfo]:
+    """Write the nodes' directories. Their processes get data once they run and respond."""
+    machine_model.validate_machines(machines)
+    processes = [process for machine in machines for process in machine.describe_processes()]
+    is_key_shared = cluster.read_config().plan.manifest.tags.scheme == TagScheme.SHARED_KEY
+    for machine in machines:
+        if is_key_shared and ProcessRole.KEY_SERVICE in machine.roles:
+            raise InputError(f"tag scheme {TagScheme.SHARED_KEY} has no key service, such as {machine.name}")
+        if (directory := cluster.get_node_directory(machine.name)).exists():
+            raise InputError(f"node {machine.name} already has the directory {directory}")
+
+    def add_processes(topology: Topology) -> Topology:
+        existing_nodes = {process.node for process in topology.processes.values()}
+        if names := [machine.name for machine in machines if machine.name in existing_nodes]:
+            raise InputError(f"{names[0]} is already a node; `bodega node replace` gives it a new directory")
+        machine_model.validate_processes([*topology.processes.values(), *processes])
+        cluster.save_machines(machines)  # First, so that `replace_node` can finish an interrupted call.
+        return topology_changes.add_processes(topology, processes)
+
+    await _change_topology(cluster, add_processes)
+    for machine in machines:
+        _write_empty_node(cluster, machine)
+    return processes
+
+
+async def retire_nodes(cluster: ClusterDirectory, nodes: Collection[str]) -> None:
+    """Start moving the nodes' data away. Repeating this for a node that has left changes nothing."""
+    machines = cluster.read_config().machines
+    if unknown_nodes := [node for node in nodes if node not in machines]:
+        raise InputError(f"the cluster in {cluster.path} has no node {unknown_nodes[0]!r}")
+    await _change_topology(cluster, lambda topology: topology_changes.retire_nodes(topology, nodes))
+
+
+async def remove_nodes(cluster: ClusterDirectory, nodes: Collection[str], timeout_seconds: float) -> None:
+    """Move the nodes' data away, then stop those that run here and archive their directories."""
+    await retire_nodes(cluster, nodes)
+    await _wait_for_topology(
+        cluster,
+        lambda topology: all(p.node not in nodes for p in topology.processes.values()),
+        timeout_seconds,
+    )
+    archived = [_archive_node_directory(cluster, node) for node in nodes]
+    terminate_node_processes(filter(None, archived))
+
+
+async def wait_until_placed(
+    cluster: ClusterDirectory, names: Collection[str], timeout_seconds: float
+) -> None:
+    """Wait until the processes `names` are active and no replica is moving."""
+    await _wait_for_topology(
+        cluster,
+        lambda topology: (
+            not topology.retiring_replicas and set(names).isdisjoint(topology.inactive_processes)
+        ),
+        timeout_seconds,
+    )
+
+
+async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo]:
+    """Write an empty directory for a node whose own is lost. This works while groups wait for it."""
+    async with cluster.connect_as_operator() as router:
+        survey = await survey_cluster(router)
+    processes = [process for process in router.topology.processes.values() if process.node == node]
+    if not processes:
+        raise InputError(f"the cluster in {cluster.path} has no node {node!r}")
+    started = list_started_processes(cluster.get_node_directory(node))
+    if any(p.name in survey.statuses for p in processes) or any(p.read_pid() for p in started):
+        raise InputError(f"{node} is still running, and two nodes must never share a name; stop it first")
+    _write_empty_node(cluster, cluster.read_config().machines[node])
+    return processes
+
+
+def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> None:
+    tag_key = b""
+    if ProcessRole.KEY_SERVICE in machine.roles:
+        with contextlib.suppress(NotFoundError):  # Then its operator installs it.
+            tag_key = find_tag_key(cluster).tag_key
+    with cluster.lock_files():
+        _archive_node_directory(cluster, machine.name)
+        write_node_directory(cluster, cluster.read_config(), machine, tag_key)
+
+
+def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None:
+    """No command deletes data: it may be the last copy."""
+    directory = cluster.get_node_directory(node)
+    if not directory.exists():
+        return None
+    archive = cluster.path / "archive"
+    archive.mkdir(mode=0o700, exist_ok=True)
+    return directory.rename(tempfile.mkdtemp(prefix=f"{node}.", dir=archive))
+
+
+async def _fetch_topology(router: Router, timeout_seconds: float | None = None) -> Topology:
+    control = await router.call_leader(WatchControlState(-1), timeout_seconds)
+    if control is not None:
+        router.update_topology(control.topology)
+    return router.topology
+
+
+async def _change_topology(cluster: ClusterDirectory, change: Callable[[Topology], Topology]) -> None:
+    async with cluster.connect_as_operator() as router:
+        for _ in range(_MAX_CONFLICT_COUNT):
+            topology = await _fetch_topology(router, _LEDGER_TIMEOUT_SECONDS)
+            updated = replace(change(topology), version=topology.version + 1)
+            with contextlib.suppress(ConflictError):
+                await router.call_leader(SetTopology(updated), _LEDGER_TIMEOUT_SECONDS)
+                router.update_topology(updated)
+                return
+    raise ConflictError(f"the topology changed {_MAX_CONFLICT_COUNT} times meanwhile; try again")
+
+
+async def _wait_for_topology(
+    cluster: ClusterDirectory, is_reached: Callable[[Topology], bool], timeout_seconds: float
+) -> None:
+    async with cluster.connect_as_operator() as router:
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                while not is_reached(await _fetch_topology(router)):
+                    await asyncio.sleep(_POLL_SECONDS)
+        except TimeoutError:
+            raise OutcomeUnknownError(
+                f"data is still moving after {timeout_seconds:g} s, and will go on; see `bodega status`"
+            ) from None

@@ -1,0 +1,80 @@
+"""Builds a cluster's topology and each party's configuration. No I/O, so the simulator uses it too."""
+
+from typing import Any
+
+import msgspec
+
+from bodega.cluster.machines import Machine, validate_machines
+from bodega.node.placement import place_replicas
+from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfig
+from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology, format_shard_group
+
+OPERATOR = Peer(Role.OPERATOR, "operator")
+
+
+class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the operator knows about a run. Each node and member gets only its own part."""
+
+    manifest: RunManifest
+    topology: Topology  # The newest that the operator has seen; the ledger's is authoritative.
+    model_schema: dict[str, TensorSpec]
+    receipt_key: bytes
+    fake_trainer_seed: bytes
+    shared_tag_key: bytes = b""  # Only with the shared-key scheme.
+    settings: dict[str, dict[str, Any]] = {}
+
+    def __repr__(self) -> str:
+        return f"ClusterPlan(run_id={self.manifest.run_id!r})"
+
+
+def plan_topology(machines: list[Machine], shard_count: int | None = None) -> Topology:
+    """Place `shard_count` shards, by default one per registry process, and the ledger."""
+    validate_machines(machines)
+    processes = [process for machine in machines for process in machine.describe_processes()]
+    for role in (ProcessRole.REGISTRY, ProcessRole.STORE, ProcessRole.AGGREGATOR):
+        if not any(process.role == role for process in processes):
+            raise InputError(f"no machine has the role {role}")
+    registries = [process for process in processes if process.role == ProcessRole.REGISTRY]
+    groups = [LEDGER_GROUP, *map(format_shard_group, range(shard_count or len(registries)))]
+    replicas = place_replicas({group: [] for group in groups}, registries)
+    return Topology(1, {process.name: process for process in processes}, replicas)
+
+
+def describe_node_peer(topology: Topology, node: str) -> Peer:
+    is_key_node = any(
+        process.node == node and process.role == ProcessRole.KEY_SERVICE
+        for process in topology.processes.values()
+    )
+    return Peer(Role.KEY_SERVICE if is_key_node else Role.NODE, node)
+
+
+def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_key: bytes) -> NodeConfig:
+    """Give `machine` only the secrets that its roles need."""
+    roles = set(machine.roles)
+    return NodeConfig(
+        CONFIG_FORMAT_VERSION,
+        machine.name,
+        plan.manifest,
+        plan.topology,
+        tls,
+        model_schema={} if ProcessRole.KEY_SERVICE in roles else plan.model_schema,
+        receipt_key=plan.receipt_key if roles & {ProcessRole.REGISTRY, ProcessRole.STORE} else b"",
+        tag_key=tag_key if ProcessRole.KEY_SERVICE in roles else b"",
+        listen_host=machine.listen_host,
+        settings=plan.settings,
+    )
+
+
+def plan_credentials(plan: ClusterPlan, name: str, tls: TlsIdentity) -> Credentials:
+    return Credentials(
+        CONFIG_FORMAT_VERSION,
+        name,
+        plan.manifest,
+        plan.topology,
+        tls,
+        plan.fake_trainer_seed,
+        plan.shared_tag_key,
+    )

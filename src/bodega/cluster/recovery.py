@@ -1,0 +1,32 @@
+"""The operator's override for a group that waits on a dead replica. docs/operator-guide.md has the risk."""
+
+from collections.abc import Collection
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.status import survey_cluster
+from bodega.protocol.errors import InputError
+from bodega.protocol.process_messages import ForceRecovery
+from bodega.transport.router import CALL_TIMEOUT_SECONDS
+
+
+async def plan_forced_recovery(
+    cluster: ClusterDirectory, groups: Collection[str]
+) -> list[tuple[str, ForceRecovery]]:
+    """Return a request for each replica of a leaderless group, by default any, that waits for a dead peer."""
+    async with cluster.connect_as_operator() as router:
+        survey = await survey_cluster(router, CALL_TIMEOUT_SECONDS)
+    if unknown_groups := [group for group in groups if group not in router.topology.replicas]:
+        raise InputError(f"the cluster has no group {unknown_groups[0]!r}")
+    requests = []
+    for group in groups or router.topology.replicas:
+        if survey.find_leader(group) is None:
+            for replica in survey.get_replicas(group):
+                if dead_peers := [name for name in replica.status.waiting_for if name not in survey.statuses]:
+                    requests.append((replica.process_name, ForceRecovery(group, dead_peers)))
+    return requests
+
+
+async def force_recovery(cluster: ClusterDirectory, requests: list[tuple[str, ForceRecovery]]) -> None:
+    async with cluster.connect_as_operator() as router:
+        for process_name, request in requests:
+            await router.call_process(process_name, request)

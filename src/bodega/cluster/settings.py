@@ -1,0 +1,28 @@
+"""Checks `[settings.*]` before any process starts with them."""
+
+import pkgutil
+
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import InputError
+
+# Imported by name, because some of these modules load Numba.
+_SETTINGS_TYPES = {
+    "admission": "bodega.node.admission:AdmissionSettings",
+    "aggregator": "bodega.aggregation.settings:AggregatorSettings",
+    "healing": "bodega.node.healing:HealingSettings",
+    "index": "bodega.index.manifest:IndexSettings",
+    "key_service": "bodega.tagging.key_service:KeyServiceSettings",
+    "ledger": "bodega.ledger.settings:LedgerSettings",
+    "raft": "bodega.raft.settings:RaftSettings",
+    "shard": "bodega.shard.settings:ShardSettings",
+    "store": "bodega.aggregation.settings:StoreSettings",
+}
+
+
+def validate_settings(config: NodeConfig) -> None:
+    for section in config.settings:
+        if section not in _SETTINGS_TYPES:
+            raise InputError(
+                f"[settings.{section}] is unknown; the sections are {', '.join(_SETTINGS_TYPES)}"
+            )
+        config.get_settings(section, pkgutil.resolve_name(_SETTINGS_TYPES[section]))

@@ -1,0 +1,181 @@
+"""The state of a cluster as far as its processes tell within a short timeout."""
+
+import asyncio
+import contextlib
+
+import msgspec
+
+from bodega.cluster.diagnosis import Diagnosis, Problem
+from bodega.cluster.directory import ClusterDirectory
+from bodega.node import layout
+from bodega.node.survey import Survey
+from bodega.protocol.errors import RetryableError
+from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary, WatchControlState
+from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
+from bodega.transport.router import Router
+
+_SURVEY_TIMEOUT_SECONDS = 1.5
+_FOLLOW_UP_TIMEOUT_SECONDS = 0.7
+_SETTLE_ATTEMPT_COUNT = 3
+_SETTLE_DELAY_SECONDS = 0.1
+
+
+class ProcessReport(msgspec.Struct):
+    name: str
+    node: str
+    role: ProcessRole
+    pid: int | None  # None unless it runs on this host, perhaps paused, or answers from another.
+    address: str
+    http_address: str
+    data_directory: str  # On another host, relative to the node's directory.
+    is_responding: bool
+    is_ready: bool  # It responds, and none of its replicas is recovering.
+    cpu_seconds: float | None
+    leader_of: list[str]
+
+
+class GroupReport(msgspec.Struct):
+    name: str
+    leader: str | None
+    replicas: list[str]
+    retiring_replicas: list[str]
+    applied_indexes: dict[str, int]  # Of the replicas that answered.
+
+
+class ClusterStatus(msgspec.Struct):
+    """A count is None if no replica that knows it has answered."""
+
+    run_id: str
+    is_serving: bool  # Every group has a leader, and a model version exists.
+    is_healthy: bool  # There is no problem.
+    done_tag_count: int | None
+    accepted_update_count: int | None
+    accepted_record_count: int | None
+    aggregated_update_count: int | None
+    model_version: int | None
+    session_count: int | None
+    timed_out_session_count: int | None
+    topology_version: int
+    problems: list[Problem]
+    processes: list[ProcessReport]
+    groups: list[GroupReport]
+
+
+async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
+    async with cluster.connect_as_operator() as router:
+        survey = await survey_cluster(router)
+        summary, control = await _ask_ledger(router, survey)
+        # The shards save an accepted update a moment after the ledger.
+        for _ in range(_SETTLE_ATTEMPT_COUNT):
+            done_count = _count_done_tags(router.topology, survey)
+            if survey.errors or summary is None or done_count == summary.accepted_record_count:
+                break
+            await asyncio.sleep(_SETTLE_DELAY_SECONDS)
+            survey = await survey_cluster(router)
+            summary, control = await _ask_ledger(router, survey)
+    return _build_status(cluster, router.topology, survey, summary, control)
+
+
+async def survey_cluster(router: Router, timeout_seconds: float = _SURVEY_TIMEOUT_SECONDS) -> Survey:
+    """Ask every process for its status, and bring the router's topology up to date."""
+    survey = Survey()
+    await survey.ask_processes(router, router.topology.processes, timeout_seconds)
+    versions = {name: status.topology_version for name, status in survey.statuses.items()}
+    newest = max(versions, key=versions.__getitem__, default=None)
+    if newest is not None and versions[newest] > router.topology.version:
+        with contextlib.suppress(RetryableError):
+            router.update_topology(await router.call_process(newest, GetTopology(), timeout_seconds))
+        asked = survey.statuses.keys() | survey.errors.keys()
+        await survey.ask_processes(router, router.topology.processes.keys() - asked, timeout_seconds)
+    return survey
+
+
+async def _ask_ledger(router: Router, survey: Survey) -> tuple[LedgerSummary | None, ControlState | None]:
+    if leader := survey.find_leader(LEDGER_GROUP):
+        with contextlib.suppress(RetryableError, TimeoutError):
+            async with asyncio.timeout(_FOLLOW_UP_TIMEOUT_SECONDS):
+                summary = await router.call_process(leader.process_name, GetLedgerSummary())
+                return summary, await router.call_process(leader.process_name, WatchControlState(-1))
+    return None, None
+
+
+def _count_done_tags(topology: Topology, survey: Survey) -> int | None:
+    counts = [survey.get_highest_metric(g, "done_tag_count") for g in topology.replicas if g != LEDGER_GROUP]
+    return None if None in counts else sum(filter(None, counts))
+
+
+def _build_status(
+    cluster: ClusterDirectory,
+    topology: Topology,
+    survey: Survey,
+    summary: LedgerSummary | None,
+    control: ControlState | None,
+) -> ClusterStatus:
+    groups = [
+        GroupReport(
+            group,
+            leader.process_name if (leader := survey.find_leader(group)) else None,
+            voters,
+            topology.retiring_replicas.get(group, []),
+            {replica.process_name: replica.status.applied_index for replica in survey.get_replicas(group)},
+        )
+        for group, voters in topology.replicas.items()
+    ]
+    processes = [_report_process(cluster, process, survey, groups) for process in topology.processes.values()]
+    running_names = {process.name for process in processes if process.pid is not None}
+    problems = Diagnosis(cluster, topology, survey, running_names).list_problems(summary, control)
+    model = summary.model if summary else None
+
+    def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
+        return confirmed_count if summary else survey.get_highest_metric(LEDGER_GROUP, metric_name)
+
+    return ClusterStatus(
+        run_id=cluster.read_config().plan.manifest.run_id,
+        is_serving=model is not None and all(group.leader for group in groups),
+        is_healthy=not problems,
+        done_tag_count=_count_done_tags(topology, survey),
+        accepted_update_count=get_ledger_count(
+            "accepted_updates_total", summary.accepted_update_count if summary else None
+        ),
+        accepted_record_count=get_ledger_count(
+            "accepted_records_total", summary.accepted_record_count if summary else None
+        ),
+        aggregated_update_count=get_ledger_count(
+            "aggregated_updates_total", model.last_update_number if model else 0
+        ),
+        model_version=model.version if model else None,
+        session_count=survey.get_highest_metric(LEDGER_GROUP, "session_count"),
+        timed_out_session_count=survey.get_highest_metric(LEDGER_GROUP, "timed_out_sessions_total"),
+        topology_version=topology.version,
+        problems=problems,
+        processes=processes,
+        groups=groups,
+    )
+
+
+def _report_process(
+    cluster: ClusterDirectory, process: ProcessInfo, survey: Survey, groups: list[GroupReport]
+) -> ProcessReport:
+    status = survey.statuses.get(process.name)
+    node_directory = cluster.get_node_directory(process.node)
+    data_directory = layout.get_data_directory(node_directory, process.name)
+    pid = cluster.get_local_process(process).read_pid()
+    if not cluster.is_local(process):
+        data_directory = data_directory.relative_to(node_directory)
+        pid = status.pid if status else None
+    hosted_groups = [group.name for group in groups if process.name in group.replicas]
+    return ProcessReport(
+        process.name,
+        process.node,
+        process.role,
+        pid,
+        process.address,
+        process.http_address,
+        str(data_directory),
+        is_responding=status is not None,
+        is_ready=status is not None
+        and all(survey.is_caught_up(group, process.name) for group in hosted_groups),
+        cpu_seconds=status.cpu_seconds if status else None,
+        leader_of=[group.name for group in groups if group.leader == process.name],
+    )

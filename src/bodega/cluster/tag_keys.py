@@ -1,0 +1,63 @@
+"""The tag key outside a running cluster: its backup file, and its handover between two operators."""
+
+from pathlib import Path
+
+import msgspec
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning import describe_node_peer
+from bodega.node import layout
+from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
+from bodega.protocol.errors import InputError, NotFoundError
+from bodega.protocol.identity import Role
+from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.topology import ProcessRole
+from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.tagging.keys import check_tag_key, create_tag_manifest, generate_tag_key
+
+
+class TagKeyFile(msgspec.Struct, frozen=True):
+    format_version: int
+    scheme: TagScheme
+    tag_key: bytes
+
+    def __repr__(self) -> str:
+        return f"TagKeyFile(scheme={self.scheme!r})"
+
+
+class TagManifestFile(msgspec.Struct, frozen=True):
+    """Public. Each run needs its own, because equal salts would make two runs' tags equal."""
+
+    format_version: int
+    tags: TagManifest
+
+
+def generate_key_file(scheme: TagScheme) -> TagKeyFile:
+    return TagKeyFile(CONFIG_FORMAT_VERSION, scheme, generate_tag_key(scheme))
+
+
+def create_manifest_file(key: TagKeyFile) -> TagManifestFile:
+    return TagManifestFile(CONFIG_FORMAT_VERSION, create_tag_manifest(key.scheme, key.tag_key))
+
+
+def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
+    """Return the key from the cluster's own files, unless a separate operator holds it."""
+    plan = cluster.read_config().plan
+    keys = [plan.shared_tag_key]
+    for process in plan.topology.processes.values():
+        config_path = layout.get_config_path(cluster.get_node_directory(process.node))
+        if process.role == ProcessRole.KEY_SERVICE and config_path.exists():
+            keys.append(read_config_file(config_path, NodeConfig).tag_key)
+    if not any(keys):
+        raise NotFoundError(f"no node directory in {cluster.path} holds the tag key")
+    return TagKeyFile(CONFIG_FORMAT_VERSION, plan.manifest.tags.scheme, next(filter(None, keys)))
+
+
+def install_tag_key(key: TagKeyFile, node_directory: Path) -> None:
+    """Add the key to a key service node that was created without it."""
+    config_path = layout.get_config_path(node_directory)
+    config = read_config_file(config_path, NodeConfig)
+    if describe_node_peer(config.topology, config.name).role != Role.KEY_SERVICE:
+        raise InputError(f"{config.name} is not a key service node, so it must not hold the tag key")
+    check_tag_key(config.manifest.tags, key.tag_key)
+    write_config_file(config_path, msgspec.structs.replace(config, tag_key=key.tag_key))

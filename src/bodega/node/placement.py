@@ -1,0 +1,135 @@
+"""Which registry processes should hold each group, and which should lead it. Pure and deterministic.
+
+One function serves the first placement and every later change. It starts from the current
+placement, so that few replicas move. In order of priority: a group's replicas are on different
+nodes, are spread over zones, and shard replicas and leaders are spread evenly over processes.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
+
+SHARD_REPLICA_COUNT = 3
+_LARGE_LEDGER_REPLICA_COUNT = 5
+
+
+def count_replicas(group: str, node_count: int) -> int:
+    if group == LEDGER_GROUP and node_count >= _LARGE_LEDGER_REPLICA_COUNT:
+        return _LARGE_LEDGER_REPLICA_COUNT
+    return min(SHARD_REPLICA_COUNT, node_count)
+
+
+def place_replicas(current: dict[str, list[str]], registries: list[ProcessInfo]) -> dict[str, list[str]]:
+    """Return each group's voters among `registries`, the preferred leader first."""
+    placement = _Placement(current, registries)
+    shard_groups = [group for group in current if group != LEDGER_GROUP]
+    for group in shard_groups:
+        placement.resize_group(group)
+    while placement.move_one_replica(shard_groups):
+        pass
+    placement.resize_group(LEDGER_GROUP)
+    while placement.move_one_replica([LEDGER_GROUP]):
+        pass
+    while placement.shift_one_leader(shard_groups):
+        pass
+    return placement.replicas
+
+
+class _Placement:
+    def __init__(self, current: dict[str, list[str]], registries: list[ProcessInfo]) -> None:
+        self._current = current
+        self._processes = {process.name: process for process in registries}
+        self._process_counts = Counter(process.node for process in registries)
+        # Loads count shard replicas only: the ledger's one replica cannot be divided evenly.
+        self._process_loads: Counter[str] = Counter()
+        self._node_loads: Counter[str] = Counter()
+        self.replicas: dict[str, list[str]] = {group: [] for group in current}
+        for group, names in current.items():
+            for name in names:
+                if name in self._processes:
+                    self._add_replica(group, name)
+
+    def resize_group(self, group: str) -> None:
+        names = self.replicas[group]
+        replica_count = count_replicas(group, len(self._process_counts))
+        while len(names) > replica_count:
+            self._remove_replica(group, max(reversed(names), key=lambda name: self._count_zone(names, name)))
+        while len(names) < replica_count:
+            self._add_replica(group, self._choose_process(names))
+
+    def move_one_replica(self, groups: list[str]) -> bool:
+        """Make one move that improves the spread, if there is any. Each lowers a bounded cost."""
+        replicas = [(group, name) for group in groups for name in self.replicas[group]]
+        # A replica that is not yet where it is planned moves again at no cost.
+        replicas.sort(key=lambda pair: (-self._process_loads[pair[1]], pair[1] in self._current[pair[0]]))
+        for group, source in replicas:
+            others = [name for name in self.replicas[group] if name != source]
+            self._change_load(group, source, -1)
+            target = self._choose_process(others)
+            # Only a better zone is worth moving a replica of the ledger.
+            compared = slice(1 if group == LEDGER_GROUP else None)
+            is_better = self._get_cost(others, target)[compared] < self._get_cost(others, source)[compared]
+            self._change_load(group, source, 1)
+            if is_better:
+                self._remove_replica(group, source)
+                self._add_replica(group, target)
+                return True
+        return False
+
+    def shift_one_leader(self, groups: list[str]) -> bool:
+        """Pass leaderships along an augmenting path to a process, or else a node, that has fewer."""
+        led_groups: dict[str, list[str]] = {name: [] for name in self._processes}
+        for group in groups:
+            led_groups[self.replicas[group][0]].append(group)
+        node_counts = Counter(self._processes[self.replicas[group][0]].node for group in groups)
+
+        def get_cost(name: str, source: str) -> tuple[int, float]:
+            """Return the load of `name` once `source` has given up one leadership."""
+            node = self._processes[name].node
+            node_count = node_counts[node] - (node == self._processes[source].node)
+            return len(led_groups[name]) - (name == source), node_count / self._process_counts[node]
+
+        for source in sorted(led_groups, key=lambda name: -len(led_groups[name])):
+            paths: dict[str, list[tuple[str, str]]] = {source: []}
+            queue = deque([source])
+            while queue:
+                name = queue.popleft()
+                if get_cost(name, source) < get_cost(source, source):
+                    for group, leader in paths[name]:
+                        self.replicas[group].remove(leader)
+                        self.replicas[group].insert(0, leader)
+                    return True
+                for group in led_groups[name]:
+                    for follower in self.replicas[group]:
+                        if follower not in paths:
+                            paths[follower] = [*paths[name], (group, follower)]
+                            queue.append(follower)
+        return False
+
+    def _choose_process(self, others: list[str]) -> str:
+        used_nodes = {self._processes[name].node for name in others}
+        candidates = (name for name, process in self._processes.items() if process.node not in used_nodes)
+        return min(candidates, key=lambda name: self._get_cost(others, name))
+
+    def _get_cost(self, others: list[str], name: str) -> tuple[int, int, float]:
+        node = self._processes[name].node
+        node_load = self._node_loads[node] / self._process_counts[node]
+        return self._count_zone(others, name), self._process_loads[name], node_load
+
+    def _count_zone(self, names: Iterable[str], name: str) -> int:
+        zone = self._processes[name].zone
+        return sum(self._processes[other].zone == zone for other in names)
+
+    def _add_replica(self, group: str, name: str) -> None:
+        self.replicas[group].append(name)
+        self._change_load(group, name, 1)
+
+    def _remove_replica(self, group: str, name: str) -> None:
+        self.replicas[group].remove(name)
+        self._change_load(group, name, -1)
+
+    def _change_load(self, group: str, name: str, change: int) -> None:
+        if group != LEDGER_GROUP:
+            self._process_loads[name] += change
+            self._node_loads[self._processes[name].node] += change

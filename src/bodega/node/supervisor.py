@@ -1,0 +1,247 @@
+"""Starts, stops and restarts server processes. Their pid files are the only shared state."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Collection, Iterable, Mapping
+from pathlib import Path
+
+import psutil
+
+from bodega.node import layout
+from bodega.node.pid_file import lock_pid_file, read_running_pid
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import BodegaError, InputError
+from bodega.protocol.topology import ProcessRole
+from bodega.runtime.config_file import read_config_file, write_config_file
+
+logger = logging.getLogger(__name__)
+
+POLL_SECONDS = 0.1
+
+_STOP_TIMEOUT_SECONDS = 10.0
+_SUPERVISOR_STOP_TIMEOUT_SECONDS = 30.0
+_SUPERVISOR_NAME = "supervisor"  # No process has this name: theirs end in a role or a number.
+_INPUT_ERROR_EXIT_CODE = 2
+_MIN_RESTART_DELAY_SECONDS = 0.25
+_MAX_RESTART_DELAY_SECONDS = 30.0
+_STABLE_SECONDS = 60.0  # A process that ran this long is restarted after the shortest delay.
+_MAX_LOG_BYTES = 32 * 2**20
+_LOG_TAIL_BYTES = 4096
+# -P keeps the working directory, and whatever modules it holds, off the import path.
+_PYTHON_COMMAND = (sys.executable, "-P")
+# Each server process uses one core; BLAS would start a thread for every core of the machine.
+_SINGLE_THREAD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
+
+
+@dataclasses.dataclass(frozen=True)
+class LocalProcess:
+    """A process of a node on this host, running or not."""
+
+    node_directory: Path
+    name: str
+
+    @property
+    def log_path(self) -> Path:
+        return layout.get_log_path(self.node_directory, self.name)
+
+    def read_pid(self) -> int | None:
+        return read_running_pid(layout.get_pid_path(self.node_directory, self.name))
+
+    def spawn(self, environment: Mapping[str, str] | None = None, cpus: Collection[int] | None = None) -> int:
+        """Start it in its own session, with `environment` added to this process's; return its pid."""
+        self.log_path.parent.mkdir(mode=0o700, exist_ok=True)
+        self.rotate_log()
+        pid = os.posix_spawn(
+            sys.executable,
+            [*_PYTHON_COMMAND, "-m", "bodega.node.process", str(self.node_directory), self.name],
+            {**_SINGLE_THREAD_ENVIRONMENT, **os.environ, **(environment or {})},
+            file_actions=[
+                (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+                (os.POSIX_SPAWN_OPEN, 1, str(self.log_path), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600),
+                (os.POSIX_SPAWN_DUP2, 1, 2),
+            ],
+            setsid=True,
+            setsigmask=(),
+        )
+        if cpus is not None:
+            os.sched_setaffinity(pid, cpus)
+        return pid
+
+    def send_signal(self, signal_number: int) -> None:
+        if (pid := self.read_pid()) is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def rotate_log(self) -> None:
+        """Keep one earlier generation. The process appends, so it needs no notice."""
+        with contextlib.suppress(FileNotFoundError):
+            if self.log_path.stat().st_size > _MAX_LOG_BYTES:
+                shutil.copy(self.log_path, self.log_path.with_suffix(".log.1"))
+                os.truncate(self.log_path, 0)
+
+    def describe_exit(self, exit_code: int) -> BodegaError:
+        message = f"{self.name} exited with code {exit_code}"
+        if exit_code > 0:
+            with contextlib.suppress(OSError), self.log_path.open("rb") as log_file:
+                log_file.seek(max(0, self.log_path.stat().st_size - _LOG_TAIL_BYTES))
+                last_line = log_file.read().decode(errors="replace").rstrip().rpartition("\n")[2]
+                message += f": {last_line}"
+        error_type = InputError if exit_code == _INPUT_ERROR_EXIT_CODE else BodegaError
+        return error_type(f"{message} (see {self.log_path})")
+
+
+def list_started_processes(node_directory: Path) -> list[LocalProcess]:
+    """Return the server processes that have ever run here. It works even if node.toml is damaged."""
+    pattern = layout.get_pid_path(node_directory, "*")
+    names = sorted(path.stem for path in pattern.parent.glob(pattern.name))
+    return [LocalProcess(node_directory, name) for name in names if name != _SUPERVISOR_NAME]
+
+
+def update_node_config(node_directory: Path, update_config: Callable[[NodeConfig], NodeConfig]) -> None:
+    """Rewrite node.toml, and have the running processes reload it."""
+    config_path = layout.get_config_path(node_directory)
+    write_config_file(config_path, update_config(read_config_file(config_path, NodeConfig)))
+    for process in list_started_processes(node_directory):
+        process.send_signal(signal.SIGHUP)
+
+
+def stop_nodes(node_directories: Collection[Path]) -> None:
+    """End the supervisors first, so that nothing is restarted."""
+    pids = {LocalProcess(directory, _SUPERVISOR_NAME).read_pid() for directory in node_directories}
+    terminate_pids(pids, _SUPERVISOR_STOP_TIMEOUT_SECONDS)
+    terminate_node_processes(node_directories)
+
+
+def terminate_node_processes(node_directories: Iterable[Path]) -> None:
+    terminate_pids(
+        process.read_pid() for directory in node_directories for process in list_started_processes(directory)
+    )
+
+
+def poll_exit_code(pid: int) -> int | None:
+    """Reap the child `pid` if it has exited. A negative code is the signal that ended it."""
+    reaped_pid, wait_status = os.waitpid(pid, os.WNOHANG)
+    return os.waitstatus_to_exitcode(wait_status) if reaped_pid else None
+
+
+def compile_kernels() -> None:
+    """Fill Numba's cache once, so that the registry processes do not all compile at the same time."""
+    statement = "from bodega.shard.warmup import compile_kernels; compile_kernels()"
+    result = subprocess.run([*_PYTHON_COMMAND, "-c", statement], capture_output=True, text=True, check=False)
+    if result.returncode:
+        raise BodegaError(f"cannot compile the index kernels: {result.stderr[-_LOG_TAIL_BYTES:]}")
+
+
+def terminate_pids(pids: Iterable[int | None], timeout_seconds: float = _STOP_TIMEOUT_SECONDS) -> None:
+    """End the processes, paused ones too, with SIGKILL after `timeout_seconds`; wait until they are gone."""
+    processes = []
+    for pid in {pid for pid in pids if pid is not None}:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            processes.append(psutil.Process(pid))  # It compares start times, so it detects pid reuse.
+    for signal_number in (signal.SIGTERM, signal.SIGKILL):
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+                process.resume()
+        deadline = time.monotonic() + timeout_seconds
+        while (processes := list(filter(_is_alive, processes))) and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS / 5)
+    if processes:
+        raise BodegaError(f"pids {[process.pid for process in processes]} did not exit after SIGKILL")
+
+
+def _is_alive(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        # A zombie's other threads may still hold its locks and ports.
+        if process.is_running() and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1):
+            return True
+        if process.ppid() == os.getpid():
+            poll_exit_code(process.pid)
+    return False
+
+
+@dataclasses.dataclass
+class _Child:
+    process: LocalProcess
+    pid: int | None = None  # None also while it runs as another parent's child.
+    start_count: int = 0
+    start_time: float = 0.0
+    next_start_time: float = 0.0
+    restart_delay_seconds: float = _MIN_RESTART_DELAY_SECONDS
+
+
+class Supervisor:
+    """Keeps every process of some nodes running until SIGTERM or SIGINT, and passes on SIGHUP.
+
+    It adopts processes that are already running.
+    """
+
+    def __init__(self, node_directories: Iterable[Path]) -> None:
+        self._terminated = asyncio.Event()
+        self._needs_kernels = False
+        self._children: list[_Child] = []
+        for directory in map(Path.resolve, node_directories):
+            config = read_config_file(layout.get_config_path(directory), NodeConfig)
+            lock_pid_file(layout.get_pid_path(directory, _SUPERVISOR_NAME))
+            for process in config.topology.processes.values():
+                if process.node == config.name:
+                    self._children.append(_Child(LocalProcess(directory, process.name)))
+                    self._needs_kernels |= process.role == ProcessRole.REGISTRY
+
+    async def run(self) -> None:
+        """Stop every process before returning. Raise InputError if a first start fails on bad input."""
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGHUP, self._reload_processes)
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(signal_number, self._terminated.set)
+        try:
+            if self._needs_kernels:
+                await asyncio.to_thread(compile_kernels)
+            while not self._terminated.is_set():
+                self._check_children()
+                await asyncio.sleep(POLL_SECONDS)
+        finally:
+            terminate_pids(pid for child in self._children for pid in (child.pid, child.process.read_pid()))
+
+    def _reload_processes(self) -> None:
+        for child in self._children:
+            child.process.send_signal(signal.SIGHUP)
+
+    def _check_children(self) -> None:
+        for child in self._children:
+            try:
+                self._check_child(child)
+                child.process.rotate_log()
+            except OSError as error:  # A full disk must not stop the node's other processes.
+                logger.warning("cannot supervise %s: %s", child.process.name, error)
+
+    def _check_child(self, child: _Child) -> None:
+        now = time.monotonic()
+        if not layout.get_config_path(child.process.node_directory).exists():
+            return  # The node has been removed.
+        if child.pid is None:
+            if now >= child.next_start_time and child.process.read_pid() is None:
+                child.next_start_time = now + child.restart_delay_seconds  # In case the spawn fails.
+                child.pid, child.start_time = child.process.spawn(), now
+                child.start_count += 1
+                logger.info("started %s with pid %d", child.process.name, child.pid)
+        elif (exit_code := poll_exit_code(child.pid)) is not None:
+            child.pid = None
+            if child.process.read_pid() is not None:
+                return  # Another command started it at the same moment.
+            error = child.process.describe_exit(exit_code)
+            if now - child.start_time >= _STABLE_SECONDS:
+                child.restart_delay_seconds = _MIN_RESTART_DELAY_SECONDS
+            elif child.start_count == 1 and isinstance(error, InputError):
+                raise error
+            logger.warning("%s; restarting it in %g s", error, child.restart_delay_seconds)
+            child.next_start_time = now + child.restart_delay_seconds
+            child.restart_delay_seconds = min(2 * child.restart_delay_seconds, _MAX_RESTART_DELAY_SECONDS)

@@ -1,0 +1,63 @@
+"""One round of status requests, and what it shows about each group."""
+
+import asyncio
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.process_messages import GetProcessStatus, ProcessStatus
+from bodega.raft.host import ReplicaStatus
+from bodega.transport.router import Router
+
+
+class Replica(NamedTuple):
+    process_name: str
+    status: ReplicaStatus
+    metrics: dict[str, float]
+
+
+class Survey:
+    def __init__(self) -> None:
+        self.statuses: dict[str, ProcessStatus] = {}
+        self.errors: dict[str, BodegaError] = {}  # Why the other processes did not answer.
+        self._replicas: dict[str, list[Replica]] = {}
+
+    async def ask_processes(self, router: Router, names: Iterable[str], timeout_seconds: float) -> None:
+        async def ask_process(name: str) -> None:
+            try:
+                self.add_status(name, await router.call_process(name, GetProcessStatus(), timeout_seconds))
+            except BodegaError as error:
+                self.errors[name] = error
+
+        await asyncio.gather(*map(ask_process, names))
+
+    def add_status(self, name: str, status: ProcessStatus) -> None:
+        self.statuses[name] = status
+        for group, group_status in status.groups.items():
+            replica = Replica(
+                name, msgspec.convert(group_status.replica, ReplicaStatus), group_status.metrics
+            )
+            self._replicas.setdefault(group, []).append(replica)
+
+    def get_replicas(self, group: str) -> list[Replica]:
+        return self._replicas.get(group, [])
+
+    def find_leader(self, group: str) -> Replica | None:
+        leaders = [replica for replica in self.get_replicas(group) if replica.status.role == "leader"]
+        return max(leaders, key=lambda replica: replica.status.term, default=None)
+
+    def is_caught_up(self, group: str, process_name: str) -> bool:
+        """Tell whether the process has a replica of `group` that votes and has opened its state."""
+        return any(
+            replica.process_name == process_name
+            and replica.status.role in ("leader", "follower", "candidate")
+            and bool(replica.metrics)
+            for replica in self.get_replicas(group)
+        )
+
+    def get_highest_metric(self, group: str, name: str) -> int | None:
+        """Return a counter of the group's most advanced replica, or None if no replica reports it."""
+        values = [replica.metrics[name] for replica in self.get_replicas(group) if name in replica.metrics]
+        return int(max(values)) if values else None

@@ -1,0 +1,101 @@
+"""The transitions of a topology. Pure functions; each returns a topology with the version unchanged.
+
+    added --> inactive <--(responds / stays dead)--> active --> retiring --(data has moved)--> gone
+
+Only active registries and stores are given data.
+"""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from bodega.node.placement import SHARD_REPLICA_COUNT, place_replicas
+from bodega.protocol.errors import InputError
+from bodega.protocol.topology import BLOB_REPLICA_COUNT, ProcessInfo, ProcessRole, Topology
+
+# The number of nodes with each role below which removing one lowers redundancy or ends the service.
+_REQUIRED_NODE_COUNTS = {
+    ProcessRole.REGISTRY: SHARD_REPLICA_COUNT,
+    ProcessRole.STORE: BLOB_REPLICA_COUNT,
+    ProcessRole.AGGREGATOR: 1,
+    ProcessRole.KEY_SERVICE: 1,
+}
+DATA_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
+
+
+def list_active_processes(topology: Topology, role: ProcessRole) -> list[ProcessInfo]:
+    excluded = {*topology.inactive_processes, *topology.retiring_processes}
+    return [topology.processes[name] for name in topology.get_process_names(role) if name not in excluded]
+
+
+def has_spare(topology: Topology, role: ProcessRole, names: Collection[str]) -> bool:
+    """Tell whether `role` keeps its redundancy without the processes `names`."""
+    active = list_active_processes(topology, role)
+    remaining_nodes = {process.node for process in active if process.name not in names}
+    return len(remaining_nodes) >= min(_REQUIRED_NODE_COUNTS[role], len({process.node for process in active}))
+
+
+def add_processes(topology: Topology, processes: list[ProcessInfo]) -> Topology:
+    inactive = topology.inactive_processes + [
+        process.name for process in processes if process.role in DATA_ROLES
+    ]
+    all_processes = topology.processes | {process.name: process for process in processes}
+    return _exclude_stores(replace(topology, processes=all_processes, inactive_processes=inactive))
+
+
+def retire_nodes(topology: Topology, nodes: Collection[str]) -> Topology:
+    names = [name for name, process in topology.processes.items() if process.node in nodes]
+    for role, node_count in _REQUIRED_NODE_COUNTS.items():
+        if not has_spare(topology, role, names):
+            raise InputError(
+                f"without {', '.join(nodes)}, fewer than {node_count} active nodes would have the role "
+                f"{role}; add a node first"
+            )
+    return _place_data(replace(topology, retiring_processes=sorted({*topology.retiring_processes, *names})))
+
+
+def update_activity(topology: Topology, responding: Collection[str], dead: Collection[str]) -> Topology:
+    """Activate the `responding` processes, and deactivate each node's `dead` ones if there is a spare."""
+    updated = replace(
+        topology, inactive_processes=[name for name in topology.inactive_processes if name not in responding]
+    )
+    for role in DATA_ROLES:
+        dead_processes = [process for process in list_active_processes(updated, role) if process.name in dead]
+        for node in dict.fromkeys(process.node for process in dead_processes):
+            names = [process.name for process in dead_processes if process.node == node]
+            if has_spare(updated, role, names):
+                updated = replace(updated, inactive_processes=updated.inactive_processes + names)
+    return topology if updated == topology else _place_data(updated)
+
+
+def finish_moves(topology: Topology, moved_groups: Collection[str], are_blobs_copied: bool) -> Topology:
+    """Release the old replicas of `moved_groups`, and drop each retiring process that holds nothing more."""
+    retiring_replicas = {g: names for g, names in topology.retiring_replicas.items() if g not in moved_groups}
+    needed = {name for names in retiring_replicas.values() for name in names}
+    if not are_blobs_copied:
+        needed.update(topology.retiring_stores)
+    gone = set(topology.retiring_processes) - needed
+    return replace(
+        topology,
+        processes={name: process for name, process in topology.processes.items() if name not in gone},
+        retiring_replicas=retiring_replicas,
+        retiring_stores=[name for name in topology.retiring_stores if name not in gone],
+        inactive_processes=[name for name in topology.inactive_processes if name not in gone],
+        retiring_processes=[name for name in topology.retiring_processes if name not in gone],
+    )
+
+
+def _place_data(topology: Topology) -> Topology:
+    replicas = place_replicas(topology.replicas, list_active_processes(topology, ProcessRole.REGISTRY))
+    retiring_replicas = {
+        group: names
+        for group, voters in replicas.items()
+        if (names := [name for name in topology.get_group_hosts(group) if name not in voters])
+    }
+    return _exclude_stores(replace(topology, replicas=replicas, retiring_replicas=retiring_replicas))
+
+
+def _exclude_stores(topology: Topology) -> Topology:
+    active = {process.name for process in list_active_processes(topology, ProcessRole.STORE)}
+    stores = topology.get_process_names(ProcessRole.STORE)
+    return replace(topology, retiring_stores=[name for name in stores if name not in active])

@@ -1,0 +1,139 @@
+import random
+from collections import Counter
+
+import pytest
+
+from bodega.cluster.machines import Machine, assign_consecutive_ports, create_local_machines
+from bodega.cluster.planning import plan_topology
+from bodega.node import topology_changes as changes
+from bodega.protocol.errors import InputError
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
+
+
+def create_topology(node_count, process_count=2, shard_count=None):
+    machines = assign_consecutive_ports(create_local_machines(node_count, process_count, 0), 10_000)
+    return plan_topology(machines, shard_count)
+
+
+def describe_server(name, zone="", process_count=2):
+    return Machine(name, f"{name}.test", zone, process_count=process_count)
+
+
+def list_node_processes(topology, *nodes):
+    return [name for name, process in topology.processes.items() if process.node in nodes]
+
+
+def add_active_servers(topology, *machines):
+    processes = [process for machine in machines for process in machine.describe_processes()]
+    added = changes.add_processes(topology, processes)
+    return changes.update_activity(added, [process.name for process in processes], [])
+
+
+def finish_all_moves(topology):
+    return changes.finish_moves(topology, list(topology.retiring_replicas), are_blobs_copied=True)
+
+
+def count_moves(before, after):
+    return sum(len(set(after.replicas[group]) - set(voters)) for group, voters in before.replicas.items())
+
+
+def check_placement(topology):
+    registries = changes.list_active_processes(topology, ProcessRole.REGISTRY)
+    node_count = len({process.node for process in registries})
+    for group, voters in topology.replicas.items():
+        expected_count = 5 if group == LEDGER_GROUP and node_count >= 5 else min(3, node_count)
+        assert len({topology.processes[name].node for name in voters}) == len(voters) == expected_count
+        assert set(voters) <= {process.name for process in registries}
+    shards = [voters for group, voters in topology.replicas.items() if group != LEDGER_GROUP]
+    for counts in (Counter(name for voters in shards for name in voters), Counter(v[0] for v in shards)):
+        loads = [counts[process.name] for process in registries]
+        assert max(loads) - min(loads) <= 1
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 3, 4, 5, 7, 12])
+@pytest.mark.parametrize(("process_count", "shard_count"), [(1, None), (2, None), (2, 1), (3, 5), (2, 37)])
+def test_first_placement_is_even(node_count, process_count, shard_count):
+    check_placement(create_topology(node_count, process_count, shard_count))
+
+
+def test_replicas_span_all_zones_even_if_one_is_small():
+    zones = "aaabbc"
+    servers = [describe_server(f"server-{number}", zone) for number, zone in enumerate(zones)]
+    topology = plan_topology([*servers, Machine("aggregator", "a.test", roles=(ProcessRole.AGGREGATOR,))])
+    for group, voters in topology.replicas.items():
+        counts = Counter(topology.processes[name].zone for name in voters)
+        assert sorted(counts.values()) == ([1, 2, 2] if group == LEDGER_GROUP else [1, 1, 1])
+
+
+def test_a_new_zone_gets_one_replica_of_every_group():
+    grown = add_active_servers(create_topology(3), describe_server("other", zone="b"))
+    for voters in grown.replicas.values():
+        assert [grown.processes[name].zone for name in voters].count("b") == 1
+
+
+def test_growth_moves_only_the_share_of_the_new_nodes():
+    before = create_topology(3, shard_count=12)
+    grown = add_active_servers(before, *(describe_server(f"new-{number}") for number in range(3)))
+    check_placement(grown)
+    assert count_moves(before, grown) == 12 * 3 // 2 + 2
+    for group, voters in before.replicas.items():
+        assert set(grown.get_group_hosts(group)) >= set(voters)
+
+
+def test_an_added_node_gets_no_data_until_it_responds():
+    before = create_topology(3)
+    added = changes.add_processes(before, describe_server("new").describe_processes())
+    assert changes.update_activity(added, [], []) == added
+    assert added.replicas == before.replicas
+    assert all("new-store" not in added.get_blob_stores(f"blob-{number}") for number in range(20))
+
+
+def test_a_dead_node_is_replaced_only_where_there_is_a_spare():
+    three = create_topology(3)
+    assert changes.update_activity(three, [], list_node_processes(three, "server-1")) == three
+
+    four = create_topology(4)
+    dead = list_node_processes(four, "server-1", "server-2")
+    healed = changes.update_activity(four, [], dead)
+    check_placement(healed)
+    assert healed.inactive_processes == list_node_processes(four, "server-1")
+    assert healed.retiring_stores == ["server-1-store"]
+
+    restored = changes.update_activity(finish_all_moves(healed), dead, [])
+    check_placement(restored)
+    assert restored.inactive_processes == restored.retiring_stores == []
+
+
+def test_a_dead_process_is_replaced_by_its_sibling():
+    healed = changes.update_activity(create_topology(3), [], ["server-1-registry-1"])
+    assert all("server-1-registry-2" in voters for voters in healed.replicas.values())
+
+
+def test_a_retiring_process_leaves_only_after_its_data():
+    retiring = changes.retire_nodes(create_topology(4), ["server-1"])
+    assert changes.finish_moves(retiring, [], are_blobs_copied=False) == retiring
+    moved = changes.finish_moves(retiring, list(retiring.retiring_replicas), are_blobs_copied=False)
+    assert list_node_processes(moved, "server-1") == ["server-1-store"]
+    assert list_node_processes(finish_all_moves(moved), "server-1") == []
+
+
+@pytest.mark.parametrize(("node", "role"), [("server-1", "registry"), ("aggregator", "aggregator")])
+def test_removal_that_lowers_redundancy_is_refused(node, role):
+    with pytest.raises(InputError, match=f"role {role}"):
+        changes.retire_nodes(create_topology(3), [node])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_placement_stays_even_through_random_changes(seed):
+    generator = random.Random(seed)
+    topology = create_topology(generator.randint(3, 6), shard_count=generator.randint(1, 40))
+    for step in range(8):
+        nodes = sorted({p.node for p in changes.list_active_processes(topology, ProcessRole.REGISTRY)})
+        if len(nodes) > 3 and generator.random() < 0.5:
+            changed = changes.retire_nodes(topology, [generator.choice(nodes)])
+        else:
+            changed = add_active_servers(topology, describe_server(f"new-{step}"))
+        check_placement(changed)
+        for group in topology.replicas:
+            assert set(changed.get_group_hosts(group)) >= set(topology.get_group_hosts(group))
+        topology = finish_all_moves(changed) if generator.random() < 0.7 else changed
