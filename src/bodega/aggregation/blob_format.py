@@ -5,6 +5,7 @@ the metadata's length (uint32) and XXH3-64, the MessagePack metadata, padding to
 bytes, then the blob. The file `format` in the data directory holds the format version.
 """
 
+import contextlib
 import errno
 import os
 import struct
@@ -23,6 +24,7 @@ CHECKSUM_BYTES = 8
 _HEADER = struct.Struct("<IQ")
 _MAX_METADATA_BYTES = 2**24
 _MAX_READ_GAP_BYTES = 2**16
+_SCAN_BUFFER_BYTES = 2**18
 
 
 class BlobInfo(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -60,22 +62,24 @@ def encode_record_prefix(info: BlobInfo, checksums: bytes) -> bytes:
     return prefix + bytes(-len(prefix) % 8)
 
 
-def scan_records(path: Path) -> Iterator[StoredBlob]:
-    """Yield intact records up to the first damaged header. Blobs of several chunks are not verified."""
-    with path.open("rb") as file:
+def scan_records(path: Path) -> list[StoredBlob]:
+    """Return intact records up to the first damaged header. Blobs of several chunks are not verified."""
+    blobs = []
+    with _suppress_lost_data(), path.open("rb", buffering=_SCAN_BUFFER_BYTES) as file:
         file_size = os.fstat(file.fileno()).st_size
         while len(header := file.read(_HEADER.size)) == _HEADER.size:
             metadata_length, metadata_checksum = _HEADER.unpack(header)
             metadata = file.read(min(metadata_length, _MAX_METADATA_BYTES))
             if xxhash.xxh3_64_intdigest(metadata) != metadata_checksum:
-                return
+                break
             info, checksums = _decode_metadata(metadata)
             data_offset = file.seek(-(_HEADER.size + metadata_length) % 8, os.SEEK_CUR)
             if data_offset + info.byte_count > file_size:
-                return
+                break
             if len(checksums) > CHECKSUM_BYTES or compute_checksum(file.read(info.byte_count)) == checksums:
-                yield StoredBlob(info, checksums, path, data_offset)
+                blobs.append(StoredBlob(info, checksums, path, data_offset))
             file.seek(data_offset + info.byte_count)
+    return blobs
 
 
 def read_chunk(blob: StoredBlob, offset: int) -> bytes | None:
@@ -113,11 +117,16 @@ def read_small_blobs(blobs: Sequence[StoredBlob]) -> dict[BlobKey, bytes]:
 
 
 def _read_range(path: Path, offset: int, byte_count: int) -> bytes:
-    """Return no bytes for a lost file or sector. Other errors, such as EMFILE, say nothing of the copy."""
+    with _suppress_lost_data(), path.open("rb", buffering=0) as file:
+        return os.pread(file.fileno(), byte_count, offset)
+    return b""
+
+
+@contextlib.contextmanager
+def _suppress_lost_data() -> Iterator[None]:
+    """Suppress the errors of a lost file or sector. Others, such as EMFILE, say nothing of the copy."""
     try:
-        with path.open("rb", buffering=0) as file:
-            return os.pread(file.fileno(), byte_count, offset)
+        yield
     except OSError as error:
-        if error.errno in (errno.ENOENT, errno.EIO):
-            return b""
-        raise
+        if error.errno not in (errno.ENOENT, errno.EIO):
+            raise

@@ -25,7 +25,7 @@ class _Append(NamedTuple):
 
 
 class BlobLog:
-    """A restart or a failed write starts a new segment, so nothing is appended after a torn record."""
+    """A restart, a failed write or damage starts a new segment, because a scan ends at a bad header."""
 
     def __init__(self, directory: Path, disk: Disk, index: BlobIndex, settings: StoreSettings) -> None:
         self.active_path: Path | None = None
@@ -35,6 +35,7 @@ class BlobLog:
         self._index = index
         self._settings = settings
         self._end_offset = 0
+        self._damaged_path: Path | None = None
         self._queue: list[_Append] = []
         self._has_work = asyncio.Event()
 
@@ -49,6 +50,10 @@ class BlobLog:
         self._queue.append(_Append(info, data, replaced_blob, committed))
         self._has_work.set()
         return committed
+
+    def report_damage(self, path: Path) -> None:
+        if path is self.active_path:
+            self._damaged_path = path
 
     async def run(self) -> None:
         while True:
@@ -68,12 +73,12 @@ class BlobLog:
                 await asyncio.sleep(self._settings.commit_interval_seconds)
 
     async def _commit_batch(self, batch: list[_Append]) -> OSError | None:
-        if self.active_path is None:
+        if self.active_path is None or self.active_path is self._damaged_path:
             self.active_path = self._directory / self._index.allocate_file_name(SEGMENT_SUFFIX)
             self._index.add_file(self.active_path)
             self._end_offset = 0
         path, start_offset = self.active_path, self._end_offset
-        parts = []
+        parts: list[bytes] = []
         blobs = []
         for info, data, _, _ in batch:
             checksum = compute_checksum(data)

@@ -1,7 +1,6 @@
 """A store's local blobs: durable writes, verified reads, space reclamation and the scrub."""
 
 import asyncio
-import errno
 import hashlib
 import logging
 from collections.abc import Callable, Iterable
@@ -122,38 +121,46 @@ class BlobStorage:
 
     async def run_scrub(self) -> None:
         while True:
-            try:
-                await self._scrub_files()
-            except OSError as error:
-                logger.warning("the scrub was interrupted: %s", error)
+            for path, blobs in list(self.index.file_blobs.items()):
+                try:
+                    if blobs:
+                        await self._scrub_file(path, list(blobs.values()))
+                except OSError as error:
+                    logger.warning("cannot scrub %s: %s", path, error)
             await asyncio.sleep(self._settings.scrub_interval_seconds)
 
-    async def _scrub_files(self) -> None:
+    async def _scrub_file(self, path: Path, blobs: list[StoredBlob]) -> None:
+        """Check that a restart would find `blobs`, and that their bytes are intact."""
         seconds_per_byte = 1 / self._settings.scrub_bytes_per_second
-        for path, blobs in list(self.index.file_blobs.items()):
-            if path.suffix == BLOB_SUFFIX:
-                for blob in list(blobs.values()):
-                    await self.verify_blob(blob, MAX_BLOB_CHUNK_BYTES * seconds_per_byte)
-                continue
-            keys = list(blobs)
-            while keys:
-                intact_blobs = await self.read_small_blobs(keys)
-                await asyncio.sleep(sum(map(len, intact_blobs.values())) * seconds_per_byte)
-                keys = [key for key in keys if key in blobs and key not in intact_blobs]
+        offsets = {record.data_offset for record in await asyncio.to_thread(blob_format.scan_records, path)}
+        unlisted_blobs = [blob for blob in blobs if blob.data_offset not in offsets]
+        if path.suffix == SEGMENT_SUFFIX:
+            if unlisted_blobs:
+                self.log.report_damage(path)
+                await self._move_blobs(
+                    unlisted_blobs, min(blob.info.collected_update_number for blob in blobs)
+                )
+            await asyncio.sleep(max(offsets, default=0) * seconds_per_byte)
+        elif unlisted_blobs:
+            self._drop_corrupt_blob(blobs[0])
+        else:
+            await self.verify_blob(blobs[0], MAX_BLOB_CHUNK_BYTES * seconds_per_byte)
 
     async def _move_blobs(self, blobs: list[StoredBlob], collected_update_number: int) -> None:
-        contents = await self.read_small_blobs(blob.info.key for blob in blobs)
-        await asyncio.gather(
-            *(
-                self.log.append_blob(
-                    msgspec.structs.replace(blob.info, collected_update_number=collected_update_number),
-                    contents[blob.info.key],
-                    replaced_blob=blob,
+        """Append the intact ones of `blobs` to the log again, and drop the others."""
+        while blobs := [blob for blob in blobs if self.index.blobs.get(blob.info.key) is blob]:
+            contents = await self.read_small_blobs(blob.info.key for blob in blobs)
+            await asyncio.gather(
+                *(
+                    self.log.append_blob(
+                        msgspec.structs.replace(blob.info, collected_update_number=collected_update_number),
+                        contents[blob.info.key],
+                        replaced_blob=blob,
+                    )
+                    for blob in blobs
+                    if blob.info.key in contents
                 )
-                for blob in blobs
-                if blob.info.key in contents
             )
-        )
 
     async def _write_large_chunk(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> int:
         upload_key = (info.key, info.byte_count)
@@ -221,6 +228,7 @@ class BlobStorage:
         if self.index.blobs.get(blob.info.key) is blob:  # Otherwise it was deleted or moved during the read.
             logger.error("dropping the corrupt or missing copy of %s in %s", blob.info.name, blob.path)
             self.index.remove_blob(blob.info.key)
+            self.log.report_damage(blob.path)
             self.corrupt_blob_count += 1
 
     def _scan_directory(self) -> dict[Path, list[StoredBlob]]:
@@ -235,19 +243,11 @@ class BlobStorage:
             if path.suffix == PARTIAL_SUFFIX:
                 path.unlink()
             elif path.suffix in (SEGMENT_SUFFIX, BLOB_SUFFIX) and path.stem.isdigit():
-                files[path] = self._scan_file(path)
+                # A killed process leaves unsynced records in the page cache. A retry must not get a
+                # receipt for them before they are durable.
+                with path.open("r+b", buffering=0) as file:
+                    self._disk.sync_file(file.fileno())
+                files[path] = blob_format.scan_records(path)
         self._disk.sync_directory(self._directory)
         self._disk.sync_directory(self._directory.parent)
         return files
-
-    def _scan_file(self, path: Path) -> list[StoredBlob]:
-        try:
-            # A killed process leaves unsynced records in the page cache, and a retry would get their receipts.
-            with path.open("r+b", buffering=0) as file:
-                self._disk.sync_file(file.fileno())
-            return list(blob_format.scan_records(path))
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            logger.error("dropping the unreadable file %s: %s", path, error)
-            return []

@@ -13,7 +13,6 @@ import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -95,7 +94,7 @@ class UpdateAccumulator:
 
 def _apply_total(values: NDArray[Any], total: NDArray[Any]) -> None:
     if values.dtype.kind not in "biu":
-        limit = float(ml_dtypes.finfo(values.dtype).max)
+        limit = float(np.nextafter(values.dtype.type(np.inf), values.dtype.type(0)))
         previous = values.astype(total.dtype)
         # An initial model may hold infinities on purpose, in an attention mask for example.
         values[:] = np.where(np.isfinite(previous), np.clip(previous + total, -limit, limit), previous)

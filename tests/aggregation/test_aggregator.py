@@ -1,0 +1,103 @@
+"""Each accepted update is in the model exactly once."""
+
+import asyncio
+import random
+
+import numpy as np
+
+from tests.aggregation.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks, wait_until
+
+
+async def submit_updates(cluster, prefix, update_count):
+    """Return the wrapped-around sum of the deltas."""
+    results = await asyncio.gather(*(cluster.submit_update(f"{prefix}{i}") for i in range(update_count)))
+    return np.sum([delta for delta, _ in results], axis=0)
+
+
+@both_sizes
+def test_model_is_the_exact_sum_and_everything_else_is_collected(tmp_path, element_count):
+    async def scenario(cluster):
+        cluster.config.settings["aggregator"]["max_version_update_count"] = 3
+        expected = cluster.initial_weights + await submit_updates(cluster, "a", 7)
+        cluster.start_aggregator()
+        assert np.array_equal(await cluster.fetch_final_weights(), expected)
+        assert [model.last_update_number for model in cluster.ledger.versions] == [0, 3, 6, 7]
+        await wait_until(
+            lambda: all(cluster.get_metric(store, "blob_count") == 1 for store in cluster.stores)
+        )
+
+    run_scenario(tmp_path, scenario, element_count, model_retention_seconds=0.0)
+
+
+def test_crash_between_writing_and_publishing_a_version(tmp_path):
+    async def scenario(cluster):
+        cluster.start_aggregator()
+        await wait_until(lambda: cluster.ledger.model)
+        is_publishing, may_publish = asyncio.Event(), asyncio.Event()
+
+        async def delay_publication():
+            cluster.ledger.before_publish = None
+            is_publishing.set()
+            await may_publish.wait()
+
+        cluster.ledger.before_publish = delay_publication
+        expected = cluster.initial_weights + await submit_updates(cluster, "a", 1)
+        await is_publishing.wait()
+        await cluster.stop_process("aggregator")
+        expected += await submit_updates(cluster, "b", 2)
+        cluster.ledger.before_publish = lambda: asyncio.sleep(0.05, may_publish.set())
+        cluster.start_aggregator()  # The dead aggregator's request commits first, with fewer updates.
+        assert np.array_equal(await cluster.fetch_final_weights(), expected)
+        assert [model.last_update_number for model in cluster.ledger.versions] == [0, 1, 3]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_one_of_two_aggregators_stands_by_and_takes_over(tmp_path):
+    async def scenario(cluster):
+        names = ["first", "second"]
+        for name in names:
+            cluster.start_aggregator(name)
+        expected = cluster.initial_weights.copy()
+        while all(cluster.get_metric(name, "is_active") for name in names):
+            expected += await submit_updates(cluster, f"a{len(cluster.ledger.updates)}-", 3)
+        await cluster.stop_process(max(names, key=lambda name: cluster.get_metric(name, "is_active")))
+        expected += await submit_updates(cluster, "b", 3)
+        assert np.array_equal(await cluster.fetch_final_weights(), expected)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_aggregator_waits_for_a_missing_update_instead_of_skipping_it(tmp_path):
+    async def scenario(cluster):
+        delta, data = cluster.create_update()
+        cluster.ledger.accept_update("lost", create_chunk("update.1.lost", data).digest)
+        expected = cluster.initial_weights + delta + await submit_updates(cluster, "a", 2)
+        cluster.start_aggregator()
+        await wait_until(lambda: cluster.get_metric("aggregator", "is_blocked"))
+        assert cluster.ledger.model.last_update_number == 0
+        await send_chunks(cluster, "update.1.lost", data)
+        assert np.array_equal(await cluster.fetch_final_weights(), expected)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_model_stays_exact_while_aggregators_and_stores_restart(tmp_path):
+    async def scenario(cluster):
+        generator = random.Random(1)
+        cluster.start_aggregator("first")
+        cluster.start_aggregator("second")
+        expected = cluster.initial_weights.copy()
+        for round_index in range(20):
+            submission = asyncio.create_task(submit_updates(cluster, f"r{round_index}-", 10))
+            await asyncio.sleep(generator.uniform(0, 0.03))
+            name = generator.choice([*cluster.stores, "first", "second"])
+            await cluster.stop_process(name, wipe=name == "store-0")
+            if name in cluster.stores:
+                await cluster.start_store(name)
+            else:
+                cluster.start_aggregator(name)
+            expected += await submission
+        assert np.array_equal(await cluster.fetch_final_weights(), expected)
+
+    run_scenario(tmp_path, scenario, model_retention_seconds=0.0, segment_bytes=16_384)

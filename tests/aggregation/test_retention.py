@@ -1,0 +1,214 @@
+"""Repair and deletion, as the ledger's state decides them."""
+
+import asyncio
+import hashlib
+import shutil
+
+import pytest
+
+from bodega.aggregation.accepted_updates import get_model_key
+from bodega.protocol.blobs import format_model_blob_name
+from bodega.protocol.errors import NotFoundError
+from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.store_messages import ReadChunk
+from bodega.transport.blobs import download_blob, upload_blob
+from tests.aggregation.store_cluster import (
+    SESSION_ID,
+    both_sizes,
+    create_chunk,
+    run_scenario,
+    send_chunks,
+    wait_until,
+)
+
+
+async def upload_model(cluster, version):
+    _, data = cluster.create_update()
+    digest = hashlib.sha256(data).digest()
+    await upload_blob(cluster.node, format_model_blob_name(version, digest), data)
+    model = ModelVersion(version, digest, 0)
+    await cluster.wait_for_holders(
+        get_model_key(model), cluster.ledger.topology.get_blob_stores(get_model_key(model)[0])
+    )
+    return model
+
+
+def flip_last_bit(path):
+    with path.open("r+b") as file:
+        file.seek(-1, 2)
+        last_byte = file.read(1)[0]
+        file.seek(-1, 2)
+        file.write(bytes([last_byte ^ 1]))
+
+
+@both_sizes
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_store_with_a_lost_disk_is_repaired(tmp_path, element_count, disk):
+    async def scenario(cluster):
+        keys = [(await cluster.submit_update("first"))[1]]
+        await cluster.wait_for_holders(keys[0], cluster.stores)
+        shutil.copytree(tmp_path / "store-0", tmp_path / "backup")
+        cluster.ledger.versions.append(await upload_model(cluster, 0))
+        keys.append(get_model_key(cluster.ledger.model))
+        keys += [(await cluster.submit_update(update_id))[1] for update_id in "abc"]
+        del cluster.ledger.owners[SESSION_ID]
+        await cluster.stop_process("store-0", wipe=True)
+        if disk == "old":
+            (tmp_path / "backup").rename(tmp_path / "store-0")
+        await cluster.start_store("store-0")
+        for key in keys:
+            await cluster.wait_for_holders(key, cluster.stores)
+        await wait_until(lambda: cluster.get_metric("store-0", "missing_blob_count") == 0)
+        await cluster.stop_process("store-1")
+        await cluster.stop_process("store-2")
+        for key in keys:
+            assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+
+    run_scenario(tmp_path, scenario, element_count)
+
+
+@both_sizes
+@pytest.mark.parametrize(
+    "damage", [flip_last_bit, lambda path: path.write_bytes(b""), lambda path: path.unlink()]
+)
+def test_scrub_replaces_a_damaged_copy(tmp_path, element_count, damage):
+    async def scenario(cluster):
+        _, key = await cluster.submit_update("a")
+        await cluster.wait_for_holders(key, cluster.stores)
+        damage(cluster.list_files("store-0")[-1])
+        await wait_until(lambda: cluster.get_metric("store-0", "corrupt_blobs_total"))
+        await cluster.wait_for_holders(key, cluster.stores)
+        for store in cluster.stores:
+            await cluster.stop_process(store)
+        await cluster.start_store("store-0")
+        assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+
+    run_scenario(tmp_path, scenario, element_count, scrub_interval_seconds=0.05)
+
+
+def test_scrub_rewrites_the_records_behind_a_damaged_header(tmp_path):
+    async def scenario(cluster):
+        keys = [(await cluster.submit_update(update_id))[1] for update_id in "abc"]
+        with cluster.list_files("store-0")[0].open("r+b") as file:
+            file.write(b"\xff" * 12)
+        await wait_until(lambda: cluster.get_metric("store-0", "log_commits_total") > 3)
+        await cluster.stop_process("store-0")
+        await cluster.start_store("store-0")
+        for key in keys:
+            assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+
+    run_scenario(tmp_path, scenario, store_count=1, scrub_interval_seconds=0.05)
+
+
+def test_corrupt_copy_is_not_served_and_a_retry_rewrites_it(tmp_path):
+    async def scenario(cluster):
+        _, data = cluster.create_update()
+        key = ("update.1.a", hashlib.sha256(data).digest())
+        await send_chunks(cluster, key[0], data)
+        flip_last_bit(cluster.list_files("store-0")[-1])
+        with pytest.raises(NotFoundError):
+            await cluster.node.call_process("store-0", ReadChunk(*key, 0))
+        await send_chunks(cluster, key[0], data)
+        flip_last_bit(cluster.list_files("store-0")[-1])
+        await send_chunks(cluster, key[0], data)
+        assert await download_blob(cluster.node, *key) == data
+
+    run_scenario(tmp_path, scenario, store_count=1)
+
+
+def test_retiring_store_is_drained_to_its_successor(tmp_path):
+    async def scenario(cluster):
+        cluster.change_topology(retiring_stores=["store-3"])
+        keys = [(await cluster.submit_update(f"u{index}"))[1] for index in range(20)]
+        await cluster.wait_for_holders(keys[-1], cluster.stores[:3])
+        await cluster.stop_process("store-3")
+        cluster.change_topology(retiring_stores=["store-0"])
+        await wait_until(lambda: cluster.get_metric("store-0", "uncopied_blob_count") == 20)
+        assert not cluster.get_metric("store-0", "is_drained")
+        await cluster.start_store("store-3")
+        await wait_until(lambda: cluster.get_metric("store-0", "is_drained"))
+        for key in keys:
+            assert await cluster.find_holders(key) == cluster.stores
+
+    run_scenario(tmp_path, scenario, store_count=4)
+
+
+@both_sizes
+def test_expiry_deletes_only_what_was_not_accepted(tmp_path, element_count):
+    async def scenario(cluster):
+        cluster.ledger.owners[2] = 1
+        _, accepted_key = await cluster.submit_update("a")
+        keys = []
+        for name in ("update.1.a", "update.1.b", "update.2.a"):
+            keys.append((name, (await upload_blob(cluster.member, name, cluster.create_update()[1])).digest))
+        await cluster.wait_for_collection()
+        assert cluster.get_metric("store-0", "blob_count") == 4
+        del cluster.ledger.owners[SESSION_ID]
+        await cluster.wait_for_holders(keys[0], [])
+        await cluster.wait_for_holders(keys[1], [])
+        await cluster.wait_for_collection()
+        assert await cluster.find_holders(accepted_key) == await cluster.find_holders(keys[2]) == ["store-0"]
+
+    run_scenario(tmp_path, scenario, element_count, store_count=1)
+
+
+def test_old_models_and_losers_are_deleted_but_not_candidates(tmp_path):
+    async def scenario(cluster):
+        old, published, loser, candidate = [await upload_model(cluster, version) for version in (0, 1, 1, 2)]
+        cluster.ledger.versions += [old, published]
+        for model in (old, loser):
+            await cluster.wait_for_holders(get_model_key(model), [])
+        await cluster.wait_for_collection()
+        for model in (published, candidate):
+            assert await cluster.find_holders(get_model_key(model)) == ["store-0"]
+
+    run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=0.0)
+
+
+def test_superseded_model_is_kept_for_downloads_in_progress(tmp_path):
+    async def scenario(cluster):
+        cluster.ledger.versions += [await upload_model(cluster, version) for version in (0, 1)]
+        await cluster.wait_for_collection()
+        assert await cluster.find_holders(get_model_key(cluster.ledger.versions[0])) == ["store-0"]
+
+    run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=3600.0)
+
+
+def test_aggregated_updates_of_a_live_session_are_deleted_even_if_late_or_after_a_restart(tmp_path):
+    async def scenario(cluster):
+        cluster.start_aggregator()
+        _, data = cluster.create_update()
+        late_chunk = create_chunk("update.1.late", data)
+        for store in ("store-1", "store-2"):
+            await cluster.member.call_process(store, late_chunk)
+        late_key = cluster.ledger.accept_update("late", late_chunk.digest)
+        _, key = await cluster.submit_update("a")
+        await cluster.fetch_final_weights()
+        await cluster.wait_for_holders(key, [])
+        await cluster.member.call_process("store-0", late_chunk)
+        await cluster.wait_for_holders(late_key, [])
+        await cluster.stop_process("store-1")
+        await cluster.start_store("store-1")  # Its segment still has both records.
+        await cluster.wait_for_holders(key, [])
+        await cluster.wait_for_holders(late_key, [])
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_compaction_frees_segments_and_keeps_the_live_blobs(tmp_path):
+    async def scenario(cluster):
+        cluster.ledger.owners[2] = 1
+        kept_keys = []
+        for round_index in range(12):
+            kept_keys.append((await cluster.submit_update(f"kept{round_index}"))[1])
+            names = [f"update.2.{round_index}-{index}" for index in range(16)]
+            await asyncio.gather(*(send_chunks(cluster, name, cluster.create_update()[1]) for name in names))
+        assert len(cluster.list_files("store-0")) >= 8
+        del cluster.ledger.owners[2]
+        await wait_until(lambda: len(cluster.list_files("store-0")) <= 4)
+        await cluster.stop_process("store-0")
+        await cluster.start_store("store-0")
+        for key in kept_keys:
+            assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+
+    run_scenario(tmp_path, scenario, store_count=1, segment_bytes=16_384)
