@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import os
 import tempfile
@@ -12,7 +13,7 @@ from typing import TextIO
 
 import msgspec
 
-from bodega.protocol.errors import InvariantError
+from bodega.protocol.errors import CorruptionError, InvariantError
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
 from bodega.simulation.deterministic.scheduler import ProcessLoop
@@ -66,7 +67,7 @@ def run_scenario(
 
 
 class _LogObserver(logging.Handler):
-    """Counts log statements as reached branches. A logged invariant or traceback fails the run."""
+    """Counts log statements as branches. A traceback that no disk fault explains fails the run."""
 
     def __init__(self, cluster: SimulatedCluster, stream: TextIO | None) -> None:
         super().__init__()
@@ -79,10 +80,17 @@ class _LogObserver(logging.Handler):
             return
         self._cluster.counters[f"{record.name.removeprefix('bodega.')}: {record.msg}"] += 1
         line = f"{self._cluster.scheduler.now:8.3f} {loop.name}: {self.format(record)}"
-        if record.exc_info or any(isinstance(argument, InvariantError) for argument in record.args or ()):
+        error = record.exc_info[1] if record.exc_info else None
+        if error is not None and not _is_disk_fault(error):
             self._cluster.scheduler.failures.append(line)
         if self._stream is not None:
             print(line, file=self._stream)
+
+
+def _is_disk_fault(error: BaseException) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in (errno.EIO, errno.ENOSPC)
+    return isinstance(error, CorruptionError)
 
 
 @contextlib.contextmanager

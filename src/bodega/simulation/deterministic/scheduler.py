@@ -58,7 +58,6 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self, scheduler: Scheduler, name: str, clock_offset: float = 0.0, clock_rate: float = 1.0
     ) -> None:
         super().__init__()
-        self.set_debug(False)
         self.name = name
         self.deferred_handles: list[asyncio.Handle] | None = None  # A list while paused.
         self.thread_stall_end = 0.0  # No worker thread finishes before this scheduler time.
@@ -88,6 +87,10 @@ class ProcessLoop(asyncio.BaseEventLoop):
 
     def is_running(self) -> bool:
         return True
+
+    def set_debug(self, enabled: bool) -> None:
+        """Debug mode would read the real clock."""
+        self._debug = False
 
     def call_soon(  # type: ignore[override]
         self, callback: Callable[..., object], *args: Any, context: contextvars.Context | None = None
