@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import sys
 from pathlib import Path
 
 import click
@@ -32,9 +33,7 @@ def look_up_records(credentials: Path, texts: tuple[str, ...], as_json: bool) ->
     if texts.count("-") > 1:
         raise click.UsageError("`-` may be given only once")
     try:
-        records = [
-            click.get_binary_stream("stdin").read().decode() if text == "-" else text for text in texts
-        ]
+        records = [sys.stdin.buffer.read().decode() if text == "-" else text for text in texts]
         encoded_texts = [normalize_text(text).encode() for text in records]
     except UnicodeError as error:
         raise InputError(f"a TEXT is not valid UTF-8: {error}") from error

@@ -32,7 +32,8 @@ class AsyncClient:
 
     Use it with `async with`, which returns once a session is open. `source` is a list of files,
     directories or globs, a sequence of mappings such as a Hugging Face dataset, or `Texts`.
-    `state_directory` caches tags, and is by default under the user's cache directory; losing it costs only time.
+    `state_directory` caches tags, and is by default under the user's cache directory. Losing it
+    costs only time.
     """
 
     def __init__(
@@ -49,6 +50,7 @@ class AsyncClient:
         settings: ClientSettings | None = None,
     ) -> None:
         self.credentials = load_credentials(credentials)
+        self._cached_corpus: CachedCorpus | None = None
         options = SourceOptions(
             text_field=text_field, encoding=encoding, format=format, skip_invalid=skip_invalid
         )
@@ -71,7 +73,6 @@ class AsyncClient:
         self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine
         self._resources = contextlib.AsyncExitStack()
         self._engine: Engine | None = None
-        self._cached_corpus: CachedCorpus | None = None
         self._is_opened = False
         self.is_stopping = False
         self._task: TaskState | None = None

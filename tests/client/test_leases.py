@@ -1,0 +1,139 @@
+"""Renewal, the local deadline, expiry and the progress timeout."""
+
+import asyncio
+
+import pytest
+
+from bodega import AccessDeniedError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import RevokeMember
+from bodega.protocol.topology import LEDGER_GROUP
+from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
+
+TEXTS = create_texts(200)
+
+
+@simulate()
+async def test_training_stops_at_the_local_deadline_and_restarts_in_a_new_session(harness):
+    step_times = []
+
+    async def train_task():
+        async for _ in task.iter_batches(1):
+            step_times.append(harness.get_time())
+            await asyncio.sleep(0.1)
+
+    async with harness.create_client(TEXTS) as client:
+        task = await anext(client.iter_tasks(100))
+        training = asyncio.create_task(train_task())
+        await asyncio.sleep(1)
+        harness.disconnect(client)
+        deadline = harness.get_time() + LEASE_SECONDS
+        await asyncio.sleep(2 * LEASE_SECONDS)
+        assert deadline - 1.0 < step_times[-1] < deadline
+        assert not training.done()
+        assert "cannot renew" in client.get_statistics().outage
+        harness.reconnect_all()
+        await training
+        assert step_times[-1] < deadline
+        result = await task.submit(harness.compute_delta(["must not enter the model"]))
+        assert (result.accepted, result.rejection) == (False, "session_expired")
+        await harness.train_all(client)
+    statistics = client.get_statistics()
+    assert (statistics.session_count, statistics.discarded_record_count) == (2, len(step_times))
+    await harness.check_model(TEXTS)
+
+
+@simulate()
+async def test_training_resumes_in_the_same_session_after_an_outage_of_the_whole_cluster(harness):
+    async with harness.create_client(TEXTS) as client:
+        training = asyncio.create_task(harness.train_all(client, step_seconds=0.5))
+        await asyncio.sleep(1)
+        for server in harness.cluster.servers.values():
+            server.kill()
+        await asyncio.sleep(3 * LEASE_SECONDS)
+        harness.reconnect_all()
+        assert [len(update) for update in await training] == [100, 100]
+    assert client.get_statistics().session_count == 1
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "loss"])
+@simulate(lease_seconds=1.0)
+async def test_one_second_lease_survives(harness, fault):
+    async with harness.create_client(TEXTS) as client:
+        training = asyncio.create_task(harness.train_all(client, step_seconds=0.3))
+        await asyncio.sleep(1)
+        leader = harness.cluster.find_leader(LEDGER_GROUP)
+        if fault == "kill":
+            leader.kill()
+        elif fault == "pause":
+            leader.set_paused(True)
+        else:
+            harness.cluster.network.filter_frame = lambda source, destination, frame: (
+                b"RenewSession" not in frame or harness.cluster.random.random() < 0.5
+            )
+        await training
+    assert client.get_statistics().session_count == 1
+
+
+@simulate(progress_timeout_seconds=5.0)
+async def test_client_that_never_trains_loses_its_claims_and_a_waiting_one_keeps_its_session(harness):
+    async with harness.create_client(TEXTS) as stuck, harness.create_client(TEXTS) as healthy:
+        await anext(stuck.iter_tasks(500))
+        await asyncio.sleep(2)
+        await harness.train_all(healthy, batch_size=50, step_seconds=3.0)
+        assert (stuck.get_statistics().session_count, healthy.get_statistics().session_count) == (2, 1)
+        assert healthy.get_statistics().trained_record_count == len(TEXTS)
+        assert await harness.train_all(stuck) == []
+
+
+@simulate(progress_timeout_seconds=3.0)
+async def test_waiting_for_the_service_counts_as_progress(harness):
+    async with harness.create_client(TEXTS) as client:
+        training = asyncio.create_task(harness.train_all(client))
+        for request_name in (b"GetModelVersion", b"UploadChunk"):
+            harness.cluster.network.filter_frame = lambda source, destination, frame, name=request_name: (
+                source != client.member.name or name not in frame
+            )
+            await asyncio.sleep(15)
+        harness.reconnect_all()
+        await training
+    assert client.get_statistics().session_count == 1
+
+
+@simulate()
+async def test_revocation_surfaces_to_the_trainer(harness):
+    async with harness.create_client(TEXTS) as client:
+        training = asyncio.create_task(harness.train_all(client, step_seconds=1.0))
+        await asyncio.sleep(1)
+        await harness.cluster.router.call_leader(RevokeMember(client.member.member_number))
+        with pytest.raises(AccessDeniedError, match="revoked"):
+            await asyncio.wait_for(training, 3)
+
+
+@simulate()
+async def test_unreachable_service_is_logged_and_retried(harness, caplog):
+    client = harness.create_client(TEXTS)
+    harness.disconnect(client)
+    opening = asyncio.create_task(client.open())
+    await asyncio.sleep(15)
+    assert not opening.done()
+    assert "unreachable or busy: cannot open a session" in caplog.text
+    harness.reconnect_all()
+    await opening
+    await harness.train_all(client)
+    await client.close()
+    await harness.check_model(TEXTS)
+
+
+@simulate()
+async def test_close_is_bounded_while_disconnected(harness):
+    async with harness.create_client(TEXTS, close_timeout_seconds=1.0) as client:
+        task = await anext(client.iter_tasks(100))
+        await task.load_model()
+        delta = harness.compute_delta(await harness.train_task(task))
+        harness.disconnect(client)
+        submission = asyncio.create_task(task.submit(delta))
+        await asyncio.sleep(0.1)
+        start_time = harness.get_time()
+    assert harness.get_time() - start_time < 5.0
+    with pytest.raises(OutcomeUnknownError, match="closed before the verdict"):
+        await submission
