@@ -95,6 +95,7 @@ class _LoadSession:
         self._stream = RecordStream(stream_number, self._shard_count, options.shared_fraction, options.seed)
         self._drawn_count = stream_number * _RECORDS_PER_SHARD_VISIT
         self._current_shard = -1
+        self._next_offsets = [0] * self._shard_count
         self._batches: collections.deque[tuple[int, IdArray, TagArray]] = collections.deque()
         self._grants: collections.deque[_Grant] = collections.deque()
         self._granted_count = 0  # Of `_grants`.
@@ -157,11 +158,16 @@ class _LoadSession:
         self._log.record_claim(record_ids, outcome.states, send_time, time.monotonic())
         result.claim_count += 1
         result.settled_record_count += int(np.count_nonzero(outcome.states == TagState.DONE.value))
-        if len(won_ids := record_ids[outcome.states == TagState.WON.value]):
-            self._grants.append(_Grant(shard, outcome.offsets, won_ids))
-            self._granted_count += len(won_ids)
-        if len(contested_ids := record_ids[outcome.states == TagState.CONTESTED.value]):
-            self._contested_ids.setdefault(shard, []).append(contested_ids)
+        won_ids = record_ids[outcome.states == TagState.WON.value]
+        # A popular record may be drawn again while this session holds it. It then waits like a contested one.
+        is_new = outcome.offsets >= self._next_offsets[shard]
+        if new_count := int(np.count_nonzero(is_new)):
+            self._grants.append(_Grant(shard, outcome.offsets[is_new], won_ids[is_new]))
+            self._granted_count += new_count
+            self._next_offsets[shard] += new_count
+        for waiting_ids in (record_ids[outcome.states == TagState.CONTESTED.value], won_ids[~is_new]):
+            if len(waiting_ids):
+                self._contested_ids.setdefault(shard, []).append(waiting_ids)
 
     async def _start_submissions(
         self, min_record_count: int, tasks: asyncio.TaskGroup, result: PhaseResult

@@ -1,0 +1,14 @@
+import json
+import subprocess
+import sys
+
+
+def test_steady_scenario_settles_records_and_removes_its_cluster(tmp_path):
+    options = ["--duration", "0.5", "--sessions", "6", "--update-size", "700", "--register"]
+    command = [sys.executable, "-m", "bodega", "bench", "--json", "--directory", str(tmp_path), *options]
+    figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+    assert (figures["violation_count"], figures["violations"]) == (0, {})
+    assert 0 < figures["newly_done_per_second"] < figures["records_per_second"]
+    assert figures["server_cpu_seconds_per_million"] > 0
+    assert figures["claim_p99_ms"] >= figures["claim_p50_ms"] > 0
+    assert not list(tmp_path.iterdir())
