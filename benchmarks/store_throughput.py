@@ -1,0 +1,176 @@
+"""Upload, accept and aggregate updates on a real local cluster, and check the model.
+
+    python benchmarks/store_throughput.py --update-bytes 1024 --rate 3000
+    python benchmarks/store_throughput.py --update-bytes 67108864 --rate 0 --concurrency 2
+
+Each load process holds one session, claims tags in advance and spends one of them per update.
+"""
+
+import argparse
+import asyncio
+import concurrent.futures
+import json
+import multiprocessing
+import os
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import uvloop
+
+from bodega.client.session import Session
+from bodega.cluster import launcher
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.model import download_newest_model
+from bodega.protocol.config import Credentials
+from bodega.protocol.ledger_messages import GetModelVersion
+from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.manifest import Aggregation, TagScheme
+from bodega.protocol.tags import decode_tags
+from bodega.protocol.tensors import DTYPES, encode_tensors, encode_update, view_tensors
+from bodega.runtime.config_file import read_config_file
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+
+def create_tensors(arguments, value):
+    dtype = DTYPES[arguments.dtype]
+    return {"weights": np.full(arguments.update_bytes // dtype.itemsize, value, dtype)}
+
+
+async def submit_updates(arguments, credentials_path, start_time):
+    """Return (update number, time of acceptance, submit latency) per update."""
+    credentials = read_config_file(credentials_path, Credentials)
+    router = Router(create_runtime(credentials.tls), credentials.topology)
+    update = encode_update(create_tensors(arguments, 1), os.urandom(16))
+    random = np.random.default_rng()
+    slots = asyncio.Semaphore(arguments.concurrency)
+    samples = []
+
+    async def submit_update(offset, scheduled_time):
+        verdict = await session.submit(f"u{offset}", 0, {0: np.array([offset], np.uint32)}, update)
+        if not verdict.accepted:
+            raise RuntimeError(f"update {offset} was rejected: {verdict.rejection}")
+        samples.append((verdict.update_number, time.monotonic(), time.monotonic() - scheduled_time))
+        slots.release()
+
+    async with Session(router, credentials.manifest.tags.test_tag) as session, asyncio.TaskGroup() as tasks:
+        tag_count = 4 * MAX_CLAIM_TAGS
+        for _ in range(4):
+            await session.claim(0, decode_tags(os.urandom(16 * MAX_CLAIM_TAGS)))
+        scheduled_time = start_time
+        for offset in range(tag_count):
+            if arguments.rate:
+                scheduled_time += random.exponential(arguments.processes / arguments.rate)
+            await asyncio.sleep(scheduled_time - time.monotonic())
+            await slots.acquire()
+            if time.monotonic() > start_time + arguments.seconds:
+                break
+            tasks.create_task(submit_update(offset, scheduled_time if arguments.rate else time.monotonic()))
+    await router.close()
+    return samples
+
+
+def run_load_process(*arguments):
+    return uvloop.run(submit_updates(*arguments))
+
+
+async def watch_versions(router, versions):
+    while True:
+        next_number = versions[-1][0] + 1
+        model = await router.call_leader(GetModelVersion(next_number, wait_seconds=1.0))
+        if model.last_update_number >= next_number:
+            versions.append((model.last_update_number, time.monotonic()))
+
+
+def read_cpu_seconds(pids):
+    return {name: sum(psutil.Process(pid).cpu_times()[:2]) for name, pid in pids.items()}
+
+
+def read_peak_mebibytes(pid):
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) // 1024
+
+
+def get_percentiles_ms(seconds):
+    return [round(1000 * value, 1) for value in np.percentile(seconds, [50, 99])]
+
+
+async def measure_cluster(arguments, cluster, pids):
+    await launcher.wait_until_serving(cluster)
+    paths = [cluster.path / f"load-{index}.toml" for index in range(arguments.processes)]
+    for path in paths:
+        cluster.add_member(path.stem, path)
+    operator = cluster.read_operator_credentials()
+    router = Router(create_runtime(operator.tls), operator.topology)
+    versions = [(0, 0.0)]
+    watcher = asyncio.create_task(watch_versions(router, versions))
+    start_time = time.monotonic() + 4
+    loop = asyncio.get_running_loop()
+    with concurrent.futures.ProcessPoolExecutor(len(paths), multiprocessing.get_context("spawn")) as pool:
+        loads = [loop.run_in_executor(pool, run_load_process, arguments, path, start_time) for path in paths]
+        await asyncio.sleep(start_time - time.monotonic())
+        cpu_before = read_cpu_seconds(pids)
+        samples = np.concatenate([np.reshape(load, (-1, 3)) for load in await asyncio.gather(*loads)])
+    update_count = len(samples)
+    async with asyncio.timeout(120):
+        while versions[-1][0] < update_count:
+            await asyncio.sleep(0.05)
+    cpu_after = read_cpu_seconds(pids)
+    watcher.cancel()
+    _, model = await download_newest_model(router, 60)
+    await router.close()
+    if arguments.aggregation == Aggregation.SUM and (view_tensors(model)["weights"] != update_count).any():
+        raise RuntimeError(f"the model is not the sum of {update_count} updates")
+    last_numbers, publication_times = np.array(versions).T
+    delays = publication_times[np.searchsorted(last_numbers, samples[:, 0])] - samples[:, 1]
+    updates_per_second = update_count / (publication_times[-1] - start_time)
+    return {
+        "accepted_per_second": round(update_count / (samples[:, 1].max() - start_time), 1),
+        "aggregated_per_second": round(updates_per_second, 1),
+        "aggregated_megabytes_per_second": round(updates_per_second * arguments.update_bytes / 1e6, 1),
+        "version_count": len(versions) - 1,
+        "submit_p50_p99_ms": get_percentiles_ms(samples[:, 2]),
+        "accepted_to_published_p50_p99_ms": get_percentiles_ms(delays),
+        "cpu_microseconds_per_update": {
+            name: round(1e6 * (cpu_after[name] - cpu_before[name]) / update_count) for name in pids
+        },
+        "peak_mebibytes": {name: read_peak_mebibytes(pid) for name, pid in pids.items()},
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--update-bytes", type=int, default=1024)
+    parser.add_argument("--dtype", choices=list(DTYPES), default="I64")
+    parser.add_argument("--aggregation", type=Aggregation, default=Aggregation.SUM)
+    parser.add_argument("--rate", type=float, default=3000, help="updates per second; 0 for a closed loop")
+    parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--concurrency", type=int, default=128, help="updates in flight per process")
+    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--store-settings", type=json.loads, default={}, help="JSON overrides")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        model_path = Path(directory, "model.safetensors")
+        model_path.write_bytes(encode_tensors(create_tensors(arguments, 0)))
+        options = ClusterOptions(
+            shard_count=1,
+            registry_process_count=1,
+            tag_scheme=TagScheme.SHARED_KEY,
+            model_path=model_path,
+            aggregation=arguments.aggregation,
+            settings={"store": arguments.store_settings},
+        )
+        cluster = initialize_cluster(Path(directory, "cluster"), options)
+        try:
+            print(
+                json.dumps(uvloop.run(measure_cluster(arguments, cluster, launcher.start_cluster(cluster))))
+            )
+        finally:
+            launcher.stop_cluster(cluster)
+
+
+if __name__ == "__main__":
+    main()
