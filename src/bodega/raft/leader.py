@@ -182,10 +182,12 @@ class Leader:
         elif core.is_disk_stalled:
             # If no follower's disk is ahead, they are all slow and another leader would gain nothing.
             self.start_transfer(minimum_index=self._log.durable_index + 1)
-        elif core.is_retiring or core.is_resignation_pending:
-            self.start_transfer()
-        elif core.desired_voters and core.commit_index >= max(self.first_index, self._log.membership_index):
-            self._reconcile_membership(core.desired_voters)
+        else:
+            if core.is_retiring or core.is_resignation_pending:
+                self.start_transfer()
+            is_settled = core.commit_index >= max(self.first_index, self._log.membership_index)
+            if is_settled and core.desired_voters and self.transfer_target is None:
+                self._reconcile_membership(core.desired_voters)
 
     def _is_caught_up(self, progress: Progress) -> bool:
         is_responsive = progress.silent_ticks <= self._settings.heartbeat_ticks + _CATCH_UP_TICKS
