@@ -1,0 +1,58 @@
+# Tagging workers, failover, fair queuing and the quota
+
+## Client processes
+
+The client's 127 µs of library calls per record must use several cores inside a user's training script.
+
+| Option | Verdict |
+|---|---|
+| Threads | They compete with the training loop for the GIL: 9,100 µs per record next to a busy thread ([tag-scheme.md](tag-scheme.md)). |
+| `multiprocessing` | Spawn runs the user's script again, and many have no `__main__` guard. Fork is unsafe with threads. Both pickle. |
+| `python -m` workers on socket pairs | **Chosen.** A worker starts in 0.12 s of CPU with 32 MB, since it imports neither NumPy nor asyncio. |
+
+- **Workers are stateless.** Blinding returns the unblinding scalars to the parent, which passes them to
+  whichever worker finalizes. Keeping them in the worker would save 64 bytes of local traffic per record, but would
+  tie a batch to a worker across the network call. Now a killed worker costs one repeated job. The parent's whole
+  share is 2 to 2.6 µs per record, so one parent can feed about 50 ristretto255 workers or 10 with crypto_mb.
+- **They start on demand.** The first 4,096 records are tagged in a thread, and after that at most one worker
+  starts per 1,024 requested records. Many small clients on one machine start none.
+- **End of input is not enough to stop an orphan.** If the script forks, as PyTorch's data loader does, the
+  child keeps the socket open after the parent dies. Workers also compare their parent's pid each second.
+- **The shared-key scheme uses no worker.** It takes 0.8 µs per record, less than the parent's share above.
+
+## Failover
+
+A batch can wait many seconds in a busy queue, so a short timeout would resend work when the service is already
+overloaded, and a long one would stall on a paused process. Instead the client sends an empty request each second
+while it waits. The service answers that at once. Without an answer in 5 s, the batch goes elsewhere.
+
+The first version let a real batch find out whether a failed process had recovered. Reading the code showed the
+flaw before any measurement: windows complete in order, so one silent process would have stalled the whole
+pipeline for 5 s out of every 7. Failed processes are now probed in the background, and get no batch until they
+answer.
+
+## Fair queuing
+
+A process evaluates 128 elements (7 ms) for one member and moves to the next. Above 32,768 queued elements it
+admits only members that have nothing queued, so a member with many workers cannot fill the queue against
+a newcomer. It refuses everyone at 262,144. With TLS, queuing and the quota, the process needs 5% more CPU than
+the bare multiplication.
+
+## The quota
+
+The quota limits how many guesses a member that colludes with the registry can test.
+
+| Option | Verdict |
+|---|---|
+| One count in the ledger | The registry's operator is the party that the quota guards against, and tagging would depend on the ledger. |
+| Consensus among key nodes | Two nodes could no longer tolerate one failure. |
+| The full quota in each process | The bound would grow with the core count: 32 processes, 32 quotas. |
+| A quota per node, divided among its processes | **Chosen.** No coordination, and the bound is the quota times the node count. |
+
+A client skips an exhausted process, so it can use every share. The default of 120 million lets a member tag 50
+million records twice with only one node running.
+
+A process writes an upper bound before it evaluates, 65,536 evaluations ahead, which is one fsync per member per
+4 s of ristretto255 work. A crash therefore never refunds evaluations, and costs a member at most that many. When
+the write fails, the request is refused and the client fails over. Deleting or restoring a process's data
+directory resets its counts, which only the key service's operator can do.
