@@ -112,8 +112,9 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     shared_memory = mmap.mmap(sys.stdin.fileno(), 0)
     config = msgspec.msgpack.decode(shared_memory[LEASE_STATE_BYTES:], type=_RenewalConfig)
+    lease = LeaseState(time.monotonic, mmap.mmap(sys.stdin.fileno(), LEASE_STATE_BYTES))
     try:
-        asyncio.run(_renew_for_parent(config, LeaseState(time.monotonic, shared_memory)))
+        asyncio.run(_renew_for_parent(config, lease))
     except* (psutil.NoSuchProcess, BrokenPipeError):
         pass  # The parent has exited.
 
