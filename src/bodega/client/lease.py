@@ -28,7 +28,8 @@ class LeaseState:
 
     def __init__(self, get_time: Callable[[], float], buffer: mmap.mmap | None = None) -> None:
         self.get_time = get_time
-        self._fields = memoryview(bytearray(LEASE_STATE_BYTES) if buffer is None else buffer).cast("d")
+        view = memoryview(bytearray(LEASE_STATE_BYTES) if buffer is None else buffer)
+        self._fields = view[:LEASE_STATE_BYTES].cast("d")
 
     def start_lease(self, session_id: int, lease_seconds: float, send_time: float) -> None:
         self._fields[_CONFIRMED_SEND_TIME] = send_time

@@ -63,6 +63,7 @@ class RenewalProcess:
             async with asyncio.timeout(_START_TIMEOUT_SECONDS):
                 if process.stdout is not None and await process.stdout.readline():
                     return
+                await process.wait()
         raise BodegaError(f"the lease renewal process ({sys.executable} -m {__name__}) did not start")
 
     async def supervise(self) -> None:
@@ -74,7 +75,7 @@ class RenewalProcess:
                 await self.start()
             except (BodegaError, OSError) as error:
                 logger.warning("%s", error)
-                await asyncio.sleep(_RESTART_DELAY_SECONDS)
+            await asyncio.sleep(_RESTART_DELAY_SECONDS)
 
     async def close(self) -> None:
         self._file.close()
