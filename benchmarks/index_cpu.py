@@ -1,6 +1,6 @@
 """CPU time per tag of an index that stays in the page cache, kernel time and worker threads included.
 
-    taskset -c 0 python -m benchmarks.index_cpu --tag-count 100000000
+taskset -c 0 python -m benchmarks.index_cpu --tag-count 100000000
 """
 
 import asyncio
@@ -28,16 +28,16 @@ def derive_tags(numbers):
     return tags
 
 
-def compute_values(numbers, update_size=UPDATE_SIZE):
-    return numbers // update_size % 65534 + 1
+def compute_values(numbers):
+    return numbers // UPDATE_SIZE + 1
 
 
-def draw_batch(generator, tag_count, hit_fraction, batch_size=BATCH_SIZE, update_size=UPDATE_SIZE):
+def draw_batch(generator, tag_count, hit_fraction, batch_size=BATCH_SIZE):
     """Return tags and their expected values in an index that holds records 0 to `tag_count` - 1."""
     is_hit = generator.random(batch_size) < hit_fraction
     numbers = generator.integers(max(tag_count, 1), size=batch_size)
     numbers[~is_hit] = generator.integers(2**40, 2**62, size=batch_size - is_hit.sum())
-    return derive_tags(numbers), np.where(is_hit, compute_values(numbers, update_size), 0)
+    return derive_tags(numbers), np.where(is_hit, compute_values(numbers), 0)
 
 
 def verify_values(values, expected):
@@ -45,14 +45,16 @@ def verify_values(values, expected):
         raise SystemExit(f"{np.count_nonzero(values != expected)} lookups returned a wrong value")
 
 
-async def wait_for_merges(index):
-    """Return when the process has been idle for 0.2 s."""
+async def wait_until_idle(index):
+    """Wait for maintenance to finish, and return the final manifest."""
     while True:
-        start = time.process_time()
-        await asyncio.sleep(0.2)
-        if time.process_time() - start < 0.002:
-            index.release_files(await index.flush_memtable())
-            return
+        manifest = await index.flush_memtable()
+        index.release_files(manifest)
+        metrics = index.get_metrics()
+        if not (metrics["pending_merge_count"] or metrics["unloaded_filter_count"] or index.needs_checkpoint):
+            await index.flush_memtable()  # Pays for closing the deleted files.
+            return manifest
+        await asyncio.sleep(0.1)
 
 
 async def measure_writes(index, tag_count, checkpoint_tag_count):
@@ -65,7 +67,7 @@ async def measure_writes(index, tag_count, checkpoint_tag_count):
         index.add_tags(tags, int(compute_values(first)))
         if index.memtable_tag_count >= checkpoint_tag_count:
             index.release_files(await index.flush_memtable())
-    await wait_for_merges(index)
+    await wait_until_idle(index)
     return (time.process_time() - start - generation_seconds) / tag_count * 1e9
 
 
@@ -81,6 +83,22 @@ async def measure_lookups(index, tag_count, hit_fraction, batch_size, batch_coun
     return seconds / (batch_count * batch_size) * 1e9
 
 
+async def measure_reads(index, tag_count, checkpoint_tag_count, batch_count):
+    results = {"filter_bytes_per_tag": index.get_metrics()["filter_bytes"] / tag_count}
+    # A half-full memtable, as at an average moment.
+    for first in range(tag_count, tag_count + checkpoint_tag_count // 2, UPDATE_SIZE):
+        index.add_tags(derive_tags(np.arange(first, first + UPDATE_SIZE)), 1)
+    await measure_lookups(index, tag_count, 1, BATCH_SIZE, batch_count // 4)  # Maps the pages.
+    for name, hit_fraction, batch_size in [
+        ("absent_ns", 0, BATCH_SIZE),
+        ("present_ns", 1, BATCH_SIZE),
+        ("quarter_hits_ns", 0.25, BATCH_SIZE),
+        ("quarter_hits_in_batches_of_100_ns", 0.25, 100),
+    ]:
+        results[name] = await measure_lookups(index, tag_count, hit_fraction, batch_size, batch_count)
+    return results
+
+
 async def measure_index(index, tag_count, checkpoint_tag_count, is_leader, batch_count=2000):
     """Works on any object with the interface of `TagIndex`."""
     async with asyncio.TaskGroup() as group:
@@ -92,20 +110,8 @@ async def measure_index(index, tag_count, checkpoint_tag_count, is_leader, batch
         results["disk_bytes_per_tag"] = metrics["disk_bytes"] / tag_count
         results["write_amplification"] = 1 + metrics["merged_bytes"] / metrics["flushed_bytes"]
         results["run_count"] = metrics["run_count"]
-        await index.enable_lookups()
-        await wait_for_merges(index)
-        results["filter_bytes_per_tag"] = index.get_metrics()["filter_bytes"] / tag_count
-        # A half-full memtable, as at an average moment.
-        for first in range(tag_count, tag_count + checkpoint_tag_count // 2, UPDATE_SIZE):
-            index.add_tags(derive_tags(np.arange(first, first + UPDATE_SIZE)), 1)
-        await measure_lookups(index, tag_count, 1, BATCH_SIZE, batch_count // 4)  # Maps the pages.
-        for name, hit_fraction, batch_size in [
-            ("absent_ns", 0, BATCH_SIZE),
-            ("present_ns", 1, BATCH_SIZE),
-            ("quarter_hits_ns", 0.25, BATCH_SIZE),
-            ("quarter_hits_in_batches_of_100_ns", 0.25, 100),
-        ]:
-            results[name] = await measure_lookups(index, tag_count, hit_fraction, batch_size, batch_count)
+        if is_leader:
+            results |= await measure_reads(index, tag_count, checkpoint_tag_count, batch_count)
         maintenance.cancel()
     await index.close()
     return results
@@ -119,7 +125,7 @@ def print_results(results):
 @click.option("--tag-count", default=100_000_000, type=click.IntRange(UPDATE_SIZE))
 @click.option("--checkpoint-tag-count", default=2_000_000)
 @click.option("--kind", default="done", type=click.Choice(["done", "holders"]))
-@click.option("--leader", "is_leader", is_flag=True, help="Keep lookups enabled while writing.")
+@click.option("--leader", "is_leader", is_flag=True, help="Keep lookups enabled, and measure them too.")
 def main(tag_count, checkpoint_tag_count, kind, is_leader):
     async def run_benchmark(directory):
         index = await TagIndex.open(directory, IndexKind(kind), None, Disk(), IndexSettings())

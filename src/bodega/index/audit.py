@@ -9,6 +9,7 @@ from bodega.index.manifest import SHARED_VALUE, IndexKind
 from bodega.index.memtable import Chunk, PartitionedChunks
 from bodega.index.run_file import RunDirectory, RunReader
 from bodega.index.run_format import PREFIX_COUNT
+from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.protocol.tags import TagArray
 
 
@@ -22,7 +23,7 @@ def split_prefixes(entry_count: int, step_entry_count: int) -> Iterator[tuple[in
 def iter_entries(
     directory: RunDirectory, reader: RunReader, chunks: list[Chunk]
 ) -> Iterator[tuple[TagArray, WordArray]]:
-    memtable = PartitionedChunks(directory.kind, directory.seed, chunks)
+    memtable = PartitionedChunks(directory.kind, directory.seed, chunks, ScratchBuffer())
     entry_count = reader.entry_count + memtable.entry_count
     for first_prefix, end_prefix in split_prefixes(entry_count, directory.settings.step_entry_count):
         entries = np.vstack([source.read_entries(first_prefix, end_prefix) for source in (reader, memtable)])

@@ -104,6 +104,16 @@ def fold_product(typing_context: Any, left: Any, right: Any) -> Any:
     return types.uint64(types.uint64, types.uint64), generate
 
 
+@define_intrinsic
+def count_trailing_zeros(typing_context: Any, word: Any) -> Any:
+    """`count_trailing_zeros(word)` is 64 for 0."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.cttz(arguments[0], ir.IntType(1)(0))
+
+    return types.uint64(types.uint64), generate
+
+
 MIX_MULTIPLIER = 0xD6E8FEB86659FD93
 
 

@@ -25,12 +25,15 @@ class IndexSettings(msgspec.Struct, frozen=True):
     # A flush waits for merges while the index has more runs than this.
     max_run_count: int = 40
     # Entries that a flush, merge or scrub handles per call into a worker thread.
-    step_entry_count: int = 2**18
+    step_entry_count: int = 2**17
     # A merge sleeps for this multiple of each step's duration.
     merge_pause_ratio: float = 1.0
     # Bounds the dirty pages that an fsync of the Raft log may have to wait for.
     sync_interval_bytes: int = 32 * 2**20
-    scrub_interval_seconds: float = 5.0
+    # While lookups are disabled, the buckets of a run of this size leave the page cache once they are
+    # written or merged. That leaves the cache to leaders, and recycles pages instead of touching new ones.
+    eviction_entry_count: int = 2**19
+    scrub_interval_seconds: float = 10.0  # Between steps: one pass over a billion entries per day.
     # Entries per 64-byte filter line. Every run adds its false positives to a lookup, so small
     # runs, which cost little memory, get the more accurate filter.
     small_run_bucket_size: int = 32

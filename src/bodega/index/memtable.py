@@ -8,6 +8,7 @@ import numpy.typing as npt
 from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch
 from bodega.index.manifest import SHARED_VALUE, IndexKind
 from bodega.index.run_format import compute_bucket, compute_key, get_key_shift
+from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.index.tag_table import TagTable
 from bodega.protocol.tags import TAG_BYTES, TagArray
 
@@ -18,47 +19,51 @@ _MAX_PARTITION_COUNT = 1024
 
 
 class Memtable:
-    def __init__(self, kind: IndexKind, seed: int, expected_tag_count: int = 0) -> None:
+    """One hash table serves all chunks, including those being flushed, and is reused across flushes."""
+
+    def __init__(self, kind: IndexKind, seed: int) -> None:
         self.chunks: list[Chunk] = []
         self.tag_count = 0
+        self.table = TagTable(seed)
         self._kind = kind
         self._seed = seed
-        self._expected_tag_count = expected_tag_count
-        self._table: TagTable | None = None
         self._hashed_chunk_count = 0
 
     @property
     def memory_bytes(self) -> int:
-        return self.tag_count * TAG_BYTES + (0 if self._table is None else self._table.memory_bytes)
+        return self.tag_count * TAG_BYTES + self.table.memory_bytes
 
     def append_chunk(self, tags: TagArray, value: int) -> None:
         self.chunks.append((tags, value))
         self.tag_count += len(tags)
+
+    def remove_oldest_chunks(self, chunk_count: int) -> None:
+        del self.chunks[:chunk_count]
+        self.tag_count = sum(len(tags) for tags, _ in self.chunks)
+        self.table.clear()
+        self._hashed_chunk_count = 0
 
     def hash_chunks(self, max_tag_count: int) -> bool:
         """Insert about `max_tag_count` more tags into the hash table. Return whether it is complete."""
         while self._hashed_chunk_count < len(self.chunks):
             if max_tag_count <= 0:
                 return False
-            if self._table is None:
-                self._table = TagTable(self._seed, max(self.tag_count, self._expected_tag_count))
             tags, value = self.chunks[self._hashed_chunk_count]
             if self._kind is IndexKind.HOLDERS:
-                self._table.combine_values(tags, value, SHARED_VALUE)
+                self.table.combine_values(tags, value, SHARED_VALUE)
             else:
-                self._table.insert_values(tags, value)
+                self.table.insert_values(tags, value)
             self._hashed_chunk_count += 1
             max_tag_count -= len(tags)
         return True
 
     def drop_table(self) -> None:
-        self._table = None
+        self.table = TagTable(self._seed)
         self._hashed_chunk_count = 0
 
-    def lookup_values(self, tags: TagArray) -> WordArray | None:
-        """Return None if the memtable is empty."""
+    def lookup_values(self, tags: TagArray) -> WordArray:
         self.hash_chunks(self.tag_count)
-        return None if self._table is None else self._table.lookup_values(tags)
+        return self.table.lookup_values(tags)
 
 
 @compile_kernel
@@ -91,7 +96,7 @@ def _partition_chunks(
 class PartitionedChunks:
     """Contiguous tag arrays as an `EntrySource`. The constructor blocks."""
 
-    def __init__(self, kind: IndexKind, seed: int, chunks: list[Chunk]) -> None:
+    def __init__(self, kind: IndexKind, seed: int, chunks: list[Chunk], buffer: ScratchBuffer) -> None:
         # One kernel call for all chunks: each call would have to wait for the GIL afterwards.
         rows = [(tags.__array_interface__["data"][0], len(tags), value) for tags, value in chunks]
         table = np.array(rows, np.int64).reshape(-1, 3)
@@ -100,7 +105,7 @@ class PartitionedChunks:
         self.value_bytes = (max_value.bit_length() + 7) // 8
         self._partition_count = min(self.entry_count // _PARTITION_ENTRY_COUNT + 1, _MAX_PARTITION_COUNT)
         self._ends = np.zeros(self._partition_count + 1, np.int64)
-        self._entries = np.empty((self.entry_count, 3), np.uint64)
+        self._entries = buffer.get_rows(self.entry_count, 3)
         _partition_chunks(table, np.uint64(seed), np.uint64(get_key_shift(kind)), self._ends, self._entries)
 
     def read_entries(self, first_prefix: int, end_prefix: int) -> WordArray:

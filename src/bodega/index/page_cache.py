@@ -17,7 +17,7 @@ from bodega.index.kernel import compile_kernel, load_word
 # One row per read. The first two columns are its address and size; callers may add more.
 ExtentArray = npt.NDArray[np.int64]
 
-_SAMPLE_STRIDE = 32
+_SAMPLE_STRIDE = 64
 _HITS_BEFORE_SAMPLING = 8192
 _PAGE_BYTES = mmap.PAGESIZE
 _MADV_WILLNEED = mmap.MADV_WILLNEED
@@ -33,7 +33,7 @@ def _find_uncached(extents: ExtentArray, first_row: int, stride: int, uncached: 
     uncached_count = 0
     for row in range(first_row, len(extents), stride):
         start = extents[row, 0] & -_PAGE_BYTES
-        size = extents[row, 0] + extents[row, 1] - start
+        size = extents[row, 0] + extents[row, 1] + 8 - start  # Kernels read whole words.
         residency[0] = 0
         residency[1] = 1
         _mincore(start, min(size, 2 * _PAGE_BYTES), np.int64(residency.ctypes.data))

@@ -28,11 +28,13 @@ from bodega.index.run_format import (
     encode_buckets,
     find_invalid_line,
 )
+from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.protocol.errors import CorruptionError
 from bodega.runtime.disk import Disk
 
 # Magic, format version, kind, seed, and the fields of the descriptor.
 _HEADER = struct.Struct("<8sQ8sQQQQQ")
+_MAX_FOLIO_BYTES = 2**21
 
 
 class RunDirectory(msgspec.Struct, frozen=True):
@@ -63,21 +65,6 @@ class EntrySource(Protocol):
         """Return at least the entries in this range of prefixes. The next call may overwrite them."""
 
 
-class _ScratchBuffer:
-    """Reused between steps, because fresh memory costs page faults."""
-
-    def __init__(self) -> None:
-        self._bytes = np.empty(0, np.uint8)
-
-    def get_bytes(self, size: int) -> npt.NDArray[np.uint8]:
-        if size > len(self._bytes):
-            self._bytes = np.empty(size + size // 8, np.uint8)
-        return self._bytes[:size]
-
-    def get_rows(self, row_count: int, word_count: int) -> WordArray:
-        return self.get_bytes(8 * row_count * word_count).view(np.uint64).reshape(row_count, word_count)
-
-
 class _OpenFile:
     """Closed with its last reference, so never while a worker thread of a cancelled task uses it."""
 
@@ -92,6 +79,12 @@ class _OpenFile:
     def read_into(self, buffer: npt.NDArray[Any], offset: int) -> None:
         if os.preadv(self.descriptor, [buffer.data], offset) != buffer.nbytes:
             raise CorruptionError(f"run file {self.path} ends before offset {offset + buffer.nbytes}")
+
+    def evict_pages(self, start: int, end: int) -> None:
+        """Drop the clean, unmapped pages of this range from the page cache."""
+        # The kernel keeps a folio that crosses `end`, so the call for the next range includes it.
+        start -= start % _MAX_FOLIO_BYTES
+        os.posix_fadvise(self.descriptor, start, end - start, os.POSIX_FADV_DONTNEED)
 
 
 class Run:
@@ -153,12 +146,14 @@ class RunReader:
     def __init__(self, runs: Sequence[Run]) -> None:
         self.entry_count = sum(run.descriptor.entry_count for run in runs)
         self.value_bytes = max((run.descriptor.value_bytes for run in runs), default=1)
-        self._inputs = [(run, _OpenFile(run.path, os.O_RDONLY), _ScratchBuffer()) for run in runs]
-        self._data = _ScratchBuffer()
-        self._entries = _ScratchBuffer()
+        self._inputs = [(run, _OpenFile(run.path, os.O_RDONLY), ScratchBuffer()) for run in runs]
+        self._data = ScratchBuffer()
+        self._entries = ScratchBuffer()
+        self._consumed_ranges: list[tuple[_OpenFile, int, int]] = []
 
     def read_entries(self, first_prefix: int, end_prefix: int) -> WordArray:
         extents = []
+        self._consumed_ranges.clear()
         for run, file, line_buffer in self._inputs:
             first_bucket = first_prefix * run.descriptor.bucket_count >> 32
             last_bucket = (end_prefix - 1) * run.descriptor.bucket_count >> 32
@@ -167,6 +162,7 @@ class RunReader:
             first_entry, end_entry = int(lines[0, 0] & LOW_HALF), int(lines[-1, 0] & LOW_HALF)
             start = compute_bucket_offset(run.layout, first_bucket, first_entry)
             end = compute_bucket_offset(run.layout, last_bucket + 1, end_entry) + PADDING_BYTES
+            self._consumed_ranges.append((file, start, end))
             extents.append((run, file, lines, first_bucket, start, end, end_entry - first_entry))
         entries = remaining = self._entries.get_rows(sum(extent[-1] for extent in extents), 3)
         for run, file, lines, first_bucket, start, end, entry_count in extents:
@@ -177,11 +173,17 @@ class RunReader:
             remaining = remaining[entry_count:]
         return entries
 
+    def evict_consumed_pages(self) -> None:
+        for file, start, end in self._consumed_ranges:
+            file.evict_pages(start, end)
+
 
 class RunWriter:
     """Writes the entries of `source` as a new run, in steps of bounded time and memory."""
 
-    def __init__(self, directory: RunDirectory, number: int, source: EntrySource) -> None:
+    def __init__(
+        self, directory: RunDirectory, number: int, source: EntrySource, buffer: ScratchBuffer
+    ) -> None:
         settings = directory.settings
         is_large = source.entry_count >= settings.large_run_entry_count
         bucket_size = settings.large_run_bucket_size if is_large else settings.small_run_bucket_size
@@ -193,12 +195,19 @@ class RunWriter:
         self._step_bucket_count = max(1, settings.step_entry_count // bucket_size)
         self._next_bucket = 0
         self._unsynced_bytes = 0
-        self._lines = _ScratchBuffer()
-        self._data = _ScratchBuffer()
+        self._lines = ScratchBuffer()
+        self._data = buffer
         self._file = _OpenFile(directory.get_run_path(number), os.O_WRONLY | os.O_CREAT | os.O_EXCL)
 
-    def write_step(self) -> Run | None:
-        """Return the run once it is complete and durable."""
+    def write_step(self, evicts_buckets: bool) -> Run | None:
+        """Return the run once it is complete and durable. `evicts_buckets` applies to synced data."""
+        try:
+            return self._write_buckets(evicts_buckets)
+        except OSError:
+            self._file.path.unlink(missing_ok=True)  # The disk may be full.
+            raise
+
+    def _write_buckets(self, evicts_buckets: bool) -> Run | None:
         disk, descriptor = self._directory.disk, self._file.descriptor
         first_bucket, bucket_count = self._next_bucket, self._descriptor.bucket_count
         end_bucket = min(first_bucket + self._step_bucket_count, bucket_count)
@@ -218,13 +227,16 @@ class RunWriter:
         self._descriptor = msgspec.structs.replace(self._descriptor, entry_count=end_entry)
         self._next_bucket = end_bucket
         self._unsynced_bytes += end - start
-        if end_bucket < bucket_count:
-            if self._unsynced_bytes >= self._directory.settings.sync_interval_bytes:
-                disk.sync_file(descriptor)
-                self._unsynced_bytes = 0
+        is_complete = end_bucket == bucket_count
+        if is_complete:
+            disk.write_at(descriptor, bytes(PADDING_BYTES), end)
+            disk.write_at(descriptor, self._directory.encode_header(self._descriptor), 0)
+        if is_complete or self._unsynced_bytes >= self._directory.settings.sync_interval_bytes:
+            disk.sync_file(descriptor)
+            if evicts_buckets:
+                self._file.evict_pages(end - self._unsynced_bytes, end)
+            self._unsynced_bytes = 0
+        if not is_complete:
             return None
-        disk.write_at(descriptor, bytes(PADDING_BYTES), end)
-        disk.write_at(descriptor, self._directory.encode_header(self._descriptor), 0)
-        disk.sync_file(descriptor)
         disk.sync_directory(self._directory.path)
         return Run(self._directory, self._descriptor)

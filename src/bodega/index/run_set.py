@@ -28,8 +28,9 @@ from bodega.protocol.tags import TagArray
 
 # The columns of a candidate: a bucket that may hold a tag.
 _ADDRESS, _SIZE, _TAG_INDEX, _RUN_INDEX, _BUCKET = range(5)
-_LINE_PREFETCH_DISTANCE = 48
-_BUCKET_PREFETCH_DISTANCE = 4
+# Prefetching a whole group and then using it keeps more misses in flight than a fixed distance does.
+_LINE_GROUP_SIZE = 256
+_BUCKET_GROUP_SIZE = 48
 
 
 @compile_kernel
@@ -64,14 +65,16 @@ def find_candidates(layouts: LayoutArray, keys: WordArray, candidates: ExtentArr
         bucket_count, filter_address = run.bucket_count, run.filter_address
         match_count = np.uint64(0)
         if run.loaded_line_count > bucket_count:
-            for index in range(min(_LINE_PREFETCH_DISTANCE, key_count)):
-                prefetch_address(filter_address + compute_bucket(keys[index], bucket_count) * LINE_BYTES)
             for index in range(key_count):
-                later_key = keys[np.uint64(min(index + _LINE_PREFETCH_DISTANCE, key_count - 1))]
-                prefetch_address(filter_address + compute_bucket(later_key, bucket_count) * LINE_BYTES)
+                if index % _LINE_GROUP_SIZE == 0:
+                    for ahead in range(index, min(index + _LINE_GROUP_SIZE, key_count)):
+                        bucket = compute_bucket(keys[np.uint64(ahead)], bucket_count)
+                        prefetch_address(filter_address + bucket * LINE_BYTES)
                 address = filter_address + compute_bucket(keys[index], bucket_count) * LINE_BYTES
                 matches[match_count] = index
-                match_count += np.uint64(probe_line(address, keys[index]))
+                is_match = probe_line(address, keys[index])
+                prefetch_address(address + is_match * LINE_BYTES)  # The next line ends the bucket.
+                match_count += np.uint64(is_match)
         else:
             for index in range(key_count):
                 matches[index] = index
@@ -104,13 +107,12 @@ def search_buckets(
     layouts: LayoutArray, tags: TagArray, keys: WordArray, candidates: ExtentArray, values: WordArray
 ) -> int:
     """Combine the values found into `values`. Return the first damaged candidate, or -1."""
-    for row in range(-_BUCKET_PREFETCH_DISTANCE, len(candidates)):
-        if row + _BUCKET_PREFETCH_DISTANCE < len(candidates):
-            start = candidates[row + _BUCKET_PREFETCH_DISTANCE, _ADDRESS]
-            for address in range(start & -64, start + candidates[row + _BUCKET_PREFETCH_DISTANCE, _SIZE], 64):
-                prefetch_address(address)
-        if row < 0:
-            continue
+    for row in range(len(candidates)):
+        if row % _BUCKET_GROUP_SIZE == 0:
+            for ahead in range(row, min(row + _BUCKET_GROUP_SIZE, len(candidates))):
+                start = candidates[ahead, _ADDRESS]
+                for address in range(start & -64, start + candidates[ahead, _SIZE], 64):
+                    prefetch_address(address)
         run: Any = layouts[candidates[row, _RUN_INDEX]]
         address, size = candidates[row, _ADDRESS], candidates[row, _SIZE] - CHECKSUM_BYTES
         if not is_bucket_valid(address, size, candidates[row, _BUCKET], run.salt):

@@ -9,7 +9,7 @@ import contextlib
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from bodega.index.audit import split_prefixes
 from bodega.index.manifest import FORMAT_VERSION, IndexManifest, RunDescriptor
@@ -17,8 +17,11 @@ from bodega.index.memtable import Chunk, PartitionedChunks
 from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import EntrySource, ResidentFilter, Run, RunDirectory, RunReader, RunWriter
 from bodega.index.run_set import RunSet
+from bodega.index.scratch_buffer import ScratchBuffer
 
 _logger = logging.getLogger(__name__)
+
+_MAX_RETAINED_BUFFER_ENTRY_COUNT = 5_000_000
 
 ResultT = TypeVar("ResultT")
 
@@ -35,6 +38,18 @@ def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> 
     return runs
 
 
+class _Merge(NamedTuple):
+    inputs: list[Run]
+    reader: RunReader
+    writer: RunWriter
+
+    def advance(self, evicts_buckets: bool) -> Run | None:
+        run = self.writer.write_step(evicts_buckets)
+        if evicts_buckets:
+            self.reader.evict_consumed_pages()
+        return run
+
+
 class RunStore:
     def __init__(self, directory: RunDirectory, runs: list[Run], generation: int) -> None:
         self.run_set = RunSet(runs, {}, directory.seed)
@@ -47,7 +62,8 @@ class RunStore:
         self._generation = generation
         self._last_run_number = max((run.descriptor.number for run in runs), default=0)
         self._keeps_filters = False
-        self._merges: dict[int, tuple[list[Run], RunWriter]] = {}  # In progress, by tier.
+        self._merges: dict[int, _Merge] = {}  # In progress, by tier.
+        self._flush_buffers = ScratchBuffer(), ScratchBuffer()
         self._merge_lock = asyncio.Lock()
         self._filter_lock = asyncio.Lock()
         self._has_work = asyncio.Event()
@@ -65,10 +81,16 @@ class RunStore:
     async def write_run(self, chunks: list[Chunk]) -> Run:
         """Write a durable run, which `replace_runs` can then install."""
         directory = self._directory
-        source = await self.run_in_thread(PartitionedChunks, directory.kind, directory.seed, chunks)
-        writer = await self._create_writer(source)
-        while (run := await self.run_in_thread(writer.write_step)) is None:
+        # After a cancellation a thread may still use the buffers, so only success returns them.
+        buffers, self._flush_buffers = self._flush_buffers, (ScratchBuffer(), ScratchBuffer())
+        source = await self.run_in_thread(
+            PartitionedChunks, directory.kind, directory.seed, chunks, buffers[0]
+        )
+        writer = await self._create_writer(source, buffers[1])
+        while (run := await self.run_in_thread(writer.write_step, self._should_evict(source))) is None:
             pass
+        if source.entry_count <= _MAX_RETAINED_BUFFER_ENTRY_COUNT:
+            self._flush_buffers = buffers
         self.counters["flushed_bytes"] += run.size_bytes
         return run
 
@@ -124,12 +146,12 @@ class RunStore:
                 return False
             tier = min(self._merges)
             # A cancelled step may still be running, so its writer must not be used again.
-            inputs, writer = self._merges.pop(tier)
-            if run := await self.run_in_thread(writer.write_step):
-                self.replace_runs(inputs, [run])
+            merge = self._merges.pop(tier)
+            if run := await self.run_in_thread(merge.advance, self._should_evict(merge.reader)):
+                self.replace_runs(merge.inputs, [run])
                 self.counters.update(merge_count=1, merged_bytes=run.size_bytes)
             else:
-                self._merges[tier] = inputs, writer
+                self._merges[tier] = merge
             return True
 
     async def run_maintenance(self) -> None:
@@ -167,9 +189,12 @@ class RunStore:
         self.filters, self.retired_runs, self._merges = {}, {}, {}
         await self.close_unlinked_runs()
 
-    async def _create_writer(self, source: EntrySource) -> RunWriter:
+    def _should_evict(self, source: EntrySource) -> bool:
+        return not self._keeps_filters and source.entry_count >= self._settings.eviction_entry_count
+
+    async def _create_writer(self, source: EntrySource, buffer: ScratchBuffer) -> RunWriter:
         self._last_run_number += 1
-        return await self.run_in_thread(RunWriter, self._directory, self._last_run_number, source)
+        return await self.run_in_thread(RunWriter, self._directory, self._last_run_number, source, buffer)
 
     async def _start_merges(self) -> None:
         runs = self.run_set.runs
@@ -180,7 +205,10 @@ class RunStore:
             # A full disk would stop the replica, whereas a postponed merge only slows its lookups.
             required_bytes = sum(run.size_bytes for run in inputs) * 5 // 4
             if (free_bytes := self._directory.disk.get_free_bytes(self._directory.path)) >= required_bytes:
-                self._merges[tier] = inputs, await self._create_writer(RunReader(inputs))
+                reader = RunReader(inputs)
+                self._merges[tier] = _Merge(
+                    inputs, reader, await self._create_writer(reader, ScratchBuffer())
+                )
                 continue
             self.counters["postponed_merge_count"] += 1
             if self.counters["postponed_merge_count"].bit_count() == 1:

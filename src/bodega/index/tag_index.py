@@ -1,4 +1,4 @@
-"""A grow-only map from tag to non-zero integer: memtables in front of immutable runs.
+"""A grow-only map from tag to non-zero integer: a memtable in front of immutable runs.
 
 The index has no log of its own. Its owner saves the manifest of each flush together with the
 position in its own log, and replays the later additions after a restart.
@@ -38,8 +38,10 @@ class TagIndex:
     def __init__(self, directory: RunDirectory, store: RunStore) -> None:
         self._directory = directory
         self._store = store
-        # Oldest first. All but the last are frozen and wait for their flush.
-        self._memtables = [Memtable(directory.kind, directory.seed)]
+        self._memtable = Memtable(directory.kind, directory.seed)
+        self._flushed_chunk_count = 0  # Since `open`.
+        self._unfrozen_tag_count = 0
+        self._table_needs_growth = asyncio.Event()
         self._are_lookups_enabled = False
         self._flush_lock = asyncio.Lock()
         self._sampler = ResidencySampler()
@@ -72,13 +74,13 @@ class TagIndex:
     @property
     def memtable_tag_count(self) -> int:
         """The tags added since the last call of `flush_memtable`."""
-        return self._memtables[-1].tag_count
+        return self._unfrozen_tag_count
 
     @property
     def tag_count(self) -> int:
         """Exact for DONE. For HOLDERS, a repeated tag may count several times."""
         run_entry_count = sum(run.descriptor.entry_count for run in self._store.run_set.runs)
-        return run_entry_count + sum(memtable.tag_count for memtable in self._memtables)
+        return run_entry_count + self._memtable.tag_count
 
     @property
     def needs_checkpoint(self) -> bool:
@@ -89,37 +91,39 @@ class TagIndex:
         """Map `tags` to `value`. The index retains the array, so the caller must not modify it."""
         tags = self._validate_chunk(tags, value)
         if len(tags):
-            self._memtables[-1].append_chunk(tags, value)
+            self._memtable.append_chunk(tags, value)
+            self._unfrozen_tag_count += len(tags)
             if self._are_lookups_enabled:
-                self._memtables[-1].hash_chunks(len(tags))
+                self._memtable.hash_chunks(len(tags))
+                if self._memtable.table.needs_growth(len(self._memtable.table)):
+                    self._table_needs_growth.set()
 
     async def enable_lookups(self) -> None:
-        """Hash the memtables and load the small filters. `run_maintenance` loads the large ones."""
+        """Hash the memtable and load the small filters. `run_maintenance` loads the large ones."""
         self._are_lookups_enabled = True
         self._store.keep_filters(True)
         await self._store.load_filters()
-        while self._are_lookups_enabled and not all(
-            memtable.hash_chunks(_HASH_SLICE_TAG_COUNT) for memtable in self._memtables
-        ):
+        await self._grow_table()
+        while self._are_lookups_enabled and not self._memtable.hash_chunks(_HASH_SLICE_TAG_COUNT):
             await asyncio.sleep(0)
 
     def disable_lookups(self) -> None:
         """Free the memory that lookups need. Pending and later lookups raise NotLeaderError."""
         self._are_lookups_enabled = False
         self._store.keep_filters(False)
-        for memtable in self._memtables:
-            memtable.drop_table()
+        self._memtable.drop_table()
 
     def lookup_recent(self, tags: TagArray) -> WordArray:
-        """Return each tag's value in the memtables alone, or 0."""
-        return self._combine_memtables(tags, None)
+        """Return each tag's value among the tags that are not in a run yet, or 0."""
+        self._require_lookups()
+        return self._memtable.lookup_values(tags)
 
     async def lookup_values(self, tags: TagArray) -> WordArray:
         """Return each tag's value, or 0, as of the moment of return. Suspends only to read the disk."""
         self._require_lookups()
         run_set = self._store.run_set
         if not run_set.runs:
-            return self._combine_memtables(tags, None)
+            return self.lookup_recent(tags)
         tags = view_read_only(tags)
         values = np.zeros(len(tags), np.uint64)
         counters = self._store.counters
@@ -135,7 +139,10 @@ class TagIndex:
             # A flush during a disk read may have moved tags from a memtable to a new run.
             new_runs = [run for run in self._store.run_set.runs if run not in searched_runs]
             run_set = RunSet(new_runs, self._store.filters, self._directory.seed)
-        return self._combine_memtables(tags, values)
+        recent = self.lookup_recent(tags)
+        if self._directory.kind is IndexKind.HOLDERS:
+            recent[(values != recent) & (np.minimum(values, recent) != 0)] = SHARED_VALUE
+        return np.maximum(values, recent, out=values)
 
     def flush_memtable(self) -> Coroutine[Any, Any, IndexManifest]:
         """Freeze the memtable now. The result names durable runs with exactly the tags added so far.
@@ -143,9 +150,8 @@ class TagIndex:
         Results must be awaited in the order of the calls. If a flush fails or is cancelled, the
         next one writes its tags.
         """
-        frozen = self._memtables[-1]
-        self._memtables.append(Memtable(self._directory.kind, self._directory.seed, frozen.tag_count))
-        return self._flush_through(frozen)
+        self._unfrozen_tag_count = 0
+        return self._flush_chunks(self._flushed_chunk_count + len(self._memtable.chunks))
 
     async def preload_tags(self, tags: TagArray, value: int) -> None:
         """Write `tags` directly as one run, which the next manifest names. Needs 24 bytes of RAM per tag."""
@@ -170,14 +176,19 @@ class TagIndex:
 
     async def run_maintenance(self) -> None:
         """Load filters, merge and scrub until cancelled. Raises CorruptionError for a damaged run."""
-        await self._store.run_maintenance()
+        growth = asyncio.create_task(self._grow_table_on_demand())
+        try:
+            await self._store.run_maintenance()  # Not in a task group, which would wrap its errors.
+        finally:
+            growth.cancel()
+            await asyncio.wait([growth])
 
     def iter_entries(self) -> Iterator[tuple[TagArray, WordArray]]:
         """Stream the content as of this call in (tags, values) chunks. Iteration blocks, in any thread.
 
         HOLDERS keeps only fingerprints, so it yields for each one a substitute tag that has it.
         """
-        chunks = [chunk for memtable in self._memtables for chunk in memtable.chunks]
+        chunks = list(self._memtable.chunks)
         return audit.iter_entries(self._directory, RunReader(self._store.run_set.runs), chunks)
 
     def compute_digest(self) -> Coroutine[Any, Any, int]:
@@ -202,8 +213,8 @@ class TagIndex:
         return {
             "tag_count": self.tag_count,
             "memtable_tag_count": self.memtable_tag_count,
-            "memtable_bytes": sum(memtable.memory_bytes for memtable in self._memtables),
-            "pending_flush_count": sum(bool(memtable.tag_count) for memtable in self._memtables),
+            "memtable_bytes": self._memtable.memory_bytes,
+            "pending_flush_count": int(self._memtable.tag_count > 0) + self._flush_lock.locked(),
             "pending_merge_count": len(plan_merges(entry_counts, self._directory.settings)),
             "run_count": len(store.run_set.runs),
             "disk_bytes": sum(run.size_bytes for run in (*store.run_set.runs, *store.retired_runs)),
@@ -212,20 +223,31 @@ class TagIndex:
         } | {name: store.counters[name] for name in counter_names}
 
     async def close(self) -> None:
-        """Discard the memtables and wait for worker threads. Cancel maintenance and flushes first."""
+        """Discard the memtable and wait for worker threads. Cancel maintenance and flushes first."""
         self.disable_lookups()
         await self._store.close()
 
-    async def _flush_through(self, frozen: Memtable) -> IndexManifest:
+    async def _grow_table(self) -> None:
+        if self._are_lookups_enabled and self._memtable.table.needs_growth(self._memtable.tag_count):
+            await self._memtable.table.grow_in_thread(self._memtable.tag_count)
+
+    async def _grow_table_on_demand(self) -> None:
+        while True:
+            await self._table_needs_growth.wait()
+            self._table_needs_growth.clear()
+            await self._grow_table()
+
+    async def _flush_chunks(self, end_chunk: int) -> IndexManifest:
         async with self._flush_lock:
-            if frozen not in self._memtables:
+            chunk_count = end_chunk - self._flushed_chunk_count
+            if chunk_count < 0:
                 raise InvariantError("a later call of flush_memtable was awaited before this one")
-            memtable_count = self._memtables.index(frozen) + 1
-            chunks = [chunk for memtable in self._memtables[:memtable_count] for chunk in memtable.chunks]
-            if chunks:
+            if chunk_count:
                 await self._store.limit_run_count()
-                self._store.replace_runs([], [await self._store.write_run(chunks)])
-            del self._memtables[:memtable_count]
+                run = await self._store.write_run(self._memtable.chunks[:chunk_count])
+                self._store.replace_runs([], [run])
+                self._memtable.remove_oldest_chunks(chunk_count)
+                self._flushed_chunk_count = end_chunk
             manifest = self._store.issue_manifest()
             await self._store.load_filters()
             await self._store.close_unlinked_runs()
@@ -238,26 +260,13 @@ class TagIndex:
             # The thread's reference keeps the runs mapped even if this task is cancelled.
             await self._store.run_in_thread(lambda _: read_extents(uncached), run_set)
 
-    def _combine_memtables(self, tags: TagArray, values: WordArray | None) -> WordArray:
-        self._require_lookups()
-        for memtable in self._memtables:
-            recent = memtable.lookup_values(tags)
-            if values is None or recent is None:
-                values = recent if values is None else values
-            elif self._directory.kind is IndexKind.DONE:
-                np.maximum(values, recent, out=values)
-            else:
-                is_conflict = (values != recent) & (np.minimum(values, recent) != 0)
-                np.maximum(values, recent, out=values)
-                values[is_conflict] = SHARED_VALUE
-        return np.zeros(len(tags), np.uint64) if values is None else values
-
     def _require_lookups(self) -> None:
         if not self._are_lookups_enabled:
             raise NotLeaderError(f"lookups in the {self._directory.kind.value} index are disabled")
 
     def _validate_chunk(self, tags: TagArray, value: int) -> TagArray:
-        if not 0 < value <= (max_value := self._directory.kind.max_value):
+        max_value = self._directory.kind.max_value
+        if not 0 < value <= max_value:
             raise InvariantError(f"{value=} is not between 1 and {max_value}")
         if tags.dtype != np.uint64 or tags.shape[1:] != (2,):
             raise InvariantError(
