@@ -2,6 +2,7 @@
 
 import io
 from collections.abc import Iterator
+from itertools import repeat
 from typing import Any
 
 import pyarrow
@@ -88,4 +89,4 @@ def _convert_rows(batch: Any) -> list[dict[str, Any] | str]:
             return [f"a value cannot be converted ({error})"]
         return [row for index in range(batch.num_rows) for row in _convert_rows(batch.slice(index, 1))]
     names = batch.schema.names
-    return [dict(zip(names, values, strict=False)) for values in zip(*columns, strict=True)]
+    return list(map(dict, map(zip, repeat(names), zip(*columns, strict=True))))

@@ -3,8 +3,9 @@
 import csv
 import re
 from collections.abc import Iterator
+from functools import partial
 from itertools import chain
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, TextIO
 
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.payloads import (
@@ -14,7 +15,7 @@ from bodega.client.sources.payloads import (
     PayloadBlock,
     find_text_field,
 )
-from bodega.client.sources.streams import InvalidFileError, encode_rows, iter_lines, open_text
+from bodega.client.sources.streams import InvalidFileError, encode_rows, open_text
 
 _DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t"}
 _DELIMITER_DECLARATION = re.compile(r'"?sep=(.)"?[,;\t]*[\r\n]*')  # Excel's optional first line.
@@ -25,12 +26,12 @@ def read_delimited(
 ) -> Iterator[PayloadBlock]:
     # The csv module has only a process-wide limit, 128 KiB by default.
     csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_BYTES))
-    lines = _check_line_lengths(iter_lines(open_text(stream, options, newline="")))
+    lines = _iter_bounded_lines(open_text(stream, options, newline=""))
     return encode_rows(_iter_rows(lines, options.text_field, source_format))
 
 
-def _check_line_lengths(lines: Iterator[str]) -> Iterator[str]:
-    for line_number, line in enumerate(lines, 1):
+def _iter_bounded_lines(stream: TextIO) -> Iterator[str]:
+    for line_number, line in enumerate(iter(partial(stream.readline, MAX_RECORD_BYTES + 1), ""), 1):
         if len(line) > MAX_RECORD_BYTES:  # Its truncated end may have opened or closed a quoted field.
             raise InvalidFileError(line_number, OVERSIZED_REASON)
         yield line
@@ -53,10 +54,14 @@ def _iter_rows(
     line = preamble_count + 1
     is_quoted = source_format is not SourceFormat.UNQUOTED_TSV
     delimiter = _select_delimiter(header_line, delimiters, text_field)
+    is_padded = delimiter in header_line and header_line.count(delimiter) == header_line.count(
+        delimiter + " "
+    )
     reader = csv.reader(
         chain([header_line], lines),
         delimiter=delimiter,
         quoting=csv.QUOTE_MINIMAL if is_quoted else csv.QUOTE_NONE,
+        skipinitialspace=is_padded,
         strict=True,
     )
     try:
@@ -65,18 +70,21 @@ def _iter_rows(
         field_names = [*header[:text_index], text_field, *header[text_index + 1 :]]
         field_count = len(header)
         marked_header = ["\ufeff" + header[0], *header[1:]]
+        header_texts = (header[text_index], marked_header[text_index])
         line = preamble_count + reader.line_num + 1
         for values in reader:
-            if not values or (field_count > 1 and not "".join(values).strip()):
+            text = values[text_index] if len(values) == field_count else None
+            if text and text not in header_texts and not text.isspace():
+                # Passing `strict` costs 0.2 us per row, and the lengths are known to be equal.
+                yield line, dict(zip(field_names, values))  # noqa: B905
+            elif not values or (field_count > 1 and not "".join(values).strip()):
                 pass  # A blank line, or a spreadsheet's empty row.
-            elif len(values) != field_count:
+            elif text is None:
                 yield line, _describe_field_count(len(values), field_count, delimiter)
-            elif field_count > 1 and (values == header or values == marked_header):
+            elif field_count > 1 and values in (header, marked_header):
                 yield line, "the row repeats the header; pass concatenated files separately"
-            elif values[text_index].startswith(' "') and text_index and header[text_index].startswith(" "):
-                yield line, "a space precedes the opening quotation mark; remove the padding after delimiters"
             else:
-                yield line, dict(zip(field_names, values, strict=False))
+                yield line, dict(zip(field_names, values, strict=True))
             line = preamble_count + reader.line_num + 1
     except InvalidRecordError as error:
         raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
@@ -89,7 +97,8 @@ def _select_delimiter(header_line: str, delimiters: str, text_field: str) -> str
     """Return the delimiter that makes `text_field` a column, else the most frequent one."""
     for delimiter in delimiters:
         try:
-            find_text_field(next(csv.reader([header_line], delimiter=delimiter)), text_field)
+            header = next(csv.reader([header_line], delimiter=delimiter, skipinitialspace=True))
+            find_text_field(header, text_field)
         except InvalidRecordError:
             continue
         return delimiter

@@ -46,7 +46,7 @@ def discover_files(
 ) -> list[SourceFile]:
     """Keep the order of `patterns`, sort within each, and list a file that is named twice once."""
     files: dict[str, SourceFile] = {}
-    for pattern in map(os.fspath, patterns):
+    for pattern in [os.fspath(pattern) for pattern in patterns]:
         try:
             paths = list(_expand_pattern(os.path.expanduser(pattern), options, excluded_directory))
             if not paths:

@@ -28,7 +28,6 @@ from bodega.client.sources.payloads import (
     normalize_texts,
 )
 from bodega.client.sources.plain_text import read_text_file, read_text_lines
-from bodega.client.sources.range_reads import read_ranges
 from bodega.client.sources.records import (
     ENTRY_TYPE,
     EntryArray,
@@ -41,6 +40,9 @@ from bodega.client.sources.streams import InvalidFileError, open_binary
 from bodega.protocol.errors import CorruptionError, InputError
 
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
+_PARSER_VERSION = (
+    1  # Increment when a file would be read differently: it invalidates the index, not the keys.
+)
 _FINE_TIMESTAMP_RESOLUTION_NS = 20_000_000  # Two ticks of a 100 Hz kernel clock.
 _COARSE_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # FAT.
 
@@ -70,7 +72,7 @@ class FileSource:
         signatures = accumulate(
             (file.signature for file in files),
             lambda prefix, signature: xxhash.xxh3_64_intdigest(signature.to_bytes(8), seed=prefix),
-            initial=xxhash.xxh3_64_intdigest(msgspec.json.encode(options)),
+            initial=xxhash.xxh3_64_intdigest(msgspec.json.encode(options), seed=_PARSER_VERSION),
         )
         self._fingerprints = np.fromiter(signatures, np.uint64)[1:]
         self._descriptors: OrderedDict[int, int] = OrderedDict()  # By file index, least recently used first.
@@ -93,8 +95,7 @@ class FileSource:
                 progress.fraction_read = max(
                     (finished_bytes + byte_position) / total_bytes, progress.fraction_read
                 )
-                if block := self._validate_block(payload_block, file_index, start_line, progress):
-                    yield block
+                yield self._validate_block(payload_block, file_index, start_line, progress)
             finished_bytes += source_file.byte_count
         progress.fraction_read = 1.0
 
@@ -103,7 +104,7 @@ class FileSource:
         line = 0
         try:
             with open(source_file.path, "rb") as file:
-                for block in _read_payloads(file, source_file, self._options):
+                for block in _parse_file(file, source_file, self._options):
                     line = block.lines[-1] if len(block.lines) else line
                     if block.fraction_read is not None:
                         yield block, block.fraction_read * source_file.byte_count
@@ -161,21 +162,10 @@ class FileSource:
         self, entries: EntryArray, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
     ) -> FileBatch:
         file_indexes = entries["file_index"]
-        payloads: list[bytes] = []
-        # No slice names more files than stay open.
-        step = MAX_OPEN_FILES if len(self._files) > MAX_OPEN_FILES else max(len(entries), 1)
-        is_in_place = self._is_in_place[file_indexes]
-        offsets = np.where(is_in_place, entries["offset"], entries["offset"] + spool_offsets)
-        for start in range(0, len(entries), step):
-            selection = slice(start, start + step)
-            distinct_indexes, inverse = np.unique(file_indexes[selection], return_inverse=True)
-            descriptors = [
-                self._open_file(index) if self._is_in_place[index] else spool_descriptor
-                for index in distinct_indexes.tolist()
-            ]
-            payloads += read_ranges(
-                np.array(descriptors)[inverse], offsets[selection], entries["length"][selection]
-            )
+        offsets = entries["offset"] + np.where(self._is_in_place[file_indexes], 0, spool_offsets)
+        payloads = self._read_payloads(
+            file_indexes.tolist(), entries["length"].tolist(), offsets.tolist(), spool_descriptor
+        )
         is_changed = compute_checksums(payloads) != entries["checksum"]
         if is_changed.any():
             entry = entries[is_changed][0]
@@ -194,6 +184,20 @@ class FileSource:
                 self._decoders[flag].decode_text(data) for flag, data in zip(is_json, payloads, strict=True)
             ]
         return FileBatch(normalize_texts(texts), payloads, is_json, self._decoders)
+
+    def _read_payloads(
+        self, file_indexes: list[int], lengths: list[int], offsets: list[int], spool_descriptor: int
+    ) -> list[bytes]:
+        def get_descriptor(file_index: int) -> int:
+            return self._open_file(file_index) if self._is_in_place[file_index] else spool_descriptor
+
+        distinct_indexes = set(file_indexes)
+        if (
+            len(distinct_indexes) > MAX_OPEN_FILES
+        ):  # Each read precedes the next open, which may evict its file.
+            return list(map(os.pread, map(get_descriptor, file_indexes), lengths, offsets))
+        descriptors = {file_index: get_descriptor(file_index) for file_index in distinct_indexes}
+        return list(map(os.pread, map(descriptors.__getitem__, file_indexes), lengths, offsets))
 
     def _open_file(self, file_index: int) -> int:
         if file_index not in self._descriptors:
@@ -228,7 +232,7 @@ def _wait_for_timestamp_tick(change_time_ns: int) -> None:
         time.sleep((resolution_ns - age_ns) / 1e9)
 
 
-def _read_payloads(
+def _parse_file(
     file: io.BufferedReader, source_file: SourceFile, options: SourceOptions
 ) -> Iterator[PayloadBlock]:
     if source_file.format in (SourceFormat.PARQUET, SourceFormat.ARROW):

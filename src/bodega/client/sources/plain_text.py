@@ -1,21 +1,29 @@
 """Plain text, with one record per line or per file."""
 
 from collections.abc import Iterator
-from typing import BinaryIO
+from functools import partial
+from typing import Any, BinaryIO, TextIO
 
 from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.payloads import MAX_RECORD_BYTES, PayloadBlock
-from bodega.client.sources.streams import encode_rows, iter_lines, open_text
+from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock
+from bodega.client.sources.streams import encode_rows, open_text
 
 
 def read_text_lines(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
     """LF, CRLF and CR end a line. Blank lines are not records."""
-    text_field = options.text_field
-    # Concatenated files have a byte-order mark at the start of a later line.
-    texts = (
-        line.removeprefix("\ufeff").rstrip("\n") for line in iter_lines(open_text(stream, options, None))
-    )
-    return encode_rows((line, {text_field: text}) for line, text in enumerate(texts, 1) if text.strip(" \t"))
+    return encode_rows(_iter_rows(open_text(stream, options, newline=None), options.text_field))
+
+
+def _iter_rows(stream: TextIO, text_field: str) -> Iterator[tuple[int, dict[str, Any] | str]]:
+    read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
+    for line_number, line in enumerate(iter(read_line, ""), 1):
+        if len(line) > MAX_RECORD_BYTES:
+            yield line_number, OVERSIZED_REASON
+            while line and not line.endswith("\n"):
+                line = read_line()
+        # Concatenated files have a byte-order mark at the start of a later line.
+        elif (text := line.removeprefix("\ufeff").rstrip("\n")).strip(" \t"):
+            yield line_number, {text_field: text}
 
 
 def read_text_file(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:

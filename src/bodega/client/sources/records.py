@@ -101,7 +101,7 @@ class RecordSource(Protocol):
         """
 
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
-        """Yield the valid records after `start`, updating `progress`."""
+        """Yield the valid records after `start`, updating `progress`. A block may be empty."""
 
     def read_batch(
         self, entries: EntryArray, spool_descriptor: int, spool_offsets: npt.NDArray[Any]

@@ -88,8 +88,7 @@ class SequenceSource:
                 self.get_name(0), rejections, entries["line"], skip_invalid
             )
             progress.fraction_read = indexes.stop / self._record_count
-            if texts:
-                yield RecordBlock(encoded_texts, [b""] * len(texts), entries, skipped_counts)
+            yield RecordBlock(encoded_texts, [b""] * len(texts), entries, skipped_counts)
         progress.fraction_read = 1.0
 
     def read_batch(

@@ -11,7 +11,6 @@ import msgspec
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import (
     BLOCK_BYTES,
-    MAX_RECORD_BYTES,
     UNDECODABLE_REASON,
     PayloadBlock,
 )
@@ -58,14 +57,6 @@ def open_binary(file: io.BufferedReader, compression: str | None, options: Sourc
 
 def open_text(stream: BinaryIO, options: SourceOptions, newline: str | None) -> TextIO:
     return io.TextIOWrapper(stream, options.encoding, _ERROR_HANDLER, newline)
-
-
-def iter_lines(stream: TextIO) -> Iterator[str]:
-    """Yield lines with their terminators. A line over the record size limit is truncated to that limit."""
-    while line := stream.readline(MAX_RECORD_BYTES + 1):
-        yield line
-        while len(line) > MAX_RECORD_BYTES and line[-1] not in "\r\n":
-            line = stream.readline(MAX_RECORD_BYTES + 1)
 
 
 def encode_rows(rows: Iterable[tuple[int, dict[str, Any] | str]]) -> Iterator[PayloadBlock]:

@@ -4,8 +4,8 @@ import asyncio
 import fcntl
 import os
 import threading
-from collections.abc import AsyncGenerator, Callable
-from contextlib import ExitStack, closing
+from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -66,10 +66,12 @@ class CachedCorpus:
         with ExitStack() as stack:
             self._source = stack.enter_context(closing(open_source(source, options, self._directory)))
             try:
-                stack.callback(os.close, _lock_directory(self._directory))
+                stack.enter_context(_lock_directory(self._directory))
                 identity = get_cache_identity(tag_manifest)
                 self._key_store = stack.enter_context(closing(KeyStore(self._directory, identity)))
-                self._index = stack.enter_context(closing(RecordIndex(self._directory)))
+                self._index = stack.enter_context(
+                    closing(RecordIndex(self._directory, self._settings.max_resident_entries))
+                )
             except OSError as error:
                 raise InputError(f"cannot use state_directory {state_directory}: {error}") from error
             self._resources = stack.pop_all()
@@ -103,12 +105,13 @@ class CachedCorpus:
             await asyncio.gather(tagging, return_exceptions=True)
 
     async def _tag_source(self) -> None:
-        windows = iter_windows(self._source, self._index, self._key_store, self._settings)
+        stop = threading.Event()
+        windows = iter_windows(self._source, self._index, self._key_store, self._settings, stop)
         slots = asyncio.Semaphore(self._settings.max_concurrent_windows)
         previous_task: asyncio.Task[None] | None = None
         try:
             async with asyncio.TaskGroup() as task_group:
-                while scanned_window := await _run_blocking(next, windows, None):
+                while scanned_window := await _run_blocking(next, windows, None, stop=stop):
                     await slots.acquire()
                     previous_task = task_group.create_task(self._tag_window(scanned_window, previous_task))
                     previous_task.add_done_callback(lambda _: slots.release())
@@ -198,7 +201,8 @@ class CachedCorpus:
             self._resources.close()
 
 
-def _lock_directory(directory: Path) -> int:
+@contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
     directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     directory.mkdir(mode=0o700, exist_ok=True)
     descriptor = open_private_file(directory / "lock")
@@ -209,7 +213,11 @@ def _lock_directory(directory: Path) -> int:
         raise InputError(
             f"state_directory {directory.parent} is in use by another client; give each client its own"
         ) from None
-    return descriptor
+    try:
+        yield
+    finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # Closing is not enough while a forked child has a copy.
+        os.close(descriptor)
 
 
 def _deduplicate_texts(texts_by_digest: dict[bytes, list[bytes]]) -> tuple[list[bytes], npt.NDArray[np.intp]]:
@@ -220,11 +228,17 @@ def _deduplicate_texts(texts_by_digest: dict[bytes, list[bytes]]) -> tuple[list[
     return list(indexes), key_indexes
 
 
-async def _run_blocking(function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-    """Run `function` in a thread. Cancellation waits for it, so that no thread outlives the open files."""
+async def _run_blocking(
+    function: Callable[..., ResultT], *arguments: Any, stop: threading.Event | None = None
+) -> ResultT:
+    """Run `function` in a thread. Cancellation sets `stop` and waits, so no thread outlives the files."""
     future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
     try:
         return await asyncio.shield(future)
     except asyncio.CancelledError:
-        await asyncio.gather(future, return_exceptions=True)
+        if stop:
+            stop.set()
+        while not future.done():
+            with suppress(asyncio.CancelledError, Exception):
+                await asyncio.shield(future)
         raise

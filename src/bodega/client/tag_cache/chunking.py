@@ -1,6 +1,8 @@
 """Content-defined chunking: a text's hash decides whether a chunk ends after it.
 
 An inserted or deleted record therefore changes one or two chunks and leaves the later boundaries intact.
+A record's weight, and with it the probability of a boundary, grows with its length, so that chunks of long
+texts also end at such boundaries before they reach the size limit.
 """
 
 import hashlib
@@ -8,10 +10,12 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
+import numpy.typing as npt
 
 from bodega.client.sources.records import RecordBlock, compute_checksums, concatenate_blocks
 from bodega.client.tag_cache.settings import TagCacheSettings
 
+_BYTES_PER_WEIGHT = 512
 _TEXT_SEPARATOR = b"\xff"  # Never occurs in UTF-8.
 
 
@@ -23,28 +27,35 @@ class Chunk(NamedTuple):
 
 def iter_chunks(blocks: Iterable[RecordBlock], settings: TagCacheSettings) -> Iterator[Chunk]:
     parts: list[RecordBlock] = []
-    record_count = byte_count = 0  # Of `parts`.
+    weight = spooled_bytes = 0  # Of `parts`.
     for block in blocks:
-        boundaries = np.flatnonzero(compute_checksums(block.texts) % settings.chunk_boundary_modulus == 0) + 1
-        byte_ends = np.cumsum([0, *map(len, block.texts)])
+        weights = _get_lengths(block.texts) // _BYTES_PER_WEIGHT + 1
+        draws = (compute_checksums(block.texts) % settings.chunk_boundary_modulus).astype(np.int64)
+        boundaries = np.append(np.flatnonzero(draws < weights), len(block)) + 1
+        weight_ends = np.append(0, np.cumsum(weights))
+        spool_ends = np.append(0, np.cumsum(_get_lengths(block.spooled_payloads)))
         start = 0
         while start < len(block):
-            min_end = start + max(settings.min_chunk_records - record_count, 1)
+            weight_origin, spool_origin = weight_ends[start] - weight, spool_ends[start] - spooled_bytes
+            min_end = max(weight_ends.searchsorted(weight_origin + settings.min_chunk_weight), start + 1)
             end = min(
-                start + settings.max_chunk_records - record_count,
-                int(np.searchsorted(byte_ends, byte_ends[start] + settings.max_chunk_bytes - byte_count)),
-                *boundaries[np.searchsorted(boundaries, min_end) :][:1].tolist(),
+                int(boundaries[boundaries.searchsorted(min_end)]),
+                int(weight_ends.searchsorted(weight_origin + settings.max_chunk_weight)),
+                int(spool_ends.searchsorted(spool_origin + settings.max_window_bytes)),
             )
             parts.append(block[start:end])
             if end > len(block):
-                record_count += len(block) - start
-                byte_count += int(byte_ends[-1] - byte_ends[start])
+                weight, spooled_bytes = weight_ends[-1] - weight_origin, spool_ends[-1] - spool_origin
             else:
                 yield _create_chunk(parts, is_complete=True)
-                parts, record_count, byte_count = [], 0, 0
+                parts, weight, spooled_bytes = [], 0, 0
             start = end
     if parts:
         yield _create_chunk(parts, is_complete=False)
+
+
+def _get_lengths(values: list[bytes]) -> npt.NDArray[np.int64]:
+    return np.fromiter(map(len, values), np.int64, len(values))
 
 
 def _create_chunk(parts: list[RecordBlock], *, is_complete: bool) -> Chunk:

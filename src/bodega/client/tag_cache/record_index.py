@@ -4,7 +4,9 @@ The index lets a restart skip parsing. It is valid up to the first file that has
 rest costs a scan but no OPRF work.
 """
 
+import os
 from collections.abc import Callable, Iterator
+from itertools import repeat
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +15,6 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
-from bodega.client.sources.range_reads import read_ranges
 from bodega.client.sources.records import ENTRY_TYPE, EntryArray, SourcePosition
 from bodega.client.tag_cache.chunking import Chunk
 from bodega.client.tag_cache.frame_log import FrameBody, FrameLog
@@ -35,11 +36,13 @@ class Window(msgspec.Struct, frozen=True, array_like=True):
 class RecordIndex:
     """One thread adds windows while any thread reads entries."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, max_resident_entries: int) -> None:
         self._log = FrameLog(directory / "records.log", Window)
         # Per window: first record index, offset of the entries, offset of the spooled payloads.
         self._window_table = np.empty((3, 0), np.int64)
         self._record_count = 0
+        # A copy of the entries, which saves one of a record's two reads. Dropped once they do not all fit.
+        self._resident_entries: EntryArray | None = np.empty(max_resident_entries, ENTRY_TYPE)
 
     def get_spool_descriptor(self) -> int:
         return self._log.get_descriptor()
@@ -77,20 +80,23 @@ class RecordIndex:
         spool_offset = body.offset + window.record_count * ENTRY_TYPE.itemsize
         column = [[self._record_count], [body.offset], [spool_offset]]
         self._window_table = np.append(self._window_table, column, axis=1)
-        self._record_count += window.record_count
+        start, self._record_count = self._record_count, self._record_count + window.record_count
+        if self._resident_entries is None or self._record_count > len(self._resident_entries):
+            self._resident_entries = None
+        else:
+            data = self._log.read_bytes(body.offset, spool_offset - body.offset)
+            self._resident_entries[start : self._record_count] = np.frombuffer(data, ENTRY_TYPE)
 
     def read_entries(self, record_indexes: npt.NDArray[np.int64]) -> tuple[EntryArray, npt.NDArray[Any]]:
         """Return the entries, and the spool offset of each one's window."""
         first_indexes, entry_offsets, spool_offsets = self._window_table
         windows = first_indexes.searchsorted(record_indexes, "right") - 1
+        if (resident_entries := self._resident_entries) is not None:
+            return resident_entries.take(record_indexes), spool_offsets[windows]
         offsets = entry_offsets[windows] + (record_indexes - first_indexes[windows]) * ENTRY_TYPE.itemsize
-        count = len(offsets)
-        data = b"".join(
-            read_ranges(
-                np.full(count, self._log.get_descriptor()), offsets, np.full(count, ENTRY_TYPE.itemsize)
-            )
-        )
-        if len(data) != count * ENTRY_TYPE.itemsize:
+        descriptor = self._log.get_descriptor()
+        data = b"".join(map(os.pread, repeat(descriptor), repeat(ENTRY_TYPE.itemsize), offsets.tolist()))
+        if len(data) != len(offsets) * ENTRY_TYPE.itemsize:
             raise CorruptionError(f"{self._log.path} was truncated while in use; restart to rebuild it")
         return np.frombuffer(data, ENTRY_TYPE), spool_offsets[windows]
 

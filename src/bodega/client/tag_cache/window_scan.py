@@ -1,6 +1,8 @@
 """The blocking half of tagging: replay the index, scan the rest of the source, find what has no keys."""
 
+import threading
 from collections.abc import Generator
+from itertools import takewhile
 from typing import NamedTuple
 
 from bodega.client.sources.records import RecordSource, ScanProgress, SourcePosition
@@ -16,9 +18,16 @@ class ScannedWindow(NamedTuple):
 
 
 def iter_windows(
-    source: RecordSource, index: RecordIndex, key_store: KeyStore, settings: TagCacheSettings
+    source: RecordSource,
+    index: RecordIndex,
+    key_store: KeyStore,
+    settings: TagCacheSettings,
+    stop: threading.Event,
 ) -> Generator[ScannedWindow]:
-    """Yield every window of `source` once it is in `index`. The last one may be empty."""
+    """Yield every window of `source` once it is in `index`. The last one may be empty.
+
+    `stop` ends the scan early, even while it passes over the part of a file that is already indexed.
+    """
 
     def is_reusable(window: Window) -> bool:
         fingerprint = source.get_fingerprint(None if window.is_last else window.end.file_index)
@@ -55,7 +64,8 @@ def iter_windows(
     chunks: list[Chunk] = []
     record_count = byte_count = 0
     record_limit = 1
-    for chunk in iter_chunks(source.iter_blocks(start, progress), settings):
+    blocks = takewhile(lambda _: not stop.is_set(), source.iter_blocks(start, progress))
+    for chunk in iter_chunks(blocks, settings):
         chunks.append(chunk)
         record_count += len(chunk.records)
         byte_count += int(chunk.records.entries["length"].sum())
@@ -64,4 +74,5 @@ def iter_windows(
             record_limit = min(2 * record_count, settings.max_window_records)
             chunks, record_count, byte_count = [], 0, 0
             yield scanned_window
-    yield store_window(chunks, is_last=True)
+    if not stop.is_set():
+        yield store_window(chunks, is_last=True)
