@@ -148,6 +148,10 @@ class ReplicaHost:
         while loop.time() < deadline and any(r.core.leader_name in (None, r.core.name) for r in replicas):
             await asyncio.sleep(_HANDOVER_POLL_SECONDS)
 
+    async def wait_for_exact_index(self, group: str, index: int, timeout_seconds: float) -> None:
+        if (replica := self._get_replica(group)) is not None:
+            await replica.wait_for_exact_index(index, timeout_seconds)
+
     def report_corruption(self, group: str, error: Exception) -> None:
         """Stop the replica after a CorruptionError or OSError from its state; it repairs from its peers."""
         if (replica := self._get_replica(group)) is not None:

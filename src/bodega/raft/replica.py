@@ -1,6 +1,7 @@
 """Drives one incarnation of a replica: the core, its log on disk and its state machine."""
 
 import asyncio
+import contextlib
 import logging
 import random
 from collections.abc import Callable
@@ -68,6 +69,8 @@ class Replica:
         self._is_installing = self._is_checkpoint_running = self._is_receiving = False
         self._checkpoint_index = 0
         self._applied_byte_count = 0
+        # An index past which nothing is applied, and the event that reports reaching it.
+        self._apply_barrier: tuple[int, asyncio.Event] | None = None
         self._checkpoint_lock = asyncio.Lock()
         self._store_lock = asyncio.Lock()
         self._write_lock = asyncio.Lock()
@@ -154,6 +157,22 @@ class Replica:
         if core.recovery is None:
             self._has_recovered.set()
 
+    async def wait_for_exact_index(self, index: int, timeout_seconds: float) -> None:
+        """Return with exactly `index` applied, unless it has passed or does not come in time.
+
+        Applying resumes when the caller next yields. So replicas can be compared under load.
+        """
+        if self.core.applied_index >= index or self._apply_barrier is not None:
+            return
+        _, reached = self._apply_barrier = index, asyncio.Event()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await reached.wait()
+        finally:
+            self._apply_barrier = None
+            self._request_flush()
+
     def _update_leadership(self) -> None:
         leader = self.core.leader
         if self._leadership is not None and self._leadership.leader is not leader:
@@ -171,6 +190,8 @@ class Replica:
         core, leadership = self.core, self._leadership
         # Only durable entries, so that a checkpoint is never ahead of the log.
         last_index = min(core.commit_index, core.log.durable_index)
+        if self._apply_barrier is not None:
+            last_index = min(last_index, self._apply_barrier[0])
         if core.applied_index >= last_index:
             return
         entries = core.log.get_entries(core.applied_index + 1, last_index, self._settings.max_apply_bytes)
@@ -186,6 +207,8 @@ class Replica:
         except Exception as error:
             self._interrupt_state_machine(error)
             return
+        if self._apply_barrier is not None and core.applied_index == self._apply_barrier[0]:
+            self._apply_barrier[1].set()
         self._start_checkpoint()
         if entries and core.applied_index < last_index:
             self._request_flush()

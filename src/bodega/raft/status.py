@@ -20,3 +20,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     # The peers whose poll answers or log a recovering replica still needs.
     waiting_for: tuple[str, ...] = ()
     error: str | None = None
+    # How often this process has found the replica damaged, and the last cause. Repair keeps both.
+    damage_count: int = 0
+    last_damage: str | None = None

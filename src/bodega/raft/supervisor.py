@@ -4,6 +4,8 @@ import asyncio
 import logging
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from bodega.protocol.errors import CorruptionError, FormatVersionError
 from bodega.raft.core import RaftCore
 from bodega.raft.interface import StateMachineOpener
@@ -37,6 +39,8 @@ class ReplicaSupervisor:
         self._open_state_machine = open_state_machine
         self._log: Log | None = None
         self._error: str | None = None
+        self._damage_count = 0
+        self._last_damage: str | None = None
 
     async def run(self) -> None:
         """Run until cancelled. Only FormatVersionError escapes."""
@@ -87,6 +91,8 @@ class ReplicaSupervisor:
         logger.error("group %s: replica stopped: %s", self._group, self._error, exc_info=error)
         if not damage_errors:
             return
+        self._damage_count += 1
+        self._last_damage = self._error
         log = self._log
         voters = log.membership.voters if log is not None and log.membership.voters else self.desired_voters
         if voters == (self._context.name,):
@@ -98,6 +104,11 @@ class ReplicaSupervisor:
             self._error += f"; moving the data aside failed: {quarantine_error}"
 
     def get_status(self) -> ReplicaStatus:
+        return replace(
+            self._get_replica_status(), damage_count=self._damage_count, last_damage=self._last_damage
+        )
+
+    def _get_replica_status(self) -> ReplicaStatus:
         if self.replica is None:
             return ReplicaStatus(role="stopped" if self._error else "recovering", error=self._error)
         core, log = self.replica.core, self.replica.core.log
