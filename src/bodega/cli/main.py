@@ -17,6 +17,7 @@ _COMMANDS = {
     "member": "bodega.cli.member:manage_members",
     "key": "bodega.cli.key:manage_keys",
     "node": "bodega.cli.node:manage_nodes",
+    "audit": "bodega.cli.audit:run_audit",
     "model": "bodega.cli.model:manage_models",
     "bench": "bodega.cli.bench:run_benchmark",
     "train": "bodega.cli.train:train_records",

@@ -123,6 +123,7 @@ class RegistryService:
             ) from None
 
     async def _compute_state_digest(self, peer: Peer, request: GetStateDigest) -> StateDigest:
+        await self.host.wait_for_exact_index(request.group, request.at_index, request.wait_seconds)
         try:
             return StateDigest(*await self._get_group_service(request.group).compute_state_digest())
         except CorruptionError as error:

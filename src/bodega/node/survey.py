@@ -8,7 +8,7 @@ import msgspec
 
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.process_messages import GetProcessStatus, ProcessStatus
-from bodega.raft.host import ReplicaStatus
+from bodega.raft.status import ReplicaStatus
 from bodega.transport.router import Router
 
 

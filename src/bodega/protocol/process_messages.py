@@ -4,7 +4,7 @@ from typing import Any
 
 import msgspec
 
-from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Request
+from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Count, Request, WaitSeconds
 from bodega.protocol.topology import Topology
 
 
@@ -43,10 +43,15 @@ class StateDigest(msgspec.Struct):
 
 
 class GetStateDigest(Request[StateDigest]):
-    """Read and hash one replica's whole state. Fails with CorruptionError if it is damaged."""
+    """Read and hash one replica's whole state. Fails with CorruptionError if it is damaged.
+
+    The state is the one at log index `at_index` if the replica gets there during the wait.
+    """
 
     roles = OPERATORS
     group: str
+    at_index: Count = 0
+    wait_seconds: WaitSeconds = 0.0
 
 
 class ForceRecovery(Request[None]):
