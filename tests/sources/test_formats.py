@@ -5,6 +5,7 @@ import datetime
 import gzip
 import io
 import json
+import random
 import unicodedata
 from contextlib import closing
 
@@ -120,6 +121,8 @@ def test_one_batch_can_mix_formats(tmp_path):
         ("a.jsonl", b"", {}, []),
         ("a.jsonl", b"\xef\xbb\xbf\r\n", {}, []),
         ("a.csv", b"", {}, []),
+        ("a.csv", b"text\na\rb\r\rc\n\rd\r\ne\r", {}, ["a\rb\r\rc", "\rd", "e"]),
+        ("a.csv", b"id,text\r\r\n1,a\r\r\n2,b\r\r\n", {}, ["a", "b"]),
         ("a.csv", b'text\n\n""\ntext\n"a,b"\n', {}, ["", "text", "a,b"]),
         ("a.csv", b'id, text\r1, NA\r2, "a, b"\r', {}, ["NA", "a, b"]),
         ("a.csv", b"text\n" + b"x" * 200_000, {}, ["x" * 200_000]),
@@ -277,3 +280,16 @@ def test_sequences_give_the_same_tags_as_files(tmp_path, source):
 def test_invalid_source_is_explained(source, message):
     with pytest.raises(InputError, match=message):
         list(iter_texts(source))
+
+
+@pytest.mark.parametrize("terminator", ["\n", "\r\n"])
+@pytest.mark.parametrize("delimiter", ",;\t")
+def test_random_texts_survive_the_csv_writer(tmp_path, terminator, delimiter):
+    generator = random.Random(0)
+    texts = [
+        "".join(generator.choices('a é,;\t"\r\n\\\u2028', k=generator.randrange(6))) for _ in range(3000)
+    ]
+    buffer = io.StringIO()
+    writer = csv.writer(buffer, delimiter=delimiter, lineterminator=terminator)
+    writer.writerows([("text", "id"), *((text, "1") for text in texts)])
+    assert read_texts(tmp_path / "a.csv", buffer.getvalue().encode()) == texts

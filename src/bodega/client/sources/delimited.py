@@ -18,6 +18,7 @@ from bodega.client.sources.payloads import (
 from bodega.client.sources.streams import InvalidFileError, encode_rows, open_text
 
 _DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t"}
+_CR_PLACEHOLDER = "\udc0d"  # A lone surrogate that decoding never produces.
 _DELIMITER_DECLARATION = re.compile(r'"?sep=(.)"?[,;\t]*[\r\n]*')  # Excel's optional first line.
 
 
@@ -26,21 +27,45 @@ def read_delimited(
 ) -> Iterator[PayloadBlock]:
     # The csv module has only a process-wide limit, 128 KiB by default.
     csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_BYTES))
-    lines = _iter_bounded_lines(open_text(stream, options, newline=""))
+    lines = _LineReader(open_text(stream, options, newline=""))
     return encode_rows(_iter_rows(lines, options.text_field, source_format))
 
 
-def _iter_bounded_lines(stream: TextIO) -> Iterator[str]:
-    for line_number, line in enumerate(iter(partial(stream.readline, MAX_RECORD_BYTES + 1), ""), 1):
-        if len(line) > MAX_RECORD_BYTES:  # Its truncated end may have opened or closed a quoted field.
-            raise InvalidFileError(line_number, OVERSIZED_REASON)
-        yield line
+class _LineReader:
+    """Unless the first line ends with a lone CR, a lone CR is text: pandas writes it without quotes.
+
+    The csv module would end the row there, so it is given a placeholder.
+    """
+
+    def __init__(self, stream: TextIO) -> None:
+        self._read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
+        self.has_placeholder = False
+
+    def __iter__(self) -> Iterator[str]:
+        is_cr_text = False
+        for line_number, line in enumerate(iter(self._read_line, ""), 1):
+            if line_number == 1:
+                is_cr_text = line[-1] != "\r"
+            elif line[-1] == "\r" and is_cr_text:
+                line = self._extend_line(line)
+            if len(line) > MAX_RECORD_BYTES:  # Its truncated end may have opened or closed a quoted field.
+                raise InvalidFileError(line_number, OVERSIZED_REASON)
+            yield line
+
+    def _extend_line(self, line: str) -> str:
+        parts, length = [line], len(line)
+        while parts[-1][-1] == "\r" and length <= MAX_RECORD_BYTES and (part := self._read_line()):
+            parts.append(part)
+            length += len(part)
+        self.has_placeholder = True
+        return "".join(parts[:-1]).replace("\r", _CR_PLACEHOLDER) + parts[-1]
 
 
 def _iter_rows(
-    lines: Iterator[str], text_field: str, source_format: SourceFormat
+    line_reader: _LineReader, text_field: str, source_format: SourceFormat
 ) -> Iterator[tuple[int, dict[str, Any] | str]]:
     delimiters = _DELIMITERS[source_format]
+    lines = iter(line_reader)
     preamble_count = 0
     for first_line in lines:
         header_line = first_line.removeprefix("\ufeff")
@@ -73,6 +98,9 @@ def _iter_rows(
         header_texts = (header[text_index], marked_header[text_index])
         line = preamble_count + reader.line_num + 1
         for values in reader:
+            if line_reader.has_placeholder:
+                line_reader.has_placeholder = False
+                values = [value.replace(_CR_PLACEHOLDER, "\r") for value in values]
             text = values[text_index] if len(values) == field_count else None
             if text and text not in header_texts and not text.isspace():
                 # Passing `strict` costs 0.2 us per row, and the lengths are known to be equal.

@@ -64,7 +64,10 @@ def discover_files(
 def _expand_pattern(pattern: str, options: SourceOptions, excluded_directory: str | None) -> Iterator[str]:
     matches = [pattern] if os.path.lexists(pattern) else sorted(glob.glob(pattern, recursive=True))
     if not matches:
-        raise InputError(f"source {pattern!r} does not exist and matches no file")
+        raise InputError(
+            f"source {pattern!r} does not exist and matches no file "
+            "(in Python, strings are paths; pass record texts as bodega.Texts(texts))"
+        )
     for path in map(os.path.abspath, matches):
         if os.path.isdir(path):
             yield from _walk_directory(path, options, excluded_directory)
@@ -83,6 +86,8 @@ def _walk_directory(directory: str, options: SourceOptions, excluded_directory: 
         if entry.name.startswith(_IGNORED_PREFIXES) or (
             has_arrow_file and entry.name in _DATASET_METADATA_NAMES
         ):
+            continue
+        if entry.name.endswith(".lock"):
             continue
         if entry.is_dir():
             if not (entry.is_symlink() and _is_ancestor(entry.path, directory)):

@@ -40,9 +40,8 @@ from bodega.client.sources.streams import InvalidFileError, open_binary
 from bodega.protocol.errors import CorruptionError, InputError
 
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
-_PARSER_VERSION = (
-    1  # Increment when a file would be read differently: it invalidates the index, not the keys.
-)
+# Increment when a file would be read differently. That invalidates the index, but not the keys.
+_PARSER_VERSION = 2
 _FINE_TIMESTAMP_RESOLUTION_NS = 20_000_000  # Two ticks of a 100 Hz kernel clock.
 _COARSE_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # FAT.
 
@@ -192,10 +191,13 @@ class FileSource:
             return self._open_file(file_index) if self._is_in_place[file_index] else spool_descriptor
 
         distinct_indexes = set(file_indexes)
-        if (
-            len(distinct_indexes) > MAX_OPEN_FILES
-        ):  # Each read precedes the next open, which may evict its file.
-            return list(map(os.pread, map(get_descriptor, file_indexes), lengths, offsets))
+        if len(distinct_indexes) > MAX_OPEN_FILES:  # Grouped by file, so that each is opened once.
+            payloads = [b""] * len(file_indexes)
+            for index in sorted(range(len(file_indexes)), key=file_indexes.__getitem__):
+                payloads[index] = os.pread(
+                    get_descriptor(file_indexes[index]), lengths[index], offsets[index]
+                )
+            return payloads
         descriptors = {file_index: get_descriptor(file_index) for file_index in distinct_indexes}
         return list(map(os.pread, map(descriptors.__getitem__, file_indexes), lengths, offsets))
 
