@@ -9,7 +9,7 @@ import contextlib
 import errno
 import os
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -62,7 +62,7 @@ def encode_record_prefix(info: BlobInfo, checksums: bytes) -> bytes:
     return prefix + bytes(-len(prefix) % 8)
 
 
-def scan_records(path: Path) -> list[StoredBlob]:
+def scan_records(path: Path, report_damage: Callable[[Path], None] = lambda path: None) -> list[StoredBlob]:
     """Return intact records up to the first damaged header. Blobs of several chunks are not verified."""
     blobs = []
     with _suppress_lost_data(), path.open("rb", buffering=_SCAN_BUFFER_BYTES) as file:
@@ -71,6 +71,8 @@ def scan_records(path: Path) -> list[StoredBlob]:
             metadata_length, metadata_checksum = _HEADER.unpack(header)
             metadata = file.read(min(metadata_length, _MAX_METADATA_BYTES))
             if xxhash.xxh3_64_intdigest(metadata) != metadata_checksum:
+                if len(metadata) == metadata_length:  # Otherwise a crash may have cut the record short.
+                    report_damage(path)
                 break
             info, checksums = _decode_metadata(metadata)
             data_offset = file.seek(-(_HEADER.size + metadata_length) % 8, os.SEEK_CUR)
@@ -78,6 +80,8 @@ def scan_records(path: Path) -> list[StoredBlob]:
                 break
             if len(checksums) > CHECKSUM_BYTES or compute_checksum(file.read(info.byte_count)) == checksums:
                 blobs.append(StoredBlob(info, checksums, path, data_offset))
+            else:
+                report_damage(path)
             file.seek(data_offset + info.byte_count)
     return blobs
 

@@ -231,6 +231,10 @@ class BlobStorage:
             self.log.report_damage(blob.path)
             self.corrupt_blob_count += 1
 
+    def _count_damaged_record(self, path: Path) -> None:
+        logger.error("ignoring a record in %s that does not match its checksum", path)
+        self.corrupt_blob_count += 1
+
     def _scan_directory(self) -> dict[Path, list[StoredBlob]]:
         format_path = self._directory.parent / "format"
         try:
@@ -247,7 +251,7 @@ class BlobStorage:
                 # receipt for them before they are durable.
                 with path.open("r+b", buffering=0) as file:
                     self._disk.sync_file(file.fileno())
-                files[path] = blob_format.scan_records(path)
+                files[path] = blob_format.scan_records(path, self._count_damaged_record)
         self._disk.sync_directory(self._directory)
         self._disk.sync_directory(self._directory.parent)
         return files
