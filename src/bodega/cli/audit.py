@@ -25,7 +25,8 @@ def run_audit(cluster: ClusterDirectory, as_json: bool) -> None:
     else:
         click.echo(
             f"Checked {report.replica_count:,} replicas, {report.done_tag_count:,} done tags, "
-            f"{report.accepted_update_count:,} accepted updates and {report.model_version_count:,} model versions."
+            f"{report.accepted_update_count:,} accepted updates and "
+            f"{report.model_version_count:,} model versions."
         )
         for label, lines in (("Note", report.notes), ("Finding", report.findings)):
             for line in lines[:_MAX_PRINTED_FINDING_COUNT]:

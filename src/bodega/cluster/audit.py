@@ -255,8 +255,8 @@ class _Audit:
             summary.accepted_record_count,
         ):
             self._report.findings.append(
-                f"the ledger lists {len(record_counts)} updates with {sum(record_counts)} records, but counts "
-                f"{summary.accepted_update_count} with {summary.accepted_record_count}"
+                f"the ledger lists {len(record_counts)} updates with {sum(record_counts)} records, "
+                f"but counts {summary.accepted_update_count} with {summary.accepted_record_count}"
             )
         done_counts = np.zeros(0, np.int64)
 

@@ -1,0 +1,144 @@
+"""Revocation, certificate renewal and a key service that a separate operator holds."""
+
+import asyncio
+import base64
+import datetime
+import json
+
+from cryptography import x509
+
+from bodega.cluster.renewal import read_expiry_time
+from bodega.cluster.tag_keys import TagKeyFile
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import AccessDeniedError
+from bodega.protocol.process_messages import GetTopology
+from bodega.runtime.config_file import read_config_file
+from bodega.transport import certificates
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+from tests.cluster.commands import check_model, get_pids, get_status, run_command, train_texts, wait_until
+
+TEXTS = [f"record {number}" for number in range(50)]
+
+
+async def count_refusals(router):
+    calls = [router.call_process(name, GetTopology(), 30) for name in router.topology.processes]
+    results = await asyncio.gather(*calls, return_exceptions=True)
+    return sum(isinstance(result, AccessDeniedError) for result in results)
+
+
+def count_refusals_of(credentials):
+    async def ask_processes():
+        router = Router(create_runtime(credentials.tls), credentials.topology)
+        try:
+            return await count_refusals(router)
+        finally:
+            await router.close()
+
+    return asyncio.run(ask_processes())
+
+
+def read_served_certificate(cluster, process):
+    async def connect():
+        transports = []
+
+        class Recorder(asyncio.Protocol):
+            def connection_made(self, transport):
+                transports.append(transport)
+
+        await create_runtime(cluster.read_operator_credentials().tls).network.connect(process, Recorder)
+        certificate = transports[0].get_extra_info("ssl_object").getpeercert(binary_form=True)
+        transports[0].abort()
+        return x509.load_der_x509_certificate(certificate)
+
+    return asyncio.run(connect())
+
+
+def test_revocation_reaches_every_process_whether_or_not_it_is_running(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1)
+    process_count = len(cluster.read_topology().processes)
+    offline, online, kept = (
+        cluster.add_member(name, tmp_path / name) for name in ("offline", "online", "kept")
+    )
+    run_command("member", "revoke", cluster.path, "offline")
+    run_command("up", cluster.path, "--detach")
+    assert count_refusals_of(offline) == process_count
+    assert not any("revocation" in problem.description for problem in get_status(cluster).problems)
+
+    async def revoke_connected_member():
+        router = Router(create_runtime(online.tls), online.topology)
+        assert await count_refusals(router) == 0
+        await asyncio.to_thread(run_command, "member", "revoke", cluster.path, "online")
+        async with asyncio.timeout(60):
+            while await count_refusals(router) < process_count:
+                await asyncio.sleep(0.1)
+        await router.close()
+
+    asyncio.run(revoke_connected_member())
+    assert count_refusals_of(kept) == 0
+    listed = json.loads(run_command("member", "list", cluster.path, "--json").stdout)
+    assert [member["revoked"] for member in listed] == [True, True, False]
+    run_command("member", "renew", cluster.path, "online", "--output", tmp_path / "x", expected_exit_code=2)
+    assert count_refusals_of(cluster.add_member("online", tmp_path / "readmitted")) == 0
+
+
+def test_certificates_are_renewed_without_a_restart(start_new_cluster, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "_CERTIFICATE_VALIDITY", datetime.timedelta(days=1))
+        cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+        old_credentials = cluster.add_member("library", tmp_path / "old.toml")
+    assert "bodega node renew" in run_command("status", cluster.path).stdout
+    pids = get_pids(cluster)
+
+    run_command("node", "renew", cluster.path)
+    for process in cluster.list_local_processes():
+        config = read_config_file(cluster.get_node_directory(process.node) / "node.toml", NodeConfig)
+        assert read_expiry_time(config.tls) > read_expiry_time(old_credentials.tls) + datetime.timedelta(
+            days=1
+        )
+        expected = x509.load_pem_x509_certificate(config.tls.certificate.encode())
+        wait_until(lambda: read_served_certificate(cluster, process) == expected)  # noqa: B023
+    assert "bodega node renew" not in run_command("status", cluster.path).stdout
+
+    run_command("member", "renew", cluster.path, "library", "--output", tmp_path / "new.toml")
+    train_texts(cluster, "old", TEXTS[:30], tmp_path / "old.toml")
+    train_texts(cluster, "new", TEXTS, tmp_path / "new.toml")
+    check_model(cluster, TEXTS)
+    assert get_pids(cluster) == pids
+
+
+def test_a_separate_operator_holds_the_key(create_cluster, tmp_path):
+    key_path, other_key_path, manifest_path = (tmp_path / name for name in ("key", "other", "manifest"))
+    run_command("key", "generate", "--output", key_path)
+    run_command("key", "generate", "--output", other_key_path)
+    run_command("key", "manifest", key_path, "--output", manifest_path)
+    cluster = create_cluster(node_count=1, tag_manifest_path=manifest_path)
+    encoded_key = base64.b64encode(read_config_file(key_path, TagKeyFile).tag_key)
+    files = [manifest_path, *(path for path in cluster.path.rglob("*") if path.is_file())]
+    assert not any(encoded_key in path.read_bytes() for path in files)
+    run_command("key", "export", cluster.path, "--output", tmp_path / "backup", expected_exit_code=1)
+
+    key_node, server = cluster.get_node_directory("key-1"), cluster.get_node_directory("server-1")
+    assert (
+        "does not match"
+        in run_command("key", "install", other_key_path, key_node, expected_exit_code=2).stderr
+    )
+    assert "must not hold" in run_command("key", "install", key_path, server, expected_exit_code=2).stderr
+    for node in ("key-1", "key-2"):
+        run_command("key", "install", key_path, cluster.get_node_directory(node))
+    run_command("up", cluster.path, "--detach")
+    train_texts(cluster, "library", TEXTS)
+    check_model(cluster, TEXTS)
+
+
+def test_a_certificate_is_installed_only_on_its_own_node(create_cluster, tmp_path):
+    node = "server-1"
+    cluster = create_cluster(tag_scheme="shared-key")
+    moved_directory = cluster.get_node_directory(node).rename(tmp_path / "elsewhere")
+    certificate_path = cluster.path / "certificates" / f"{node}.toml"
+    assert str(certificate_path) in run_command("node", "renew", cluster.path).stderr
+    other_directory = cluster.get_node_directory("server-3")
+    run_command("node", "install-certificate", certificate_path, other_directory, expected_exit_code=2)
+    old_config = read_config_file(moved_directory / "node.toml", NodeConfig)
+    run_command("node", "install-certificate", certificate_path, moved_directory)
+    assert read_config_file(moved_directory / "node.toml", NodeConfig).tls != old_config.tls

@@ -1,0 +1,102 @@
+"""The audit must name planted damage, including what the servers repair by themselves."""
+
+import json
+import shutil
+
+import pytest
+
+from bodega.cluster.audit import find_count_mismatches, find_version_errors
+from bodega.cluster.launcher import stop_cluster
+from bodega.node import layout
+from bodega.protocol.ledger_messages import ModelVersion
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
+from bodega.shard import storage
+from tests.cluster.commands import check_model, get_pids, run_command, train_texts
+
+TEXTS = [f"record {number}" for number in range(3000)]
+SETTINGS = {"shard": {"checkpoint_log_bytes": 4096}}
+
+
+def run_audit(cluster, expected_exit_code):
+    return json.loads(
+        run_command("audit", cluster.path, "--json", expected_exit_code=expected_exit_code).stdout
+    )
+
+
+def get_group_directory(cluster, node, group):
+    return layout.get_group_directory(cluster.get_node_directory(node), f"{node}-registry-1", group)
+
+
+def flip_bit(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+def change_checkpoint(directory, change):
+    """Alter a shard's state and keep its checksum valid, as a bug or bad RAM would."""
+    path = directory / "state" / storage.CHECKPOINT_FILE_NAME
+    checkpoint = read_checked_file(path, storage.Checkpoint, storage.FORMAT_VERSION)
+    change(checkpoint)
+    write_checked_file(Disk(), path, checkpoint, storage.FORMAT_VERSION)
+
+
+def forget_done_tags(checkpoint):
+    checkpoint.done = None
+
+
+def miscount_released_tags(checkpoint):
+    checkpoint.progress.released_tag_count += 1
+
+
+def test_planted_damage_is_named(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=4, settings=SETTINGS)
+    train_texts(cluster, "library", TEXTS)
+    check_model(cluster, TEXTS)
+    report = run_audit(cluster, 0)
+    assert (report["replica_count"], report["done_tag_count"]) == (15, len(TEXTS))
+    stop_cluster(cluster)
+
+    flip_bit(get_group_directory(cluster, "server-1", "shard-0") / "state" / storage.CHECKPOINT_FILE_NAME, 20)
+    shutil.rmtree(get_group_directory(cluster, "server-2", "shard-1"))
+    change_checkpoint(get_group_directory(cluster, "server-3", "shard-2"), miscount_released_tags)
+    for node in ("server-1", "server-2", "server-3"):  # These replicas still agree.
+        change_checkpoint(get_group_directory(cluster, node, "shard-3"), forget_done_tags)
+    store_directory = layout.get_data_directory(cluster.get_node_directory("server-2"), "server-2-store")
+    flip_bit(max(store_directory.rglob("*.segment"), key=lambda path: path.stat().st_size), -200)
+
+    findings = "\n".join(run_audit(cluster, 1)["findings"])
+    assert "shard-0 on server-1-registry-1 was found damaged" in findings
+    assert "shard-1 on server-2-registry-1 had no data" in findings
+    assert "the replicas of shard-2 disagree" in findings
+    assert "outside any majority: server-3-registry-1" in findings
+    assert "records in the ledger but 0 done tags" in findings
+    assert "server-2-store was found damaged" in findings
+    assert not any(get_pids(cluster).values())
+
+
+@pytest.mark.parametrize(
+    ("done_counts", "message"),
+    [
+        ([5, 6], "update 2 has 7 records in the ledger but 6"),
+        ([5], "update 2 has 7 records in the ledger but 0"),
+        ([5, 7, 1, 2], "2 done tags belong to no accepted update"),
+    ],
+)
+def test_count_mismatches(done_counts, message):
+    assert find_count_mismatches([5, 7], [5, 7, 1], max_update_number=3) == []
+    (mismatch,) = find_count_mismatches([5, 7], done_counts, max_update_number=3)
+    assert message in mismatch
+
+
+@pytest.mark.parametrize(
+    "versions",
+    [[(0, 1)], [(0, 0), (2, 3)], [(0, 0), (1, 3), (2, 3)], [(0, 0), (1, 3), (2, 2)], [(0, 0), (1, 6)]],
+)
+def test_versions_must_partition_the_updates(versions):
+    def find_errors(pairs):
+        return find_version_errors([ModelVersion(version, bytes(32), last) for version, last in pairs], 5)
+
+    assert find_errors([(0, 0), (1, 3), (2, 5)]) == []
+    assert len(find_errors(versions)) == 1
