@@ -142,19 +142,13 @@ class RaftCore:
         messages, self._messages = self._messages, []
         return messages
 
-    @property
-    def _writable_index(self) -> int:
-        return self.log.last_index if self.leader is None else self.leader.released_index
-
-    @property
-    def has_write(self) -> bool:
-        is_changed = self.log.written_index < self._writable_index or self._written_term < self.term
-        return is_changed and self._write_ticks is None
-
     def take_write(self) -> WriteBatch | None:
-        if not self.has_write:
+        log = self.log
+        last_index = log.last_index if self.leader is None else self.leader.released_index
+        if self._write_ticks is not None or (
+            log.written_index >= last_index and self._written_term == self.term
+        ):
             return None
-        log, last_index = self.log, self._writable_index
         batch = WriteBatch(self.term, log.written_index + 1, [])
         if log.written_index < last_index:
             batch.entries = log.get_entries(batch.first_index, last_index, self.settings.max_in_flight_bytes)

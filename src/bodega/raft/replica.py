@@ -14,6 +14,7 @@ from bodega.protocol.errors import CorruptionError, RetryableError
 from bodega.raft.core import RaftCore
 from bodega.raft.interface import StateMachine, StateMachineOpener
 from bodega.raft.leadership import TermLeadership
+from bodega.raft.log_writer import LogWriter
 from bodega.raft.messages import AnyMessage, LogBase, SnapshotMessage, SnapshotRequest
 from bodega.raft.segments import SegmentStore
 from bodega.raft.settings import RaftSettings
@@ -53,7 +54,7 @@ class Replica:
         self.core = core
         self.state_machine: StateMachine | None = None
         # A shortage, such as a full disk, that the replica is waiting out.
-        self.resource_error: str | None = None
+        self._resource_error: str | None = None
         self._context = context
         self._settings = context.settings
         self._group = group
@@ -73,8 +74,7 @@ class Replica:
         self._apply_barrier: tuple[int, asyncio.Event] | None = None
         self._checkpoint_lock = asyncio.Lock()
         self._store_lock = asyncio.Lock()
-        self._write_lock = asyncio.Lock()
-        self._has_write = asyncio.Event()
+        self._writer = LogWriter(store, core, self._request_flush, self.stop)
         self._has_missing_entries = asyncio.Event()
         self._has_leadership = asyncio.Event()
         self._has_recovered = asyncio.Event()
@@ -87,7 +87,6 @@ class Replica:
         """Run until cancelled, or raise the error that stopped the replica."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._write_batches())
                 tasks.create_task(self._load_entries())
                 tasks.create_task(self._run_state_machines())
                 if self.core.recovery is not None and self.core.recovery.damage is not None:
@@ -99,13 +98,17 @@ class Replica:
                 finally:
                     self.stop(asyncio.InvalidStateError())
         finally:
-            self._store.close()
+            await self._writer.close()
 
     def stop(self, error: Exception) -> None:
         """Make `run` raise `error`; from now on the replica takes no input and sends nothing."""
         if not self._failure.done():
             self._failure.set_result(error)
             self._detach_state_machine()
+
+    @property
+    def resource_error(self) -> str | None:
+        return self._writer.resource_error or self._resource_error
 
     @property
     def _is_active(self) -> bool:
@@ -148,10 +151,9 @@ class Replica:
                     self._has_leadership.set()
             for peer, message in core.take_messages():
                 self._context.send_message(self._group, peer, message)
+            self._writer.start_write()
         except Exception as error:
             self.stop(error)
-        if core.has_write:
-            self._has_write.set()
         if log.missing_index is not None:
             self._has_missing_entries.set()
         if core.recovery is None:
@@ -229,25 +231,14 @@ class Replica:
                 await self._wait_for_resources(error)
             else:
                 if has_failed:
-                    self.resource_error = None
+                    self._resource_error = None
                 return result
 
     async def _wait_for_resources(self, error: BaseException) -> None:
-        if self.resource_error is None:
+        if self._resource_error is None:
             logger.warning("group %s: waiting until this error clears: %s", self._group, error)
-        self.resource_error = str(error)
+        self._resource_error = str(error)
         await asyncio.sleep(self._settings.retry_seconds)
-
-    async def _write_batches(self) -> None:
-        while True:
-            await self._has_write.wait()
-            self._has_write.clear()
-            async with self._write_lock:
-                if (batch := self.core.take_write()) is not None:
-                    store = self._store
-                    store.record_frame(await self._run_until_resources_suffice(store.write_batch, batch))
-                    self.core.complete_write()
-            self._request_flush()
 
     async def _load_entries(self) -> None:
         log, store = self.core.log, self._store
@@ -307,7 +298,7 @@ class Replica:
                 )
             core.applied_index = self._checkpoint_index = index
             core.commit_index = max(core.commit_index, index)
-            self._applied_byte_count, self.resource_error = 0, None
+            self._applied_byte_count, self._resource_error = 0, None
             async with asyncio.TaskGroup() as tasks:
                 owner = tasks.create_task(self._own_state_machine_tasks(state_machine))
                 outcome = await asyncio.shield(self._interruption)
@@ -435,11 +426,13 @@ class Replica:
             self._is_receiving = False
 
     async def _install_snapshot(self, base: LogBase) -> None:
-        async with self._write_lock, self._store_lock:
+        async with self._store_lock:
+            self._is_installing = True
+            await self._writer.wait_until_idle()
             if not self.core.is_snapshot_needed(base):
+                self._is_installing = False
                 await run_blocking(delete_directory, self._directory.incoming_path)
                 return
-            self._is_installing = True
             metadata = self._store.plan_reset(base, max(self.core.term, base.term))
             await self._run_until_resources_suffice(self._directory.install_snapshot, self._store, metadata)
             self.core.restore_snapshot(base)

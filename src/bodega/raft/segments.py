@@ -1,24 +1,27 @@
 """The log on disk: a metadata file and append-only segments of checksummed, numbered frames.
 
 A frame is one WriteBatch, written and synced before the next one starts. So only the last frame can
-be torn, and an invalid frame that precedes a valid one is corruption. Nothing is overwritten: a frame
-whose first_index is already in the log replaces the entries from there on.
+be torn, and an invalid frame that precedes a valid one is corruption. A frame whose first_index is
+already in the log replaces the entries from there on. A reused segment ends in frames with old numbers.
 
 Frame layout: the log's random marker, frame number, body length, XXH3-64 of the body seeded with the
 frame number (all little-endian), then the MessagePack body. A segment is named after its first frame.
 """
 
+import errno
+import mmap
 import os
 import secrets
 import struct
 from bisect import bisect_right
+from collections import deque
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import xxhash
 
-from bodega.protocol.errors import CorruptionError
+from bodega.protocol.errors import CorruptionError, InputError
 from bodega.raft.core import WriteBatch
 from bodega.raft.log import Log
 from bodega.raft.messages import Entry, LogBase
@@ -30,6 +33,9 @@ FORMAT_VERSION = 1
 METADATA_NAME = "metadata"
 _HEADER = struct.Struct("<8sQIQ")
 _SUFFIX = ".segment"
+_SPARE_SUFFIX = ".spare"
+_BLOCK_BYTES = 4096
+_BUFFER_BYTES = 1 << 20
 
 
 class LogMetadata(msgspec.Struct, frozen=True):
@@ -54,7 +60,7 @@ class FrameLocation(NamedTuple):
 class SegmentStore:
     """Blocking file operations. One write may run concurrently with one other operation.
 
-    `record_frame` and the `plan_` methods do no I/O and must all be called from one thread.
+    `stage_batch`, `record_frame` and the `plan_` methods do no I/O and must all be called from one thread.
     """
 
     def __init__(self, disk: Disk, directory: Path, settings: RaftSettings) -> None:
@@ -70,13 +76,19 @@ class SegmentStore:
         self._next_number = self._segment = self.metadata.first_segment
         self._descriptor: int | None = None
         self._offset = 0
+        self._spare_paths: deque[Path] = deque()
+        # Direct I/O writes whole blocks from aligned memory, so each write repeats the last partial block.
+        self._aligned_buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES))
+        self._staged_blocks = self._aligned_buffer[:0]
+        self._partial_block = b""
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(WriteBatch)
 
     def load_log(self) -> tuple[Log, int]:
         """Verify every frame; return the log and the term."""
         log, term = Log(self.metadata.base), self.metadata.term
-        self._delete_obsolete_segments()
+        self._retire_obsolete_segments()
+        self._spare_paths = deque(sorted(self._directory.glob("*" + _SPARE_SUFFIX)))
         segments = self._list_segments()
         for segment in segments:
             path = self._get_path(segment)
@@ -94,7 +106,8 @@ class SegmentStore:
                 if batch.entries and (self._locations or batch.first_index <= log.last_index + 1):
                     self._replay_batch(log, batch)
                     self.record_frame(self._locate_batch(batch, segment, offset, byte_count))
-                self._next_number += 1
+                else:
+                    self._next_number += 1
                 offset += byte_count
             while (offset := data.find(self.metadata.marker, offset + 1)) >= 0:
                 if (frame := self._parse_frame(data, offset)) is not None and frame[0] >= self._next_number:
@@ -126,35 +139,50 @@ class SegmentStore:
         last_index = batch.first_index + len(batch.entries) - 1
         return FrameLocation(batch.first_index, last_index, self._next_number, segment, offset, byte_count)
 
-    def write_batch(self, batch: WriteBatch) -> FrameLocation:
-        """Make `batch` durable. After ENOSPC the call may be repeated with the same batch."""
-        frame = bytearray()
-        self._encoder.encode_into(batch, frame, _HEADER.size)
-        body = memoryview(frame)[_HEADER.size :]
-        checksum = xxhash.xxh3_64_intdigest(body, self._next_number)
-        _HEADER.pack_into(frame, 0, self.metadata.marker, self._next_number, len(body), checksum)
+    def stage_batch(self, batch: WriteBatch) -> FrameLocation:
+        """Encode the next frame for `write_frame`. Call `record_frame` once that has returned."""
         if self._descriptor is None or self._offset >= self._settings.segment_bytes:
+            self.close()
+            self._segment, self._offset, self._partial_block = self._next_number, 0, b""
+        body = self._encoder.encode(batch)
+        checksum = xxhash.xxh3_64_intdigest(body, self._next_number)
+        prefix = self._partial_block + _HEADER.pack(
+            self.metadata.marker, self._next_number, len(body), checksum
+        )
+        end = len(prefix) + len(body)
+        padding_count = -end % _BLOCK_BYTES
+        size = end + padding_count
+        blocks = self._aligned_buffer[:size] if size <= _BUFFER_BYTES else memoryview(mmap.mmap(-1, size))
+        blocks[: len(prefix)] = prefix
+        blocks[len(prefix) : end] = body
+        blocks[end:] = bytes(padding_count)
+        self._staged_blocks, self._partial_block = blocks, bytes(blocks[end - end % _BLOCK_BYTES : end])
+        return self._locate_batch(batch, self._segment, self._offset, _HEADER.size + len(body))
+
+    def write_frame(self) -> None:
+        """Make the staged frame durable. After ENOSPC the call may be repeated."""
+        if self._descriptor is None:
             self._descriptor = self._create_segment()
-        self._disk.write_at(self._descriptor, frame, self._offset)
+        self._disk.write_at(self._descriptor, self._staged_blocks, self._offset - self._offset % _BLOCK_BYTES)
         self._disk.sync_file(self._descriptor)
-        location = self._locate_batch(batch, self._segment, self._offset, len(frame))
-        self._offset += len(frame)
-        self._next_number += 1
-        return location
 
     def _create_segment(self) -> int:
-        self.close()
-        path = self._get_path(self._next_number)
-        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        path = self._get_path(self._segment)
+        if self._spare_paths:
+            self._spare_paths.popleft().replace(path)
+        path.touch(0o600)
+        self._disk.sync_directory(self._directory)
         try:
-            self._disk.sync_directory(self._directory)
-        except OSError:
-            os.close(descriptor)
+            return os.open(path, os.O_WRONLY | (os.O_DIRECT if self._settings.uses_direct_io else 0))
+        except OSError as error:
+            if error.errno == errno.EINVAL:
+                raise InputError(
+                    f"the file system of {path} refuses O_DIRECT; set uses_direct_io=false"
+                ) from error
             raise
-        self._segment, self._offset = self._next_number, 0
-        return descriptor
 
     def record_frame(self, location: FrameLocation) -> None:
+        self._next_number, self._offset = location.number + 1, location.offset + location.byte_count
         if location.last_index < location.first_index:
             return
         locations = self._locations
@@ -214,12 +242,16 @@ class SegmentStore:
     def write_metadata(self, metadata: LogMetadata) -> None:
         write_checked_file(self._disk, self._directory / METADATA_NAME, metadata, FORMAT_VERSION)
         self.metadata = metadata
-        self._delete_obsolete_segments()
+        self._retire_obsolete_segments()
 
-    def _delete_obsolete_segments(self) -> None:
+    def _retire_obsolete_segments(self) -> None:
         for segment in self._list_segments():
             if segment < self.metadata.first_segment:
-                self._get_path(segment).unlink()
+                path = self._get_path(segment)
+                if len(self._spare_paths) < self._settings.spare_segment_count:
+                    self._spare_paths.append(path.rename(path.with_suffix(_SPARE_SUFFIX)))
+                else:
+                    path.unlink()
 
     def _list_segments(self) -> list[int]:
         return sorted(int(path.stem) for path in self._directory.glob("*" + _SUFFIX))

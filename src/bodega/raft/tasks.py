@@ -20,7 +20,7 @@ async def run_blocking(function: Callable[..., ResultT], *arguments: Any) -> Res
     try:
         return await asyncio.shield(call)
     except asyncio.CancelledError:
-        await _wait_until_done(call)
+        await wait_until_done(call)
         raise
 
 
@@ -34,11 +34,12 @@ async def run_subtask(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return await asyncio.shield(task)
     except asyncio.CancelledError:
         task.cancel()
-        await _wait_until_done(task)
+        await wait_until_done(task)
         raise
 
 
-async def _wait_until_done(future: asyncio.Future[Any]) -> None:
+async def wait_until_done(future: asyncio.Future[Any]) -> None:
+    """Wait for `future` during cleanup, ignoring further cancellations."""
     while not future.done():
         with contextlib.suppress(asyncio.CancelledError):
             await asyncio.wait([future])
