@@ -32,7 +32,7 @@ async def run_fake_training(
     hooks = hooks or TrainingHooks()
 
     async def train_task(task: AsyncTask) -> Tensors:
-        _check_fake_model(await task.load_model())
+        check_fake_model(await task.load_model())
         hooks.on_task_start(task)
         delta = create_fake_model()
         async for batch in task.iter_batches(batch_size):
@@ -55,7 +55,7 @@ async def run_fake_training(
         raise group.exceptions[0] from None
 
 
-def _check_fake_model(weights: Tensors) -> None:
+def check_fake_model(weights: Tensors) -> None:
     def describe_tensors(tensors: Tensors) -> list[str]:
         return [f"{name}: {tensor.dtype}{list(tensor.shape)}" for name, tensor in tensors.items()]
 

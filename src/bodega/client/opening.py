@@ -15,6 +15,7 @@ from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.config import Credentials
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.tagger import Tagger
+from bodega.transport.certificates import check_identity
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 
@@ -46,6 +47,7 @@ async def open_tagger(
         worker_count = min(_MAX_DEFAULT_TAGGING_WORKERS, (os.cpu_count() or 1) // 2)
     router = Router(create_runtime(credentials.tls), credentials.topology)
     try:
+        check_identity(credentials.tls)
         async with Tagger(credentials, router, worker_count) as tagger:
             yield router, tagger
     finally:

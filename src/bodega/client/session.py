@@ -178,9 +178,9 @@ class Session:
         self._mark_ended(self._end_cause)
         for task in self._tasks:
             task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
         if self._process:
-            await self._process.close()
+            self._process.close()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
         if is_open:
             with contextlib.suppress(BodegaError):
                 await self._router.call_leader(CloseSession(self.session_id), timeout_seconds)

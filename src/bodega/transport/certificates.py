@@ -1,14 +1,16 @@
 """The cluster's certificate authority. A certificate's subject states the holder's role and name."""
 
+import contextlib
 import datetime
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 
 _AUTHORITY_VALIDITY = datetime.timedelta(days=3650)
@@ -71,6 +73,24 @@ def issue_identity(authority: CertificateAuthority, peer: Peer) -> TlsIdentity:
     return TlsIdentity(
         authority.certificate, _sign_certificate(builder, authority_key), _encode_private_key(key)
     )
+
+
+def check_identity(identity: TlsIdentity) -> None:
+    """Raise AccessDeniedError if the servers would refuse the certificate.
+
+    Under TLS 1.3 that refusal reaches a client as a lost connection, which it would retry for ever.
+    """
+    certificate = x509.load_pem_x509_certificate(identity.certificate.encode())
+    if certificate.not_valid_after_utc < datetime.datetime.now(datetime.UTC):
+        raise AccessDeniedError(
+            f"the credentials' certificate expired on {certificate.not_valid_after_utc:%Y-%m-%d}; "
+            "ask the operator for new credentials"
+        )
+    for authority in x509.load_pem_x509_certificates(identity.ca_certificate.encode()):
+        with contextlib.suppress(ValueError, TypeError, InvalidSignature):
+            certificate.verify_directly_issued_by(authority)
+            return
+    raise AccessDeniedError("the credentials' certificate was not issued by their cluster's authority")
 
 
 def _start_certificate(

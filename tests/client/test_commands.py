@@ -1,0 +1,163 @@
+"""`bodega train`, `overlap` and `lookup`."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from bodega import InputError
+from bodega.client.fake_training import check_fake_model
+from tests.client.real_processes import expect_trained_once, list_sessions, wait_for_renewal_process
+from tests.cluster.commands import BODEGA_COMMAND, run_command, wait_until
+
+# Trains like the fake trainer, and reports each finished batch.
+TRAINER_SOURCE = """
+import os, time
+from bodega.client.fake_trainer import compute_fake_delta
+
+def train(weights, batches):
+    texts = []
+    for batch in batches:
+        texts += batch.texts
+        print("trained a batch", flush=True)
+        while os.path.exists("hold"):
+            time.sleep(0.05)
+    return compute_fake_delta(bytes.fromhex(os.environ["SEED"]), texts)
+"""
+
+
+@contextlib.contextmanager
+def start_held_training(cluster, credentials, data):
+    """Yield a `bodega train` process that stays in its first batch until the file `hold` is deleted."""
+    (data.parent / "custom.py").write_text(TRAINER_SOURCE)
+    (data.parent / "hold").touch()
+    with subprocess.Popen(
+        [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train", "--json"],
+        cwd=data.parent,
+        env=os.environ | {"SEED": cluster.read_operator_credentials().fake_trainer_seed.hex()},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        start_new_session=True,
+    ) as process:
+        try:
+            wait_for_line(process, "trained a batch")
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_for_line(process, text):
+    assert any(text in line for line in process.stderr), f"the process ended without printing {text!r}"
+
+
+def run_json_command(*arguments):
+    return json.loads(run_command(*arguments, "--json").stdout)
+
+
+def test_ctrl_c_submits_finished_work_and_a_restart_resumes_from_the_cache(cluster, create_member):
+    credentials, data = create_member("a", [*range(300), 0])
+    with expect_trained_once(cluster, data):
+        with start_held_training(cluster, credentials, data) as process:
+            os.killpg(process.pid, signal.SIGINT)
+            wait_for_line(process, "stopping after the current batch")
+            (data.parent / "hold").unlink()
+            summary = json.loads(process.communicate(timeout=60)[0])
+        assert (process.returncode, summary["is_complete"], summary["trained_record_count"]) == (1, False, 32)
+        assert list_sessions(cluster, credentials) == []
+        summary = run_json_command("train", "--credentials", credentials, data)
+    names = ["record_count", "distinct_record_count", "trained_record_count", "cached_record_count"]
+    assert [summary[name] for name in names] == [301, 300, 268, 301]
+
+
+def test_stopped_client_loses_its_lease_to_a_concurrent_run_with_the_same_credentials(cluster, create_member):
+    credentials, data = create_member("a", range(100))
+    with expect_trained_once(cluster, data), start_held_training(cluster, credentials, data) as process:
+        process.send_signal(signal.SIGSTOP)
+        assert run_json_command("train", "--credentials", credentials, data)["trained_record_count"] == 100
+        (data.parent / "hold").unlink()
+        process.send_signal(signal.SIGCONT)
+        summary = json.loads(process.communicate(timeout=60)[0])
+    assert (process.returncode, summary["trained_record_count"], summary["rejected_update_count"]) == (
+        0,
+        0,
+        1,
+    )
+
+
+def test_renewal_process_ignores_sigint_and_exits_with_its_parent(cluster, create_member):
+    credentials, data = create_member("a", range(10))
+    with start_held_training(cluster, credentials, data) as process:
+        renewal_process = wait_for_renewal_process(process.pid)
+        renewal_process.send_signal(signal.SIGINT)
+        with pytest.raises(psutil.TimeoutExpired):
+            renewal_process.wait(0.5)
+
+    def has_exited():
+        try:
+            return renewal_process.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    wait_until(has_exited)
+
+
+def test_malformed_line_is_named_or_skipped_and_counted(cluster, create_member):
+    credentials, data = create_member("a", range(10))
+    data.write_text(data.read_text() + "{broken\n")
+    result = run_command("train", "--credentials", credentials, data, expected_exit_code=2)
+    assert "a.jsonl" in result.stderr
+    assert "11" in result.stderr.split("a.jsonl")[-1]
+    assert list_sessions(cluster, credentials) == []
+    result = run_command("train", "--credentials", credentials, data, "--skip-invalid")
+    assert "trained 10 " in result.stdout
+    assert "left out 1 invalid" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("trainer_name", "message"),
+    [("missing:train", "cannot load"), ("os:sep", "not a function"), ("operator:is_", "without finishing")],
+)
+def test_unusable_trainer_is_refused(create_member, trainer_name, message):
+    credentials, data = create_member("a", range(10))
+    arguments = ["train", "--credentials", credentials, data, "--trainer", trainer_name]
+    assert message in run_command(*arguments, expected_exit_code=2).stderr
+
+
+def test_fake_trainer_refuses_another_model():
+    with pytest.raises(InputError, match=r"not the fake trainer's.*--trainer"):
+        check_fake_model({})
+
+
+def test_overlap_and_lookup_report_each_state(create_member, tmp_path):
+    for command, indexes in [("train", [0, 1]), ("overlap", [2, 9])]:
+        credentials, data = create_member(command, indexes)
+        run_command(command, "--credentials", credentials, data)
+    credentials, data = create_member("a", [0, 1, 2, 3, 4, 4])
+    report = run_json_command(
+        "overlap", "--credentials", credentials, data, "--list", "done", "--list", "shared"
+    )
+    assert report == {
+        "record_count": 6,
+        "distinct_record_count": 5,
+        "unique_record_count": 3,
+        "shared_record_count": 1,
+        "done_record_count": 2,
+        "invalid_record_count": 0,
+        "records": [
+            {"file": str(data), "line": line, "state": state}
+            for line, state in [(1, "done"), (2, "done"), (3, "shared")]
+        ],
+    }
+    assert (
+        run_command("overlap", "--credentials", credentials, data, "--list", "shared").stdout
+        == f"{data}:3\tshared\n"
+    )
+    rows = run_json_command(
+        "lookup", "--credentials", credentials, f"{tmp_path.name} 1", f"{tmp_path.name} 2"
+    )
+    assert [row["state"] for row in rows] == ["done", "unclaimed"]
