@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import os
+import pkgutil
 import resource
 import signal
 import sys
@@ -44,6 +45,9 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     config = read_config_file(config_path, NodeConfig)
     network = TlsNetwork(config.tls)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
+    if server.registry:
+        # Otherwise the first claim would wait for them, with the event loop blocked.
+        pkgutil.resolve_name("bodega.shard.warmup:compile_kernels")()
     gc.freeze()
     gc.set_threshold(_YOUNG_GENERATION_THRESHOLD)
 
