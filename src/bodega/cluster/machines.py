@@ -49,9 +49,10 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def describe_processes(self) -> list[ProcessInfo]:
         roles = self.list_process_roles()
         host = f"[{self.host}]" if ":" in self.host else self.host
+        http_host = host if is_loopback_host(self.host) else LOOPBACK_HOST
         return [
             ProcessInfo(
-                name, self.name, role, f"{host}:{port}", f"{LOOPBACK_HOST}:{port + len(roles)}", self.zone
+                name, self.name, role, f"{host}:{port}", f"{http_host}:{port + len(roles)}", self.zone
             )
             for port, (name, role) in enumerate(roles.items(), self.base_port)
         ]
