@@ -12,6 +12,7 @@ import concurrent.futures
 import json
 import multiprocessing
 import os
+import signal
 import tempfile
 import time
 from pathlib import Path
@@ -113,8 +114,12 @@ async def measure_cluster(arguments, cluster, pids):
         loads = [loop.run_in_executor(pool, run_load_process, arguments, path, start_time) for path in paths]
         await asyncio.sleep(start_time - time.monotonic())
         cpu_before = read_cpu_seconds(pids)
+        if arguments.backlog:
+            os.kill(pids["aggregator"], signal.SIGSTOP)
         samples = np.concatenate([np.reshape(load, (-1, 3)) for load in await asyncio.gather(*loads)])
     update_count = len(samples)
+    aggregation_start_time = time.monotonic() if arguments.backlog else start_time
+    os.kill(pids["aggregator"], signal.SIGCONT)
     async with asyncio.timeout(120):
         while versions[-1][0] < update_count:
             await asyncio.sleep(0.05)
@@ -126,7 +131,7 @@ async def measure_cluster(arguments, cluster, pids):
         raise RuntimeError(f"the model is not the sum of {update_count} updates")
     last_numbers, publication_times = np.array(versions).T
     delays = publication_times[np.searchsorted(last_numbers, samples[:, 0])] - samples[:, 1]
-    updates_per_second = update_count / (publication_times[-1] - start_time)
+    updates_per_second = update_count / (publication_times[-1] - aggregation_start_time)
     return {
         "accepted_per_second": round(update_count / (samples[:, 1].max() - start_time), 1),
         "aggregated_per_second": round(updates_per_second, 1),
@@ -150,6 +155,7 @@ def main():
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--concurrency", type=int, default=128, help="updates in flight per process")
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--backlog", action="store_true", help="pause the aggregator during the load")
     parser.add_argument("--store-settings", type=json.loads, default={}, help="JSON overrides")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

@@ -21,7 +21,8 @@ from bodega.aggregation.folding import UpdateAccumulator, compute_weights
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.protocol.errors import ConflictError, CorruptionError, InputError, NotFoundError
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion, PublishModelVersion
-from bodega.protocol.tensors import encode_tensors, view_tensors
+from bodega.protocol.limits import MAX_WAIT_SECONDS
+from bodega.protocol.tensors import TensorBuffer, encode_tensors, view_tensors
 from bodega.transport.blobs import BlobReader, cancel_futures, compute_digest, upload_blob
 from bodega.transport.server import Handlers
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
@@ -29,13 +30,13 @@ from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.5
-_MIN_ROUND_TO_PUBLICATION_RATIO = 3.0
+_ROUND_TO_PUBLICATION_RATIO = 3.0
 _MIN_BYTES_PER_SECOND = 50e6  # A standby assumes that the active aggregator moves at least this much.
 
 
 class _Model(NamedTuple):
     version: ModelVersion
-    data: bytes
+    data: TensorBuffer
 
 
 class Aggregator:
@@ -94,11 +95,11 @@ class Aggregator:
         """Return whether updates are pending after `version` and no other aggregator has published them."""
         settings = self._settings
         pending_updates = await list_updates(
-            self._router, version.last_update_number, 1, settings.poll_seconds
+            self._router, version.last_update_number, self._version_capacity, settings.poll_seconds
         )
         if not pending_updates:
             return False
-        round_byte_count = (self._version_capacity + 3) * self._update_byte_count
+        round_byte_count = (len(pending_updates) + 6) * self._update_byte_count
         await asyncio.sleep(
             (settings.takeover_seconds + round_byte_count / _MIN_BYTES_PER_SECOND)
             * self._random.uniform(1, 1.25)
@@ -126,12 +127,17 @@ class Aggregator:
             data = await asyncio.to_thread(_encode_model, accumulator)
             if await self._publish_model(version.version + 1, data, updates[-1].update_number):
                 self._folded_update_count += len(updates)
-            if len(updates) < self._version_capacity:
-                # Publishing costs three copies of the model, so let updates gather in proportion.
-                round_seconds = _MIN_ROUND_TO_PUBLICATION_RATIO * (loop.time() - publication_time)
-                round_seconds = min(round_seconds, 3 * len(data) / _MIN_BYTES_PER_SECOND)
-                round_seconds = max(round_seconds, settings.min_publication_interval_seconds)
-                await asyncio.sleep(start_time + round_seconds - loop.time())
+            # Publishing costs three copies of the model, so let updates gather in proportion.
+            round_seconds = min(
+                _ROUND_TO_PUBLICATION_RATIO * (loop.time() - publication_time),
+                3 * len(data) / _MIN_BYTES_PER_SECOND,
+                MAX_WAIT_SECONDS,
+            )
+            round_seconds = max(round_seconds, settings.min_publication_interval_seconds)
+            if (wait_seconds := start_time + round_seconds - loop.time()) > 0:
+                # The wait ends early once the next version would be full.
+                last_fitting_number = updates[-1].update_number + self._version_capacity
+                await list_updates(self._router, last_fitting_number - 1, 1, wait_seconds)
 
     async def _accumulate_updates(self, model: _Model, updates: list[AcceptedUpdate]) -> UpdateAccumulator:
         accumulator = UpdateAccumulator(view_tensors(model.data), self._aggregation)
@@ -140,7 +146,7 @@ class Aggregator:
         batch_limit = self._settings.max_buffered_bytes // (batch_size * self._update_byte_count)
         download_limit = max(1, min(self._settings.download_concurrency, batch_limit - 1))
         unrequested_starts = collections.deque(range(0, len(updates), batch_size))
-        downloads: collections.deque[asyncio.Task[list[bytes]]] = collections.deque()
+        downloads: collections.deque[asyncio.Task[list[TensorBuffer]]] = collections.deque()
 
         def start_downloads() -> None:
             while unrequested_starts and len(downloads) < download_limit:
@@ -162,7 +168,7 @@ class Aggregator:
             cancel_futures(downloads)
         return accumulator
 
-    async def _download_updates(self, updates: list[AcceptedUpdate]) -> list[bytes]:
+    async def _download_updates(self, updates: list[AcceptedUpdate]) -> list[TensorBuffer]:
         keys = [get_update_key(update) for update in updates]
         contents = await self._reader.read_small_blobs(keys) if len(keys) > 1 else {}
         return [contents.get(key) or await self._reader.read_blob(key) for key in keys]

@@ -127,7 +127,7 @@ class Collector:
         published_key = get_model_key(self.model)
         superseded_byte_count = 0
         for key, blob in reversed(list(self._index.models.items())):
-            if key == published_key or parse_blob_name(*key).number > self.model.version:
+            if key == published_key or parse_blob_name(*key).model_version > self.model.version:
                 continue
             if blob.last_use_time is None:
                 blob.last_use_time = now

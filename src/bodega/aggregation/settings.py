@@ -31,7 +31,7 @@ class AggregatorSettings(msgspec.Struct, frozen=True):
     min_publication_interval_seconds: float = 0.25
     # One version holds at most this many updates and bytes, but may always hold `min_version_capacity`.
     max_version_update_count: int = 32_768
-    max_version_bytes: int = 2 * 2**30
+    max_version_bytes: int = 4 * 2**30
     min_version_capacity: int = 16
     max_buffered_bytes: int = 512 * 2**20  # Of downloaded updates; two are always allowed.
     download_concurrency: int = 4

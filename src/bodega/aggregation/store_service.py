@@ -9,7 +9,7 @@ from bodega.aggregation.blob_storage import BlobStorage
 from bodega.aggregation.collector import Collector
 from bodega.aggregation.repair import Repairer
 from bodega.aggregation.settings import StoreSettings
-from bodega.protocol.blobs import BlobKind, BlobReceipt, parse_blob_name
+from bodega.protocol.blobs import BlobReceipt, parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
     InputError,
@@ -94,8 +94,7 @@ class StoreService:
     async def _upload_chunk(self, peer: Peer, request: UploadChunk) -> UploadProgress:
         self._check_loaded()
         _check_chunk_bounds(request)
-        kind, number = parse_blob_name(request.blob_name, request.digest)
-        session_id = number if kind == BlobKind.UPDATE else None
+        session_id = parse_blob_name(request.blob_name, request.digest).session_id
         if peer.role != (Role.NODE if session_id is None else Role.MEMBER):
             raise AccessDeniedError(f"role {peer.role} may not upload {request.blob_name}")
         if session_id is not None and self._buffered_byte_count > self._settings.max_buffered_bytes:
@@ -181,7 +180,7 @@ class StoreService:
     async def _read_chunk(self, peer: Peer, request: ReadChunk) -> BlobChunk:
         self._check_loaded()
         if (
-            parse_blob_name(request.blob_name, request.digest).kind != BlobKind.MODEL
+            parse_blob_name(request.blob_name, request.digest).session_id is not None
             and peer.role == Role.MEMBER
         ):
             raise AccessDeniedError(f"a member may download only models, not {request.blob_name}")

@@ -9,6 +9,8 @@ import logging
 from collections.abc import AsyncGenerator, Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from bodega.protocol.blobs import BlobReceipt
 from bodega.protocol.errors import (
     CorruptionError,
@@ -58,7 +60,9 @@ async def upload_blob(
 
 async def download_blob(router: Router, blob_name: str, digest: bytes) -> bytes:
     """Outages are retried for ever. See `BlobReader.iter_chunks` for NotFoundError."""
-    return await BlobReader(router).read_blob((blob_name, digest))
+    buffer = io.BytesIO()
+    await BlobReader(router).copy_blob((blob_name, digest), lambda _offset, chunk: buffer.write(chunk.data))
+    return buffer.getvalue()
 
 
 class _Upload:
@@ -177,15 +181,37 @@ class BlobReader:
         self._avoidance_deadlines: dict[str, float] = {}
         self._latency_seconds = 0.0  # A decaying maximum.
 
-    async def read_blob(self, key: BlobKey) -> bytes:
-        buffer = io.BytesIO()
+    async def copy_blob(self, key: BlobKey, write_chunk: Callable[[int, BlobChunk], object]) -> None:
+        """Pass each offset and chunk to `write_chunk`, in order, then verify the digest."""
+        hasher = hashlib.sha256()
+        offset = 0
+
+        def consume_chunk(chunk: BlobChunk) -> None:
+            hasher.update(chunk.data)
+            write_chunk(offset, chunk)
+
         async with contextlib.aclosing(self.iter_chunks(key)) as chunks:
             async for chunk in chunks:
-                buffer.write(chunk.data)
-        data = buffer.getvalue()
-        if await compute_digest(data) != key[1]:
+                if chunk.byte_count > MAX_BLOB_CHUNK_BYTES:
+                    await asyncio.to_thread(consume_chunk, chunk)
+                else:
+                    consume_chunk(chunk)
+                offset += len(chunk.data)
+        if hasher.digest() != key[1]:
             raise CorruptionError(f"the downloaded blob {key[0]} does not match its digest")
-        return data
+
+    async def read_blob(self, key: BlobKey) -> memoryview:
+        """Download into a NumPy buffer, which has huge pages and is filled without the GIL."""
+        buffer = np.empty(0, np.uint8)
+
+        def write_chunk(offset: int, chunk: BlobChunk) -> None:
+            nonlocal buffer
+            if not offset:
+                buffer = np.empty(chunk.byte_count, np.uint8)
+            buffer[offset : offset + len(chunk.data)] = np.frombuffer(chunk.data, np.uint8)
+
+        await self.copy_blob(key, write_chunk)
+        return buffer.data
 
     async def read_small_blobs(self, keys: Sequence[BlobKey]) -> dict[BlobKey, bytes]:
         """Ask each store at most once for a batch of single-chunk blobs. Return those that were found."""
