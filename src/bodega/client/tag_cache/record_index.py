@@ -41,7 +41,8 @@ class RecordIndex:
         # Per window: first record index, offset of the entries, offset of the spooled payloads.
         self._window_table = np.empty((3, 0), np.int64)
         self._record_count = 0
-        # A copy of the entries, which saves one of a record's two reads. Dropped once they do not all fit.
+        # A copy of the entries, which saves one of a record's two reads. Dropped as soon as the
+        # record count, extrapolated to the whole source, exceeds its capacity.
         self._resident_entries: EntryArray | None = np.empty(max_resident_entries, ENTRY_TYPE)
 
     def get_spool_descriptor(self) -> int:
@@ -81,7 +82,10 @@ class RecordIndex:
         column = [[self._record_count], [body.offset], [spool_offset]]
         self._window_table = np.append(self._window_table, column, axis=1)
         start, self._record_count = self._record_count, self._record_count + window.record_count
-        if self._resident_entries is None or self._record_count > len(self._resident_entries):
+        if (
+            self._resident_entries is None
+            or self._record_count > len(self._resident_entries) * window.fraction_read
+        ):
             self._resident_entries = None
         else:
             data = self._log.read_bytes(body.offset, spool_offset - body.offset)
