@@ -135,8 +135,11 @@ class ResidentFilter:
         """Return the number of bytes loaded."""
         first_line = self.loaded_line_count
         lines = self.lines[first_line : first_line + max(1, max_bytes // LINE_BYTES)]
-        self.run.read_lines(_OpenFile(self.run.path, os.O_RDONLY), first_line, lines)
+        file = _OpenFile(self.run.path, os.O_RDONLY)
+        self.run.read_lines(file, first_line, lines)
         self.loaded_line_count = first_line + len(lines)
+        if lines.nbytes > _MAX_FOLIO_BYTES:  # Do not keep a large filter in memory twice.
+            file.evict_pages(compute_line_offset(first_line), compute_line_offset(first_line) + lines.nbytes)
         return lines.nbytes
 
 

@@ -28,6 +28,7 @@ ControlArray = npt.NDArray[np.uint8]
 
 _MIN_SLOT_COUNT = 64
 _MAX_LOAD = 0.75
+_MAX_LOAD_WHILE_GROWING = 0.95
 _EARLY_GROWTH_LOAD = 0.625
 _EARLY_GROWTH_MIN_SLOT_COUNT = 2**16
 _PREFETCH_DISTANCE = 32
@@ -171,6 +172,7 @@ class TagTable:
         self._seed = np.uint64(seed % 2**64)
         self._controls, self._slots = _allocate_slots(max(_MIN_SLOT_COUNT, 2 * expected_tag_count))
         self._tag_count = 0
+        self._max_load = _MAX_LOAD
 
     def __len__(self) -> int:
         return self._tag_count
@@ -186,7 +188,11 @@ class TagTable:
     async def grow_in_thread(self, tag_count: int) -> None:
         """Resize for more than `tag_count` tags, taking the page faults in a worker thread."""
         slot_count = max(2 * len(self._slots), 2 * tag_count)
-        controls, slots = await asyncio.to_thread(_allocate_resident_slots, slot_count)
+        self._max_load = _MAX_LOAD_WHILE_GROWING
+        try:
+            controls, slots = await asyncio.to_thread(_allocate_resident_slots, slot_count)
+        finally:
+            self._max_load = _MAX_LOAD
         if slot_count > len(self._slots):
             self._move_slots(controls, slots)
 
@@ -220,7 +226,7 @@ class TagTable:
         if not (values.all() if isinstance(values, np.ndarray) else values):
             raise InvariantError("values contains 0, which marks an absent tag")
         required_count = self._tag_count + len(tags)
-        if required_count > _MAX_LOAD * len(self._slots):
+        if required_count > self._max_load * len(self._slots):
             self._move_slots(*_allocate_slots(max(2 * len(self._slots), 2 * required_count)))
         expanded = np.empty(len(tags), np.uint64)
         expanded[:] = values
