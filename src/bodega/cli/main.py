@@ -14,6 +14,7 @@ _COMMANDS = {
     "down": "bodega.cli.lifecycle:stop_cluster",
     "serve": "bodega.cli.lifecycle:serve_node",
     "status": "bodega.cli.status:show_status",
+    "dashboard": "bodega.cli.dashboard:show_dashboard",
     "member": "bodega.cli.member:manage_members",
     "key": "bodega.cli.key:manage_keys",
     "node": "bodega.cli.node:manage_nodes",

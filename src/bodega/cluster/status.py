@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from typing import NamedTuple
 
 import msgspec
 
@@ -62,7 +63,17 @@ class ClusterStatus(msgspec.Struct):
     groups: list[GroupReport]
 
 
+class Observation(NamedTuple):
+    status: ClusterStatus
+    survey: Survey
+    ledger: LedgerSummary | None
+
+
 async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
+    return (await observe_cluster(cluster)).status
+
+
+async def observe_cluster(cluster: ClusterDirectory) -> Observation:
     async with cluster.connect_as_operator() as router:
         survey = await survey_cluster(router)
         summary, control = await _ask_ledger(router, survey)
@@ -74,7 +85,7 @@ async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
             await asyncio.sleep(_SETTLE_DELAY_SECONDS)
             survey = await survey_cluster(router)
             summary, control = await _ask_ledger(router, survey)
-    return _build_status(cluster, router.topology, survey, summary, control)
+    return Observation(_build_status(cluster, router.topology, survey, summary, control), survey, summary)
 
 
 async def survey_cluster(router: Router, timeout_seconds: float = _SURVEY_TIMEOUT_SECONDS) -> Survey:

@@ -12,8 +12,10 @@ import sys
 from pathlib import Path
 
 import uvloop
+from pythonjsonlogger.msgspec import MsgspecFormatter
 
 from bodega.node.layout import get_config_path, get_pid_path
+from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
 from bodega.node.server import ServerProcess
 from bodega.protocol.config import NodeConfig
@@ -54,7 +56,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     terminated = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, terminated.set)
-    async with asyncio.TaskGroup() as tasks:
+    async with serve_monitoring(server), asyncio.TaskGroup() as tasks:
         server_task = tasks.create_task(server.run())
         logger.info("starting %s on %s", process_name, server.info.address)
         await terminated.wait()
@@ -67,7 +69,13 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
 
 def main() -> None:
     node_directory, process_name = Path(sys.argv[1]).resolve(), sys.argv[2]
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s %(message)s")
+    log_handler = logging.StreamHandler()
+    log_handler.setFormatter(
+        MsgspecFormatter(
+            ["levelname", "name", "message"], timestamp=True, static_fields={"process": process_name}
+        )
+    )
+    logging.basicConfig(level=logging.INFO, handlers=[log_handler])
     os.umask(0o077)
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until there is a configuration to reload.
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -79,7 +87,7 @@ def main() -> None:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
-        logger.error("%s", error)
+        print(error, file=sys.stderr)  # The launcher shows the last line to the operator.
         sys.exit(2 if isinstance(error, InputError) else 1)
 
 

@@ -13,6 +13,7 @@ from bodega.node.healing import Healer, HealingSettings
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.identity import Peer
+from bodega.protocol.latency import LatencyHistogram
 from bodega.protocol.process_messages import (
     DeliverRaftPayload,
     ForceRecovery,
@@ -21,6 +22,7 @@ from bodega.protocol.process_messages import (
     StateDigest,
 )
 from bodega.protocol.request import GroupRequest
+from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
@@ -38,6 +40,7 @@ class RegistryService:
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
         self._topology_signal = ChangeSignal()
+        self.claim_latency = LatencyHistogram()
         self.host = ReplicaHost(
             name=context.process_name,
             directory=self._groups_directory,
@@ -59,6 +62,7 @@ class RegistryService:
         return {
             **dict.fromkeys(ledger_service.REQUEST_TYPES, self._call_group),
             **dict.fromkeys(shard_service.REQUEST_TYPES, shard_handler),
+            ClaimTags: self._claim_tags,
             GetStateDigest: self._compute_state_digest,
             ForceRecovery: self._force_recovery,
         }
@@ -121,6 +125,13 @@ class RegistryService:
             raise OutcomeUnknownError(
                 f"this replica of {group} found damaged data and is repairing"
             ) from None
+
+    async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        result = await self._admission.run_request(peer, request, self._call_group)
+        self.claim_latency.add_sample(loop.time() - start_time)
+        return result
 
     async def _compute_state_digest(self, peer: Peer, request: GetStateDigest) -> StateDigest:
         await self.host.wait_for_exact_index(request.group, request.at_index, request.wait_seconds)

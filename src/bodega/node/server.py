@@ -84,6 +84,7 @@ class ServerProcess:
             topology_version=self.context.router.topology.version,
             metrics={"connection_count": len(self.rpc_server.connections), **self.service.get_metrics()},
             groups=self.registry.get_group_statuses() if self.registry else {},
+            claim_latency=self.registry.claim_latency if self.registry else None,
         )
 
     def _apply_control_state(self, control: ControlState) -> None:

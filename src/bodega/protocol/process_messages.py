@@ -4,6 +4,7 @@ from typing import Any
 
 import msgspec
 
+from bodega.protocol.latency import LatencyHistogram
 from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Count, Request, WaitSeconds
 from bodega.protocol.topology import Topology
 
@@ -24,6 +25,7 @@ class ProcessStatus(msgspec.Struct):
     topology_version: int
     metrics: dict[str, float]  # A name that ends in _total is a counter; the others are gauges.
     groups: dict[str, GroupStatus] = {}
+    claim_latency: LatencyHistogram | None = None
 
 
 class GetProcessStatus(Request[ProcessStatus]):

@@ -171,9 +171,8 @@ class ShardLeader:
         sharing[is_undone] = is_foreign & (holders != 0)
         if len(new_tags):
             self._check_disk_space()
-            await self._leadership.propose_command(
-                encode_command(AddHolder(peer.member_number, new_tags.tobytes()))
-            )
+            command = AddHolder(peer.member_number, new_tags.tobytes(), int((holders == 0).sum()))
+            await self._leadership.propose_command(encode_command(command))
         else:
             await self._leadership.confirm_leadership()
         self._counters["registered_tags_total"] += len(tags)

@@ -132,6 +132,7 @@ class ShardService:
         return {
             "done_tag_count": state.progress.done_tag_count,
             "released_tags_total": state.progress.released_tag_count,
+            "registered_tag_count": state.progress.registered_tag_count,
             "ledger_position": state.progress.ledger_position,
             "open_claim_tag_count": state.open_tag_count,
             "open_claim_count": len(state.claim_owners),

@@ -32,6 +32,7 @@ class ApplyEvents(msgspec.Struct, array_like=True, tag=1):
 class AddHolder(msgspec.Struct, array_like=True, tag=2):
     member_number: int
     tags: bytes
+    first_seen_count: int = 0  # Of `tags`, those that no member had registered.
 
 
 Command = GrantTags | ApplyEvents | AddHolder
@@ -70,6 +71,7 @@ class Progress(msgspec.Struct):
     ledger_position: int = 0
     done_tag_count: int = 0
     released_tag_count: int = 0
+    registered_tag_count: int = 0  # Distinct ones, except that racing registrations each count.
 
 
 class EventEffects(msgspec.Struct):
@@ -110,6 +112,7 @@ class ShardState:
             self._grant_tags(index, command)
         elif isinstance(command, AddHolder):
             self._holders.add_tags(decode_tags(command.tags), command.member_number)
+            self.progress.registered_tag_count += command.first_seen_count
         else:
             effects = self._apply_events(command.batch)
         self.progress.applied_index = index

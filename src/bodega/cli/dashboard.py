@@ -1,0 +1,19 @@
+"""The dashboard command."""
+
+import asyncio
+import contextlib
+
+import click
+
+from bodega.cli.options import cluster_argument
+from bodega.cluster.dashboard.server import serve_dashboard
+from bodega.cluster.directory import ClusterDirectory
+
+
+@click.command()
+@cluster_argument
+@click.option("--port", type=click.IntRange(0, 65535), default=0, help="On loopback. Default: a free one.")
+def show_dashboard(cluster: ClusterDirectory, port: int) -> None:
+    """Print the URL of a read-only page about the run, and serve it until Ctrl-C."""
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(serve_dashboard(cluster, port, click.echo))
