@@ -148,16 +148,15 @@ def test_truncated_or_damaged_cache_is_rebuilt(tmp_path, seed):
     generator = random.Random(seed)
     (tmp_path / "data").mkdir()
     for index, name in enumerate(["a.jsonl", "b.jsonl.gz", "c.jsonl"]):
-        lines = [
-            f'{{"text":"{text}"}}\n' + "invalid\n" * text.endswith("7") for text in TEXTS[index::3][:200]
-        ]
-        data = "".join(lines).encode()
+        invalid_lines = {"3": "not JSON\n", "7": '{"text":"\xe9"}\n'}
+        lines = [f'{{"text":"{text}"}}\n' + invalid_lines.get(text[-1], "") for text in TEXTS[index::3][:200]]
+        data = "".join(lines).encode("latin-1")
         (tmp_path / "data" / name).write_bytes(gzip.compress(data) if name.endswith("gz") else data)
     expected_texts = [text for index in range(3) for text in TEXTS[index::3][:200]]
     for _ in range(12):
         with closing(open_corpus(tmp_path / "data", tmp_path / "state", skip_invalid=True)) as corpus:
             check_corpus(corpus, expected_texts)
-            assert corpus.skipped_record_count == 60
+            assert corpus.skipped_record_count == 120
         path = generator.choice(sorted(tmp_path.glob("state/*/*.log")))
         data = bytearray(path.read_bytes())
         offset = generator.randrange(generator.choice([64, len(data), len(data)]))
