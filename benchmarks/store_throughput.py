@@ -152,6 +152,7 @@ def main():
     parser.add_argument("--dtype", choices=list(DTYPES), default="I64")
     parser.add_argument("--aggregation", type=Aggregation, default=Aggregation.SUM)
     parser.add_argument("--rate", type=float, default=3000, help="updates per second; 0 for a closed loop")
+    parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--concurrency", type=int, default=128, help="updates in flight per process")
     parser.add_argument("--seconds", type=float, default=10)
@@ -162,6 +163,7 @@ def main():
         model_path = Path(directory, "model.safetensors")
         model_path.write_bytes(encode_tensors(create_tensors(arguments, 0)))
         options = ClusterOptions(
+            node_count=arguments.nodes,
             shard_count=1,
             registry_process_count=1,
             tag_scheme=TagScheme.SHARED_KEY,

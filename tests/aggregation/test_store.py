@@ -185,6 +185,9 @@ def test_invalid_update_gets_no_receipt_and_leaves_nothing(tmp_path, element_cou
         data = encode_update({"weights": np.zeros((2, element_count), np.int64)}, b"salt")
         with pytest.raises(InputError, match=rf"'weights'.*\(2, {element_count}\).*\({element_count},\)"):
             await upload_blob(cluster.member, "update.1.a", data)
+        data = encode_update({"weights": cluster.initial_weights}, bytes(10_000))
+        with pytest.raises(InputError, match="header is too long"):
+            await upload_blob(cluster.member, "update.1.a", data)
         assert cluster.get_metric("store-0", "stored_bytes") == 0
         assert cluster.list_files("store-0") == []
 

@@ -13,6 +13,7 @@ from bodega.transport.router import Router
 LIST_PAGE_UPDATES = 4096
 
 _HEADER_BYTES_PER_TENSOR = 128
+_MAX_METADATA_BYTES = 4096
 _MAX_BATCHED_UPDATE_BYTES = 2**18
 
 
@@ -26,6 +27,12 @@ def get_model_key(model: ModelVersion) -> BlobKey:
 
 def estimate_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
     return count_tensor_bytes(schema) + _HEADER_BYTES_PER_TENSOR * (len(schema) + 1) + sum(map(len, schema))
+
+
+def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
+    """Limit the header, because the aggregator sizes its batches by the estimate."""
+    tensor_byte_count = count_tensor_bytes(schema)
+    return tensor_byte_count + 8 * (estimate_update_bytes(schema) - tensor_byte_count) + _MAX_METADATA_BYTES
 
 
 def compute_batch_size(update_byte_count: int) -> int:

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.aggregation import blob_format
+from bodega.aggregation.accepted_updates import compute_max_update_bytes
 from bodega.aggregation.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
 from bodega.aggregation.blob_index import BlobIndex
 from bodega.aggregation.blob_log import SEGMENT_SUFFIX, BlobLog
@@ -38,6 +39,7 @@ class BlobStorage:
         self._directory = data_directory / "blobs"
         self._disk = disk
         self._schema = schema
+        self._max_update_bytes = compute_max_update_bytes(schema)
         self._settings = settings
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
@@ -207,6 +209,11 @@ class BlobStorage:
     def _validate_blob(self, info: BlobInfo, data: bytes | memoryview) -> None:
         if info.session_id is not None:
             validate_update(self._schema, data)
+            if len(data) > self._max_update_bytes:
+                raise InputError(
+                    f"the update's header is too long: it has {len(data)} bytes in all, and the limit for "
+                    f"this model is {self._max_update_bytes}"
+                )
         elif read_schema(data) != self._schema:
             raise InputError(f"the tensors of {info.name} differ from the store's model_schema")
 

@@ -12,6 +12,7 @@ import logging
 
 from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES, get_model_key, get_update_key, list_updates
 from bodega.aggregation.blob_storage import BlobStorage
+from bodega.aggregation.partial_upload import PartialUpload
 from bodega.aggregation.settings import StoreSettings
 from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
@@ -23,6 +24,7 @@ from bodega.transport.router import Router
 logger = logging.getLogger(__name__)
 
 _MAX_COLLECTED_UPDATES_PER_PASS = 16 * LIST_PAGE_UPDATES
+_LATE_UPLOAD_TIMEOUT_SECONDS = 10.0
 
 
 class Collector:
@@ -74,15 +76,7 @@ class Collector:
         self._collect_expired_sessions(retention.expired_session_ids)
         self._collect_models()
         await self._collect_aggregated_updates(aggregated_number)
-        expired_ids = frozenset(retention.expired_session_ids)
-        activity_deadline = asyncio.get_running_loop().time() - self._settings.partial_timeout_seconds
-        await self._storage.discard_partial_uploads(
-            lambda upload: (
-                upload.last_activity_time < activity_deadline
-                or upload.info.key in self._late_keys
-                or (upload.info.session_id in expired_ids and upload.info.key not in self.pending_updates)
-            )
-        )
+        await self._discard_abandoned_uploads(frozenset(retention.expired_session_ids))
         await self._storage.reclaim_space(self.collected_update_number)
 
     async def _refresh_pending_updates(self, aggregated_number: int, last_update_number: int) -> None:
@@ -119,6 +113,20 @@ class Collector:
             self._delete_blob(key)
         while len(self._late_keys) > self._settings.max_late_key_count:
             self._late_keys.popitem(last=False)
+
+    async def _discard_abandoned_uploads(self, expired_session_ids: frozenset[int]) -> None:
+        now = asyncio.get_running_loop().time()
+
+        def is_abandoned(upload: PartialUpload) -> bool:
+            idle_seconds = now - upload.last_activity_time
+            key = upload.info.key
+            return (
+                idle_seconds > self._settings.partial_timeout_seconds
+                or (idle_seconds > _LATE_UPLOAD_TIMEOUT_SECONDS and key in self._late_keys)
+                or (upload.info.session_id in expired_session_ids and key not in self.pending_updates)
+            )
+
+        await self._storage.discard_partial_uploads(is_abandoned)
 
     def _collect_models(self) -> None:
         if self.model is None:

@@ -241,17 +241,19 @@ class BlobReader:
         offsets = collections.deque(range(MAX_BLOB_CHUNK_BYTES, first_chunk.byte_count, MAX_BLOB_CHUNK_BYTES))
         reads: collections.deque[asyncio.Task[BlobChunk]] = collections.deque()
         yield first_chunk
+        window_chunks = 1  # It grows gradually, so that queueing on a slow link does not trigger hedging.
         try:
             while offsets or reads:
-                while offsets and len(reads) < _WINDOW_CHUNKS:
+                while offsets and len(reads) < window_chunks:
                     reads.append(asyncio.create_task(self._read_chunk(key, offsets.popleft(), sources)))
                 yield await reads.popleft()
+                window_chunks = min(window_chunks + 1, _WINDOW_CHUNKS)
         finally:
             cancel_futures(reads)
 
     async def _read_chunk(self, key: BlobKey, offset: int, sources: list[str]) -> BlobChunk:
         """`sources` holds the store that served the previous chunk, which is asked first."""
-        timeout_seconds = CALL_TIMEOUT_SECONDS
+        timeout_seconds = min(max(CALL_TIMEOUT_SECONDS, 6 * self._latency_seconds), _MAX_CALL_TIMEOUT_SECONDS)
         while True:
             start_time = asyncio.get_running_loop().time()
             topology = self._router.topology
