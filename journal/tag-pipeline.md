@@ -29,13 +29,15 @@ while it waits. The service answers that at once. Without an answer in 5 s, the 
 The first version let a real batch find out whether a failed process had recovered. Reading the code showed the
 flaw before any measurement: windows complete in order, so one silent process would have stalled the whole
 pipeline for 5 s out of every 7. Failed processes are now probed in the background, and get no batch until they
-answer.
+answer. With two real processes and calls of 8,000 records that took 0.44 s, SIGSTOP of one process delayed one call
+to 6.5 s, and the other 20 took at most 0.93 s. After SIGKILL no call took over 0.63 s. Every result was correct.
 
 ## Fair queuing
 
 A process evaluates 128 elements (7 ms) for one member and moves to the next. Above 32,768 queued elements it
 admits only members that have nothing queued, so a member with many workers cannot fill the queue against
-a newcomer. It refuses everyone at 262,144. With TLS, queuing and the quota, the process needs 5% more CPU than
+a newcomer. It refuses everyone at 262,144. While a member with four workers saturated the only process, another
+member's call of 100 records took a median of 44 ms, against 31 ms when quiet. With TLS, queuing and the quota, the process needs 5% more CPU than
 the bare multiplication.
 
 ## The quota

@@ -38,6 +38,10 @@ ristretto255 multiplication took 46 to 79 µs at different times, so compare wit
 | X25519, crypto_mb | 21.6 (15.7) | 10.9 (4.6) | the same |
 | Shared key, BLAKE2b | 0.82 (0.84) | 0 | registry with any one member |
 
+From raw text on 6 cores, two runs each, the main job ran at 30,600 and 26,600 records/s with ristretto255, 28,500
+and 34,500 with X25519, 106,200 and 86,500 with crypto_mb, and 198,900 and 208,300 with the shared key. Without
+crypto_mb, X25519 gains too little to show through the machine's noise.
+
 **ristretto255 is the default.** With 4,000 members, a key that every member holds is hardly a secret, which
 rules out the shared key as a default although it is 240 times cheaper. X25519 with crypto_mb is six times
 cheaper, but nobody has reviewed our construction, and its library has an arithmetic fault
@@ -51,7 +55,7 @@ three independent operators; a ristretto255 key can be split later without chang
 - **Record keys and tags are separate.** The OPRF output, cut to 128 bits, is the record key, and clients cache
   it. The tag is AES(run_salt, record key) XOR record key. A second run reuses the cache, and its tags cannot be
   linked to the first run's. The XOR matters, since the registry knows the salt and could otherwise decrypt. One
-  AES-ECB call derives 47 to 334 million tags/s in different runs, where a hash call per tag manages about one
+  AES-ECB call derives 47 to 363 million tags/s in different runs, where a hash call per tag manages about one
   million. We did not establish the cause of that spread.
 - **128 bits.** 96 would do against accidents, but a key holder could hit one of 10^11 existing tags with 2^59
   work, and a collision removes a record from training.
