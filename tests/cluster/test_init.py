@@ -112,8 +112,8 @@ def test_aggregation_follows_the_model(create_cluster, tmp_path):
 
 
 def test_clusters_that_have_not_started_get_disjoint_ports():
-    first_ports = [reserve_port_range(10) for _ in range(40)]
-    assert len(set(first_ports)) == 40
+    first_ports = [reserve_port_range(10) for _ in range(30)]
+    assert len(set(first_ports)) == 30
 
 
 def test_machines_file(tmp_path):

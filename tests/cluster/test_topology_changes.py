@@ -82,8 +82,9 @@ def count_replicas_by_node(cluster):
     }
 
 
-def test_grow_shrink_replace_and_restart_under_load(start_new_cluster):
+def test_grow_shrink_replace_and_restart_under_load(start_new_cluster, tmp_path):
     cluster = start_new_cluster(tag_scheme="shared-key", shard_count=4, settings=FAST_SETTINGS)
+    cluster.add_member("early", tmp_path / "early.toml")
 
     def change_cluster():
         wait_until(lambda: get_status(cluster).accepted_update_count)
@@ -109,6 +110,8 @@ def test_grow_shrink_replace_and_restart_under_load(start_new_cluster):
 
     run_under_load(cluster, change_cluster)
     assert len(get_pids(cluster)) == 7
+    train_texts(cluster, "late", ["another record"], tmp_path / "early.toml")
+    assert get_status(cluster).done_tag_count == 100_001
 
 
 def test_a_dead_node_is_replaced_by_the_spare_and_returns(start_new_cluster):

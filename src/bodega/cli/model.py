@@ -22,8 +22,9 @@ def manage_models() -> None:
 @output_option
 def export_model(cluster: ClusterDirectory, output_path: Path) -> None:
     """Write the newest model version as safetensors, after a short wait for accepted updates."""
-    if output_path.is_dir() or not output_path.parent.is_dir():
-        raise InputError(f"--output {output_path} must name a file in an existing directory")
+    output_path = output_path.resolve()
+    if not output_path.parent.is_dir() or (output_path.exists() and not output_path.is_file()):
+        raise InputError(f"--output {output_path} must name a regular file in an existing directory")
     model, data = asyncio.run(fetch_model_file(cluster))
     Disk().replace_file(output_path, data)
     print_progress(

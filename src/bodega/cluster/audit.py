@@ -62,12 +62,7 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
     )
     try:
         if is_stopped:
-            report.findings += _find_missing_replicas(cluster)
-            nodes = {process.node for process in processes if process.role != ProcessRole.KEY_SERVICE}
-            try:
-                await launch_cluster(cluster, _START_TIMEOUT_SECONDS, nodes)
-            except OutcomeUnknownError as error:
-                report.findings.append(str(error))
+            report.findings += await _start_for_audit(cluster)
         async with cluster.connect_as_operator() as router:
             await _Audit(router, report).run(has_just_started=is_stopped)
     finally:
@@ -114,19 +109,34 @@ def find_version_errors(versions: list[ModelVersion], accepted_update_count: int
     return errors
 
 
-def _find_missing_replicas(cluster: ClusterDirectory) -> list[str]:
-    topology = cluster.read_topology()
-    return [
+async def _start_for_audit(cluster: ClusterDirectory) -> list[str]:
+    """Start all but the key service; return the findings of that start."""
+    findings = []
+    stored_replicas = _list_stored_replicas(cluster)
+    nodes = {p.node for p in cluster.list_local_processes() if p.role != ProcessRole.KEY_SERVICE}
+    try:
+        await launch_cluster(cluster, _START_TIMEOUT_SECONDS, nodes)
+    except OutcomeUnknownError as error:
+        findings.append(str(error))
+    topology = cluster.read_topology()  # The start has brought it up to date.
+    return findings + [
         f"{group} on {name} had no data, and was copied from its peers"
         for group, voters in topology.replicas.items()
         for name in voters
-        if group not in topology.retiring_replicas
-        and not any(
-            layout.get_group_directory(
-                cluster.get_node_directory(topology.processes[name].node), name, group
-            ).glob("*/*")
-        )
+        if group not in topology.retiring_replicas and (group, name) not in stored_replicas
     ]
+
+
+def _list_stored_replicas(cluster: ClusterDirectory) -> set[tuple[str, str]]:
+    """Return the group and process name of each replica that has files."""
+    return {
+        (directory.name, process.name)
+        for process in cluster.list_local_processes()
+        for directory in layout.get_data_directory(
+            cluster.get_node_directory(process.node), process.name
+        ).glob(f"{layout.GROUPS_DIRECTORY_NAME}/*")
+        if any(directory.glob("*/*"))
+    }
 
 
 class _Audit:

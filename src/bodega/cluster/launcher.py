@@ -36,14 +36,15 @@ def start_cluster(
     nodes: Collection[str] | None = None,
 ) -> dict[str, int]:
     """Start every local process, or those of `nodes`, that is not running. Return their pids by name."""
-    stopped = [
-        process
-        for process in cluster.list_local_processes()
-        if (nodes is None or process.node in nodes) and cluster.get_local_process(process).read_pid() is None
-    ]
-    if any(process.role == ProcessRole.REGISTRY for process in stopped):
-        supervisor.compile_kernels()
-    return {process.name: cluster.get_local_process(process).spawn(environment, cpus) for process in stopped}
+    processes = cluster.list_local_processes()
+    stopped = [process for process in processes if cluster.get_local_process(process).read_pid() is None]
+    if all(process in stopped for process in processes if process.role == ProcessRole.REGISTRY):
+        supervisor.compile_kernels()  # Otherwise a running registry has already filled the cache.
+    return {
+        process.name: cluster.get_local_process(process).spawn(environment, cpus)
+        for process in stopped
+        if nodes is None or process.node in nodes
+    }
 
 
 def stop_cluster(cluster: ClusterDirectory) -> None:

@@ -1,7 +1,6 @@
 """Sends each request to the process that can answer it, through redirects, failures and moves."""
 
 import asyncio
-import contextlib
 import logging
 import math
 from collections.abc import Coroutine
@@ -52,14 +51,20 @@ class Router:
 
     async def refresh_topology(self) -> None:
         """Ask a few processes for a newer topology. Failures are ignored."""
-        names = self.topology.get_process_names(ProcessRole.REGISTRY)
-        sample = self.runtime.random.sample(names, min(3, len(names)))
 
-        async def ask_process(name: str) -> None:
-            with contextlib.suppress(BodegaError):
+        async def ask_process(name: str) -> bool:
+            try:
                 self.update_topology(await self.call_process(name, GetTopology(), _TOPOLOGY_REFRESH_SECONDS))
+            except BodegaError:
+                return False
+            return True
 
-        await asyncio.gather(*map(ask_process, sample))
+        # Old credentials may name only registries that have since been replaced.
+        for role in (ProcessRole.REGISTRY, ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR):
+            names = self.topology.get_process_names(role)
+            sample = self.runtime.random.sample(names, min(3, len(names)))
+            if any(await asyncio.gather(*map(ask_process, sample))):
+                return
 
     def send_notification(self, process_name: str, request: Request[None]) -> None:
         if process_name in self.topology.processes:
