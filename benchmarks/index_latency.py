@@ -51,7 +51,8 @@ async def measure_latency(directory, tags_per_second, duration_seconds):
                 group.create_task(save_checkpoint(index, index.flush_memtable()))
         maintenance.cancel()
     results = {f"p{rank}_ms": np.percentile(milliseconds, rank) for rank in (50, 99, 99.9, 100)}
-    print_results(results | {"merge_count": index.get_metrics()["merge_count"]})
+    metrics = index.get_metrics()
+    print_results(results | {name: metrics[name] for name in ("merge_count", "run_count", "memtable_bytes")})
     await index.close()
 
 

@@ -9,6 +9,7 @@ it has read `--cache-bytes-per-tag`, so the cap needs no privileges. Page reclai
 
 import asyncio
 import contextlib
+import itertools
 import os
 import time
 from pathlib import Path
@@ -34,12 +35,14 @@ HIT_FRACTION = 0.25
 
 
 @contextlib.asynccontextmanager
-async def open_index(directory, manifest):
+async def open_index(directory, manifest, direct_reads=False):
     for name in manifest.file_names if manifest else []:
         with (directory / name).open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     start = time.perf_counter()
-    index = await TagIndex.open(directory, IndexKind.DONE, manifest, Disk(), IndexSettings())
+    index = await TagIndex.open(
+        directory, IndexKind.DONE, manifest, Disk(), IndexSettings(direct_reads=direct_reads)
+    )
     open_seconds = time.perf_counter() - start
     async with asyncio.TaskGroup() as group:
         maintenance = group.create_task(index.run_maintenance())
@@ -109,10 +112,10 @@ async def measure_failover(directory, manifest, batches):
             print_results({"second": second, "lookups": len(window) * BATCH_SIZE} | summarize_latency(window))
 
 
-async def measure_cold_lookups(directory, manifest, batches, concurrency, max_read_count):
+async def measure_cold_lookups(directory, manifest, batches, concurrency, max_read_count, direct_reads):
     samples, seconds, cpu_seconds, disk_read_count, bucket_read_count = [], 0.0, 0.0, 0, 0
     while batches:
-        async with open_index(directory, manifest) as (index, _):
+        async with open_index(directory, manifest, direct_reads) as (index, _):
             await index.enable_lookups()
             await wait_until_idle(index)
             start, cpu_start = time.perf_counter(), time.process_time()
@@ -126,6 +129,7 @@ async def measure_cold_lookups(directory, manifest, batches, concurrency, max_re
     lookup_count = len(samples) * BATCH_SIZE
     print_results(
         {
+            "direct_reads": direct_reads,
             "concurrency": concurrency,
             "lookups_per_second": lookup_count / seconds,
             "cpu_ns": cpu_seconds / lookup_count * 1e9,
@@ -156,9 +160,11 @@ def main(tag_count, directory, cache_bytes_per_tag, batch_count):
         manifest = msgspec.json.decode(manifest_path.read_bytes(), type=IndexManifest)
         await measure_failover(directory, manifest, draw_batches(4000))
         max_read_count = cache_bytes_per_tag * tag_count / 4096
-        for concurrency in (1, 4):
+        for concurrency, direct_reads in itertools.product((1, 4), (False, True)):
             batches = draw_batches(batch_count)
-            await measure_cold_lookups(directory, manifest, batches, concurrency, max_read_count)
+            await measure_cold_lookups(
+                directory, manifest, batches, concurrency, max_read_count, direct_reads
+            )
 
     compile_kernels()
     asyncio.run(run_benchmark())

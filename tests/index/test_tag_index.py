@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from bodega.index import page_cache
 from bodega.index.tag_index import SHARED_VALUE, IndexKind, IndexSettings
 from bodega.protocol.errors import InvariantError, NotLeaderError
 from tests.index.index_harness import SMALL_SETTINGS, UnsyncedDisk, maintain_index, open_index, wait_until
@@ -44,11 +43,11 @@ def pause_disk_read(index):
     """Make the next lookup wait in its disk read. Return events for "is waiting" and "may continue"."""
     is_waiting, may_continue = asyncio.Event(), asyncio.Event()
 
-    async def wait_for_disk(run_set, extents):
+    async def wait_for_disk(extents, owner):
         is_waiting.set()
         await may_continue.wait()
 
-    index._ensure_cached = wait_for_disk
+    index._cold_reader.ensure_cached = wait_for_disk
     return is_waiting, may_continue
 
 
@@ -99,28 +98,6 @@ def test_cached_lookup_does_not_suspend(tmp_path):
         with pytest.raises(StopIteration) as stop:
             index.lookup_values(TAGS[:600]).send(None)
         assert stop.value.value.tolist() == np.repeat([1, 2, 0], 200).tolist()
-        await index.close()
-
-    asyncio.run(run_scenario())
-
-
-@pytest.mark.parametrize("filter_step_bytes", [64, 2**20])
-def test_uncached_pages_are_read_in_a_thread(tmp_path, monkeypatch, filter_step_bytes):
-    settings = IndexSettings(eviction_entry_count=1, filter_step_bytes=filter_step_bytes)
-
-    def report_all_uncached(extents, first_row, stride, uncached):  # A file system may ignore eviction.
-        uncached[:, 0] = extents[:, 0] & -page_cache._PAGE_BYTES
-        uncached[:, 1] = extents[:, 0] + extents[:, 1] - uncached[:, 0]
-        return len(extents)
-
-    async def run_scenario():
-        index = await open_index(tmp_path, DONE, settings=settings)
-        index.disable_lookups()
-        await write_runs(index, 1, run_size=5000)
-        await index.enable_lookups()
-        monkeypatch.setattr(page_cache, "_find_uncached", report_all_uncached)
-        assert (await index.lookup_values(TAGS[:10_000])).tolist() == [1] * 5000 + [0] * 5000
-        assert index.get_metrics()["disk_read_count"] >= 5000
         await index.close()
 
     asyncio.run(run_scenario())

@@ -26,8 +26,8 @@ class IndexSettings(msgspec.Struct, frozen=True):
     max_run_count: int = 40
     # Entries that a flush, merge or scrub handles per call into a worker thread.
     step_entry_count: int = 2**17
-    # A merge sleeps for this multiple of each step's duration.
-    merge_pause_ratio: float = 1.0
+    # A flush or merge sleeps for this multiple of each step's duration.
+    step_pause_ratio: float = 1.0
     # Bounds the dirty pages that an fsync of the Raft log may have to wait for.
     sync_interval_bytes: int = 32 * 2**20
     # While lookups are disabled, the buckets of a run of this size leave the page cache once they are
@@ -41,6 +41,10 @@ class IndexSettings(msgspec.Struct, frozen=True):
     large_run_entry_count: int = 2**26
     # Filter bytes read per step. `enable_lookups` waits for one step; maintenance does the rest.
     filter_step_bytes: int = 16 * 2**20
+    # Read uncached buckets with O_DIRECT and Linux AIO, which saves about a quarter of their CPU time.
+    # Off because such reads never warm the page cache, and not every file system supports them. Turn
+    # it on when the runs are many times larger than the RAM. See journal/index-cold-reads.md.
+    direct_reads: bool = False
 
 
 class RunDescriptor(msgspec.Struct, frozen=True):

@@ -3,7 +3,7 @@
 A system call per read would cost more than the lookup itself. So while reads hit the page cache,
 only a sample is tested with mincore(2); after one miss, every read is, until misses stop. The
 expected number of major faults on the loop before that switch is `_SAMPLE_STRIDE`, whatever the
-miss rate.
+miss rate. If the whole sample of a batch misses, the rest counts as uncached without a test.
 """
 
 import mmap
@@ -19,6 +19,7 @@ ExtentArray = npt.NDArray[np.int64]
 
 _SAMPLE_STRIDE = 64
 _HITS_BEFORE_SAMPLING = 8192
+_MIN_COLD_SAMPLE_COUNT = 4
 _PAGE_BYTES = mmap.PAGESIZE
 _MADV_WILLNEED = mmap.MADV_WILLNEED
 
@@ -27,8 +28,10 @@ _madvise = types.ExternalFunction("madvise", types.int32(types.int64, types.int6
 
 
 @compile_kernel
-def _find_uncached(extents: ExtentArray, first_row: int, stride: int, uncached: ExtentArray) -> int:
-    """Test every `stride`-th extent, copy the uncached ones, and return their count."""
+def _find_uncached(
+    extents: ExtentArray, first_row: int, stride: int, is_cold: bool, uncached: ExtentArray
+) -> int:
+    """Copy the uncached ones of every `stride`-th extent (all of them, if `is_cold`); return their count."""
     residency = np.empty(2, np.uint8)
     uncached_count = 0
     for row in range(first_row, len(extents), stride):
@@ -36,10 +39,12 @@ def _find_uncached(extents: ExtentArray, first_row: int, stride: int, uncached: 
         size = extents[row, 0] + extents[row, 1] + 8 - start  # Kernels read whole words.
         residency[0] = 0
         residency[1] = 1
-        _mincore(start, min(size, 2 * _PAGE_BYTES), np.int64(residency.ctypes.data))
+        if not is_cold:
+            _mincore(start, min(size, 2 * _PAGE_BYTES), np.int64(residency.ctypes.data))
         if not residency[0] & residency[1] & 1:
             uncached[uncached_count, 0] = start
             uncached[uncached_count, 1] = size
+            uncached[uncached_count, 2] = row
             uncached_count += 1
     return uncached_count
 
@@ -62,14 +67,16 @@ class ResidencySampler:
         self._next_sample = 0
 
     def find_uncached(self, extents: ExtentArray) -> ExtentArray:
-        """Return the page-aligned extents to pass to `read_extents`."""
-        uncached = np.empty((len(extents), 2), np.int64)
-        if self._required_hit_count <= 0:
-            first_row = self._next_sample
-            self._next_sample = (first_row - len(extents)) % _SAMPLE_STRIDE
-            if not _find_uncached(extents, first_row, _SAMPLE_STRIDE, uncached):
-                return uncached[:0]
-        uncached_count = _find_uncached(extents, 0, 1, uncached)
+        """Return the uncached extents, page-aligned, each with its row in `extents` as a third column."""
+        uncached = np.empty((len(extents), 3), np.int64)
+        first_row = self._next_sample
+        self._next_sample = (first_row - len(extents)) % _SAMPLE_STRIDE
+        sample_count = len(range(first_row, len(extents), _SAMPLE_STRIDE))
+        miss_count = _find_uncached(extents, first_row, _SAMPLE_STRIDE, False, uncached)
+        if miss_count == 0 and self._required_hit_count <= 0:
+            return uncached[:0]
+        is_cold = miss_count == sample_count >= _MIN_COLD_SAMPLE_COUNT
+        uncached_count = _find_uncached(extents, 0, 1, is_cold, uncached)
         if uncached_count:
             self._required_hit_count = _HITS_BEFORE_SAMPLING
         else:

@@ -106,6 +106,9 @@ class Run:
         address = np.frombuffer(self._mapping, np.uint8).ctypes.data
         self.layout["lines_address"] = address + HEADER_BYTES
         self.layout["buckets_address"] = address + compute_bucket_offset(self.layout, 0, 0)
+        if directory.settings.direct_reads:
+            self._direct_file = _OpenFile(self.path, os.O_RDONLY | os.O_DIRECT)
+            self.layout["direct_descriptor"] = self._direct_file.descriptor
 
     def read_lines(self, file: _OpenFile, first_line: int, lines: WordArray) -> None:
         file.read_into(lines, compute_line_offset(first_line))

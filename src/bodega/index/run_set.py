@@ -4,11 +4,13 @@ A lookup is a sequence of passes over the whole batch, so that its cache misses 
 overlap: probe one filter line per tag and run, then verify and scan the buckets that may hold a tag.
 """
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
+from bodega.index.cold_reader import ColdReader
+from bodega.index.direct_reader import QUEUE_DEPTH, DirectReader
 from bodega.index.filter_line import LINE_BYTES, probe_line
 from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch_address
 from bodega.index.manifest import SHARED_VALUE
@@ -16,6 +18,7 @@ from bodega.index.page_cache import ExtentArray
 from bodega.index.run_file import ResidentFilter, Run
 from bodega.index.run_format import (
     CHECKSUM_BYTES,
+    HEADER_BYTES,
     LAYOUT_DTYPE,
     LOW_HALF,
     LayoutArray,
@@ -24,6 +27,7 @@ from bodega.index.run_format import (
     is_bucket_valid,
     is_line_valid,
 )
+from bodega.protocol.errors import CorruptionError
 from bodega.protocol.tags import TagArray
 
 # The columns of a candidate: a bucket that may hold a tag.
@@ -148,24 +152,41 @@ class RunSet:
         self._is_loaded = bool((self._layouts["loaded_line_count"] > self._layouts["bucket_count"]).all())
         self._key_shift = self._layouts["key_shift"].max(initial=0)
 
-    async def lookup_values(
-        self,
-        tags: TagArray,
-        values: WordArray,
-        ensure_cached: Callable[["RunSet", ExtentArray], Awaitable[None]],
-    ) -> int:
+    async def lookup_values(self, tags: TagArray, values: WordArray, cold_reader: ColdReader) -> int:
         """Combine the values of read-only `tags` into `values`. Return the number of buckets read."""
         keys = np.empty(len(tags), np.uint64)
         compute_keys(tags, self._seed, self._key_shift, keys)
         candidates = np.empty((len(tags) * len(self.runs), 5), np.int64)
         if not self._is_loaded:
-            await ensure_cached(self, candidates[: list_mapped_lines(self._layouts, keys, candidates)])
+            line_count = list_mapped_lines(self._layouts, keys, candidates)
+            await cold_reader.ensure_cached(candidates[:line_count], self)
         count = find_candidates(self._layouts, keys, candidates)
-        damaged_row = 0 if count < 0 else -1
-        if count > 0:
-            await ensure_cached(self, candidates[:count])
-            damaged_row = search_buckets(self._layouts, tags, keys, candidates[:count], values)
-        if damaged_row >= 0:
-            run_index, bucket = candidates[damaged_row, [_RUN_INDEX, _BUCKET]].tolist()
-            raise self.runs[run_index].describe_corruption(bucket)
+        if count < 0:
+            raise self._describe_corruption(candidates[0])
+        candidates = candidates[:count]
+
+        def search_candidates(candidates: ExtentArray) -> None:
+            if (row := search_buckets(self._layouts, tags, keys, candidates, values)) >= 0:
+                raise self._describe_corruption(candidates[row])
+
+        def search_directly(reader: DirectReader) -> None:
+            for start in range(0, len(rows), QUEUE_DEPTH):
+                group = candidates[rows[start : start + QUEUE_DEPTH]]
+                runs = group[:, _RUN_INDEX]
+                offsets = group[:, _ADDRESS] - self._layouts["lines_address"][runs] + HEADER_BYTES
+                descriptors = self._layouts["direct_descriptor"][runs]
+                group[:, _ADDRESS] = reader.read_ranges(descriptors, offsets, group[:, _SIZE])
+                search_candidates(group)
+
+        if not cold_reader.direct_reads:
+            await cold_reader.ensure_cached(candidates, self)
+            search_candidates(candidates)
+        elif len(rows := cold_reader.sampler.find_uncached(candidates)[:, 2]):
+            search_candidates(np.delete(candidates, rows, axis=0))
+            await cold_reader.run_with_reader(search_directly, len(rows))
+        else:
+            search_candidates(candidates)
         return count
+
+    def _describe_corruption(self, candidate: ExtentArray) -> CorruptionError:
+        return self.runs[int(candidate[_RUN_INDEX])].describe_corruption(int(candidate[_BUCKET]))

@@ -8,8 +8,8 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from bodega.index.audit import split_prefixes
 from bodega.index.manifest import FORMAT_VERSION, IndexManifest, RunDescriptor
@@ -18,12 +18,11 @@ from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import EntrySource, ResidentFilter, Run, RunDirectory, RunReader, RunWriter
 from bodega.index.run_set import RunSet
 from bodega.index.scratch_buffer import ScratchBuffer
+from bodega.index.worker_threads import WorkerThreads
 
 _logger = logging.getLogger(__name__)
 
 _MAX_RETAINED_BUFFER_ENTRY_COUNT = 5_000_000
-
-ResultT = TypeVar("ResultT")
 
 
 def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> list[Run]:
@@ -54,6 +53,7 @@ class RunStore:
     def __init__(self, directory: RunDirectory, runs: list[Run], generation: int) -> None:
         self.run_set = RunSet(runs, {}, directory.seed)
         self.filters: dict[Run, ResidentFilter] = {}
+        self.workers = WorkerThreads()
         self.counters: Counter[str] = Counter()
         # Inputs of finished merges, with the generation of the last manifest that may name them.
         self.retired_runs: dict[Run, int] = {}
@@ -69,26 +69,19 @@ class RunStore:
         self._has_work = asyncio.Event()
         # Dropping the last reference to a deleted file frees its blocks and pages, which is slow.
         self._unlinked_runs: list[Run] = []
-        self._workers: set[asyncio.Future[Any]] = set()
-
-    async def run_in_thread(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
-        """A thread cannot be cancelled, so it is tracked until it ends and `close` waits for it."""
-        worker = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
-        self._workers.add(worker)
-        worker.add_done_callback(self._workers.discard)
-        return await asyncio.shield(worker)
 
     async def write_run(self, chunks: list[Chunk]) -> Run:
         """Write a durable run, which `replace_runs` can then install."""
         directory = self._directory
         # After a cancellation a thread may still use the buffers, so only success returns them.
         buffers, self._flush_buffers = self._flush_buffers, (ScratchBuffer(), ScratchBuffer())
-        source = await self.run_in_thread(
+        source = await self.workers.run_function(
             PartitionedChunks, directory.kind, directory.seed, chunks, buffers[0]
         )
         writer = await self._create_writer(source, buffers[1])
-        while (run := await self.run_in_thread(writer.write_step, self._should_evict(source))) is None:
-            pass
+        start_time = asyncio.get_running_loop().time()
+        while (run := await self.workers.run_function(writer.write_step, self._should_evict(source))) is None:
+            start_time = await self._pause_after_step(start_time)
         if source.entry_count <= _MAX_RETAINED_BUFFER_ENTRY_COUNT:
             self._flush_buffers = buffers
         self.counters["flushed_bytes"] += run.size_bytes
@@ -130,7 +123,7 @@ class RunStore:
             remaining_bytes = self._settings.filter_step_bytes
             for resident in sorted(pending, key=lambda resident: len(resident.lines)):
                 if remaining_bytes > 0 and resident.run in self.filters:
-                    remaining_bytes -= await self.run_in_thread(resident.load_lines, remaining_bytes)
+                    remaining_bytes -= await self.workers.run_function(resident.load_lines, remaining_bytes)
             self.replace_runs([], [])
             return True
 
@@ -147,7 +140,7 @@ class RunStore:
             tier = min(self._merges)
             # A cancelled step may still be running, so its writer must not be used again.
             merge = self._merges.pop(tier)
-            if run := await self.run_in_thread(merge.advance, self._should_evict(merge.reader)):
+            if run := await self.workers.run_function(merge.advance, self._should_evict(merge.reader)):
                 self.replace_runs(merge.inputs, [run])
                 self.counters.update(merge_count=1, merged_bytes=run.size_bytes)
             else:
@@ -168,7 +161,7 @@ class RunStore:
                 await self._scrub_range(*next(scrub_steps))
                 scrub_time = loop.time() + self._settings.scrub_interval_seconds
             if await self.advance_merges():
-                await asyncio.sleep((loop.time() - start_time) * self._settings.merge_pause_ratio)
+                await self._pause_after_step(start_time)
                 continue
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(scrub_time):
@@ -179,22 +172,29 @@ class RunStore:
     async def close_unlinked_runs(self) -> None:
         if self._unlinked_runs:
             runs, self._unlinked_runs = self._unlinked_runs, []
-            await self.run_in_thread(runs.clear)
+            await self.workers.run_function(runs.clear)
 
     async def close(self) -> None:
-        if self._workers:
-            await asyncio.wait(self._workers)
+        await self.workers.wait_until_idle()
         self._unlinked_runs += [*self.run_set.runs, *self.retired_runs]
         self.run_set = RunSet([], {}, self._directory.seed)
         self.filters, self.retired_runs, self._merges = {}, {}, {}
         await self.close_unlinked_runs()
+
+    async def _pause_after_step(self, start_time: float) -> float:
+        """Leave the core to the event loop, and return the time at which the next step starts."""
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep((loop.time() - start_time) * self._settings.step_pause_ratio)
+        return loop.time()
 
     def _should_evict(self, source: EntrySource) -> bool:
         return not self._keeps_filters and source.entry_count >= self._settings.eviction_entry_count
 
     async def _create_writer(self, source: EntrySource, buffer: ScratchBuffer) -> RunWriter:
         self._last_run_number += 1
-        return await self.run_in_thread(RunWriter, self._directory, self._last_run_number, source, buffer)
+        return await self.workers.run_function(
+            RunWriter, self._directory, self._last_run_number, source, buffer
+        )
 
     async def _start_merges(self) -> None:
         runs = self.run_set.runs
@@ -231,4 +231,4 @@ class RunStore:
         # The index may have grown since the sweep chose its range.
         width = max(1, (self._settings.step_entry_count << 32) // reader.entry_count)
         for prefix in range(first_prefix, end_prefix, width):
-            await self.run_in_thread(reader.read_entries, prefix, min(prefix + width, end_prefix))
+            await self.workers.run_function(reader.read_entries, prefix, min(prefix + width, end_prefix))

@@ -14,11 +14,11 @@ from typing import Any, Self
 import numpy as np
 
 from bodega.index import audit
+from bodega.index.cold_reader import ColdReader
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
 from bodega.index.memtable import Memtable
 from bodega.index.merge_policy import plan_merges
-from bodega.index.page_cache import ExtentArray, ResidencySampler, read_extents
 from bodega.index.run_file import RunDirectory, RunReader
 from bodega.index.run_set import RunSet
 from bodega.index.run_store import RunStore, open_runs
@@ -44,7 +44,7 @@ class TagIndex:
         self._table_needs_growth = asyncio.Event()
         self._are_lookups_enabled = False
         self._flush_lock = asyncio.Lock()
-        self._sampler = ResidencySampler()
+        self._cold_reader = ColdReader(store.workers, store.counters, directory.settings.direct_reads)
 
     @classmethod
     async def open(
@@ -132,7 +132,7 @@ class TagIndex:
             searched_runs = self._store.run_set.runs
             for start in range(0, len(tags), _LOOKUP_SLICE_TAG_COUNT):
                 rows = slice(start, start + _LOOKUP_SLICE_TAG_COUNT)
-                read_count = await run_set.lookup_values(tags[rows], values[rows], self._ensure_cached)
+                read_count = await run_set.lookup_values(tags[rows], values[rows], self._cold_reader)
                 counters["bucket_read_count"] += read_count
             if self._store.run_set.runs is searched_runs:
                 break
@@ -197,7 +197,7 @@ class TagIndex:
 
         async def sum_digests() -> int:
             total = 0
-            while (digest := await self._store.run_in_thread(next, digests, None)) is not None:
+            while (digest := await self._store.workers.run_function(next, digests, None)) is not None:
                 total += digest
             return total % 2**64
 
@@ -226,6 +226,7 @@ class TagIndex:
         """Discard the memtable and wait for worker threads. Cancel maintenance and flushes first."""
         self.disable_lookups()
         await self._store.close()
+        await self._cold_reader.close()
 
     async def _grow_table(self) -> None:
         if self._are_lookups_enabled and self._memtable.table.needs_growth(self._memtable.tag_count):
@@ -252,13 +253,6 @@ class TagIndex:
             await self._store.load_filters()
             await self._store.close_unlinked_runs()
             return manifest
-
-    async def _ensure_cached(self, run_set: RunSet, extents: ExtentArray) -> None:
-        uncached = self._sampler.find_uncached(extents)
-        if len(uncached):
-            self._store.counters["disk_read_count"] += len(uncached)
-            # The thread's reference keeps the runs mapped even if this task is cancelled.
-            await self._store.run_in_thread(lambda _: read_extents(uncached), run_set)
 
     def _require_lookups(self) -> None:
         if not self._are_lookups_enabled:

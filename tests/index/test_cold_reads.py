@@ -1,0 +1,104 @@
+"""Lookups in runs that are not in the page cache."""
+
+import asyncio
+import mmap
+import os
+
+import numpy as np
+import pytest
+
+from bodega.index import page_cache
+from bodega.index.direct_reader import DirectReader
+from bodega.index.page_cache import ResidencySampler
+from bodega.index.tag_index import IndexKind, IndexSettings
+from bodega.protocol.errors import CorruptionError
+from tests.index.index_harness import open_index, overwrite_bytes
+from tests.index.tag_samples import generate_tags
+
+TAGS = generate_tags("uniform", 10_000, np.random.default_rng(0))
+
+
+@pytest.fixture
+def cold_page_cache(monkeypatch):
+    """Report every second extent as uncached, because a file system may ignore a request to evict."""
+    find_uncached = page_cache._find_uncached
+    monkeypatch.setattr(
+        page_cache,
+        "_find_uncached",
+        lambda extents, first_row, stride, is_cold, uncached: (
+            find_uncached(extents, 0, 2, True, uncached) if stride == 1 else 0
+        ),
+    )
+
+
+async def write_index(directory, kind, settings):
+    index = await open_index(directory, kind, settings=settings)
+    index.disable_lookups()
+    for value in (1, 2):
+        index.add_tags(TAGS[(value - 1) * 3000 : value * 3000], value)
+        manifest = await index.flush_memtable()
+    await index.enable_lookups()
+    return index, manifest
+
+
+@pytest.mark.usefixtures("cold_page_cache")
+@pytest.mark.parametrize("kind", IndexKind)
+@pytest.mark.parametrize("direct_reads", [False, True])
+@pytest.mark.parametrize("filter_step_bytes", [64, 2**20], ids=["mapped_filter", "resident_filter"])
+def test_concurrent_cold_lookups_are_correct(tmp_path, kind, direct_reads, filter_step_bytes):
+    settings = IndexSettings(
+        eviction_entry_count=1, filter_step_bytes=filter_step_bytes, direct_reads=direct_reads
+    )
+
+    async def run_scenario():
+        index, _ = await write_index(tmp_path, kind, settings)
+        for values in await asyncio.gather(*(index.lookup_values(TAGS) for _ in range(6))):
+            assert values.tolist() == [1] * 3000 + [2] * 3000 + [0] * 4000
+        assert index.get_metrics()["disk_read_count"] >= 6 * 3000
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.usefixtures("cold_page_cache")
+def test_direct_read_detects_damage(tmp_path):
+    async def run_scenario():
+        index, manifest = await write_index(tmp_path, IndexKind.DONE, IndexSettings(direct_reads=True))
+        path = tmp_path / manifest.file_names[0]
+        overwrite_bytes(path, path.stat().st_size - 40_000, bytes(39_000))
+        error_count = 0
+        for row in range(40):  # A batch of one tag is always read directly.
+            try:
+                assert await index.lookup_values(TAGS[row : row + 1]) == 1
+            except CorruptionError:
+                error_count += 1
+        assert error_count > 0
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_direct_read_beyond_the_end_of_a_file_is_refused(tmp_path):
+    (tmp_path / "file").write_bytes(bytes(5000))
+    descriptor = os.open(tmp_path / "file", os.O_RDONLY | os.O_DIRECT)
+    try:
+        with pytest.raises(CorruptionError, match="ends inside"):
+            DirectReader().read_ranges(np.array([descriptor]), np.array([4990]), np.array([11]))
+    finally:
+        os.close(descriptor)
+
+
+def test_sampler_tests_every_extent_after_a_sampled_miss():
+    page_count = 4096
+    memory = np.frombuffer(mmap.mmap(-1, page_count * mmap.PAGESIZE), np.uint8)  # Resident once written.
+    memory[: memory.size // 4] = 1
+    addresses = memory.ctypes.data + mmap.PAGESIZE * np.arange(page_count)
+    extents = np.column_stack([addresses, np.full(page_count, 100)])
+    resident, absent = extents[:1000], extents[-1000:]
+    sampler = ResidencySampler()
+    assert sampler.find_uncached(np.vstack([resident, absent[:1]]))[:, 2].tolist() == [1000]
+    for _ in range(20):
+        assert len(sampler.find_uncached(resident)) == 0
+    assert sampler.find_uncached(np.vstack([resident, absent[:64]]))[:, 2].tolist() == list(range(1000, 1064))
+    assert sampler.find_uncached(np.vstack([resident, absent[:1]]))[:, 2].tolist() == [1000]
+    assert len(sampler.find_uncached(absent)) == 1000
