@@ -28,6 +28,7 @@ from bodega.client.sources.payloads import (
     normalize_texts,
 )
 from bodega.client.sources.plain_text import read_text_file, read_text_lines
+from bodega.client.sources.range_reads import read_ranges
 from bodega.client.sources.records import (
     ENTRY_TYPE,
     EntryArray,
@@ -162,9 +163,7 @@ class FileSource:
     ) -> FileBatch:
         file_indexes = entries["file_index"]
         offsets = entries["offset"] + np.where(self._is_in_place[file_indexes], 0, spool_offsets)
-        payloads = self._read_payloads(
-            file_indexes.tolist(), entries["length"].tolist(), offsets.tolist(), spool_descriptor
-        )
+        payloads = self._read_payloads(file_indexes, entries["length"], offsets, spool_descriptor)
         is_changed = compute_checksums(payloads) != entries["checksum"]
         if is_changed.any():
             entry = entries[is_changed][0]
@@ -185,21 +184,25 @@ class FileSource:
         return FileBatch(normalize_texts(texts), payloads, is_json, self._decoders)
 
     def _read_payloads(
-        self, file_indexes: list[int], lengths: list[int], offsets: list[int], spool_descriptor: int
+        self,
+        file_indexes: npt.NDArray[Any],
+        lengths: npt.NDArray[Any],
+        offsets: npt.NDArray[Any],
+        spool_descriptor: int,
     ) -> list[bytes]:
         def get_descriptor(file_index: int) -> int:
             return self._open_file(file_index) if self._is_in_place[file_index] else spool_descriptor
 
-        distinct_indexes = set(file_indexes)
+        distinct_indexes, inverse_indexes = np.unique(file_indexes, return_inverse=True)
         if len(distinct_indexes) > MAX_OPEN_FILES:  # Grouped by file, so that each is opened once.
             payloads = [b""] * len(file_indexes)
-            for index in sorted(range(len(file_indexes)), key=file_indexes.__getitem__):
+            for index in file_indexes.argsort(kind="stable").tolist():
                 payloads[index] = os.pread(
-                    get_descriptor(file_indexes[index]), lengths[index], offsets[index]
+                    get_descriptor(int(file_indexes[index])), lengths[index], offsets[index]
                 )
             return payloads
-        descriptors = {file_index: get_descriptor(file_index) for file_index in distinct_indexes}
-        return list(map(os.pread, map(descriptors.__getitem__, file_indexes), lengths, offsets))
+        descriptors = np.fromiter(map(get_descriptor, distinct_indexes.tolist()), np.intp)
+        return read_ranges(descriptors[inverse_indexes], offsets, lengths)
 
     def _open_file(self, file_index: int) -> int:
         if file_index not in self._descriptors:
