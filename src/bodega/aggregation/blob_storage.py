@@ -206,9 +206,11 @@ class BlobStorage:
         self._forget_upload(upload)
         await asyncio.to_thread(upload.path.unlink, missing_ok=True)
 
-    def _validate_blob(self, info: BlobInfo, data: bytes | memoryview) -> None:
+    def _validate_blob(
+        self, info: BlobInfo, data: bytes | memoryview, on_read: Callable[[int], None] = lambda _: None
+    ) -> None:
         if info.session_id is not None:
-            validate_update(self._schema, data)
+            validate_update(self._schema, data, on_read)
             if len(data) > self._max_update_bytes:
                 raise InputError(
                     f"the update's header is too long: it has {len(data)} bytes in all, and the limit for "

@@ -21,6 +21,8 @@ from bodega.runtime.disk import Disk
 PARTIAL_SUFFIX = ".partial"
 BLOB_SUFFIX = ".blob"
 
+_MAX_MAPPED_BYTES = 16 * 2**20  # Resident at once while a blob is validated.
+
 
 def check_digest(info: BlobInfo, digest: bytes) -> None:
     if digest != info.digest:
@@ -57,13 +59,24 @@ class PartialUpload:
         self._checksums += compute_checksum(data)
         self.next_offset += len(data)
 
-    def finish_file(self, validate_blob: Callable[[BlobInfo, memoryview], None]) -> StoredBlob:
+    def finish_file(
+        self, validate_blob: Callable[[BlobInfo, memoryview, Callable[[int], None]], None]
+    ) -> StoredBlob:
         """Validate the complete blob and make it durable under its final name."""
         check_digest(self.info, self._hasher.digest())
         checksums = bytes(self._checksums)
         with self.path.open("r+b", buffering=0) as file:
-            mapping = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-            validate_blob(self.info, mapping[self._data_offset :])
+            mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            mapped_byte_count = 0
+
+            def release_pages(read_byte_count: int) -> None:
+                nonlocal mapped_byte_count
+                mapped_byte_count += read_byte_count
+                if mapped_byte_count >= _MAX_MAPPED_BYTES:
+                    mapping.madvise(mmap.MADV_DONTNEED)
+                    mapped_byte_count = 0
+
+            validate_blob(self.info, memoryview(mapping)[self._data_offset :], release_pages)
             self._disk.write_at(file.fileno(), encode_record_prefix(self.info, checksums), 0)
             self._disk.sync_file(file.fileno())
         self.path = self.path.rename(self.path.with_suffix(BLOB_SUFFIX))

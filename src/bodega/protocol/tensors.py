@@ -6,7 +6,7 @@ the header is parsed here and tensors are views of the caller's buffer.
 
 import math
 import mmap
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Annotated, Any, TypeAlias
 
 import ml_dtypes
@@ -92,8 +92,13 @@ def count_tensor_bytes(schema: Mapping[str, TensorSpec]) -> int:
     return sum(math.prod(spec.shape) * DTYPES[spec.dtype].itemsize for spec in schema.values())
 
 
-def validate_update(schema: Mapping[str, TensorSpec], data: TensorBuffer) -> None:
-    """Raise InputError unless `data` has exactly the tensors of `schema`, with finite values."""
+def validate_update(
+    schema: Mapping[str, TensorSpec], data: TensorBuffer, on_read: Callable[[int], None] = lambda _: None
+) -> None:
+    """Raise InputError unless `data` has exactly the tensors of `schema`, with finite values.
+
+    `on_read` gets the size of each block of `data` that has been read.
+    """
     data_start, entries = _parse_header(data)
     if entries.keys() != schema.keys():
         raise InputError(
@@ -112,7 +117,9 @@ def validate_update(schema: Mapping[str, TensorSpec], data: TensorBuffer) -> Non
                 f"tensor {name!r} of the update has dtype {entry.dtype}, "
                 f"but the model's has dtype {spec.dtype}"
             )
-        if entry.dtype in FLOAT_DTYPE_NAMES and not _is_finite(_view_tensor(data, data_start, name, entry)):
+        if entry.dtype in FLOAT_DTYPE_NAMES and not _is_finite(
+            _view_tensor(data, data_start, name, entry), on_read
+        ):
             raise InputError(
                 f"tensor {name!r} of the update has a value that is not finite (NaN or infinity)"
             )
@@ -122,14 +129,16 @@ def _list_extra_names(tensors: Mapping[str, object], other_tensors: Mapping[str,
     return [name[:200] for name in tensors if name not in other_tensors][:10]
 
 
-def _is_finite(tensor: NDArray[Any]) -> bool:
+def _is_finite(tensor: NDArray[Any], on_read: Callable[[int], None]) -> bool:
     """Compare bit patterns: np.isfinite has no SIMD loop for the 16-bit types."""
     bits = tensor.reshape(-1).view(f"<u{tensor.itemsize}")
     exponent_mask = np.array(np.inf, tensor.dtype).view(bits.dtype)
-    return all(
-        (bits[start : start + _FINITE_CHECK_ELEMENTS] & exponent_mask).max() != exponent_mask
-        for start in range(0, bits.size, _FINITE_CHECK_ELEMENTS)
-    )
+    for start in range(0, bits.size, _FINITE_CHECK_ELEMENTS):
+        block = bits[start : start + _FINITE_CHECK_ELEMENTS]
+        if (block & exponent_mask).max() == exponent_mask:
+            return False
+        on_read(block.nbytes)
+    return True
 
 
 def _view_tensor(data: TensorBuffer, data_start: int, name: str, entry: _HeaderEntry) -> NDArray[Any]:
