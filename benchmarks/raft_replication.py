@@ -2,6 +2,7 @@
 
 The state machine does nothing and payloads travel over plain loopback TCP, so the figures are Raft,
 its log and the sockets, kernel time included. The load generator's own CPU is part of the leader's.
+With --fault, process c restarts as the measurement begins, and prints how long its recovery took.
 
 Usage: python benchmarks/raft_replication.py DIRECTORY [--rate 1000] [--set batch_interval_seconds=0]
 """
@@ -10,7 +11,9 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import os
 import random
+import shutil
 import socket
 import struct
 import tempfile
@@ -30,8 +33,8 @@ LENGTH = struct.Struct("<I")
 
 
 class PayloadReader(asyncio.BufferedProtocol):
-    def __init__(self, host):
-        self.host, self.buffer, self.end = host, memoryview(bytearray(16 << 20)), 0
+    def __init__(self, receive_payload):
+        self.receive_payload, self.buffer, self.end = receive_payload, memoryview(bytearray(16 << 20)), 0
 
     def get_buffer(self, _):
         return self.buffer[self.end :]
@@ -43,7 +46,7 @@ class PayloadReader(asyncio.BufferedProtocol):
             self.end - start >= 4
             and (stop := start + 4 + LENGTH.unpack_from(self.buffer, start)[0]) <= self.end
         ):
-            self.host.receive_payload(self.buffer[start + 4 : stop])
+            self.receive_payload(self.buffer[start + 4 : stop])
             start = stop
         if start:
             self.buffer[: self.end - start] = self.buffer[start : self.end]
@@ -51,10 +54,9 @@ class PayloadReader(asyncio.BufferedProtocol):
 
 
 class NullStateMachine:
-    applied_index = 0
-
-    def __init__(self, options, completions):
-        self.options, self.completions = options, completions
+    def __init__(self, directory, options, completions):
+        self.directory, self.options, self.completions = directory, options, completions
+        self.applied_index = int((directory / "index").read_text()) if (directory / "index").exists() else 0
 
     def apply_command(self, index, command):
         self.applied_index = index
@@ -63,6 +65,12 @@ class NullStateMachine:
         return log_byte_count > 32 << 20
 
     async def save_checkpoint(self):
+        (self.directory / "index").write_text(str(self.applied_index))
+        return self.applied_index
+
+    async def export_snapshot(self, directory):
+        (directory / "index").write_text(str(self.applied_index))
+        (directory / "filler").hardlink_to(self.directory.parents[2] / "filler")
         return self.applied_index
 
     async def run_maintenance(self):
@@ -95,21 +103,40 @@ async def run_process(name, directory, listeners, options):
         if not transports[peer].is_closing():
             transports[peer].writelines([LENGTH.pack(len(payload)), payload])
 
-    async def open_state_machine(_):
-        return NullStateMachine(options, latencies)
+    async def open_state_machine(state_directory):
+        return NullStateMachine(state_directory, options, latencies)
 
-    host = ReplicaHost(name, directory / name, Disk(), random.Random(), settings, send_payload)
+    def start_host():
+        host = ReplicaHost(name, directory / name, Disk(), random.Random(), settings, send_payload)
+        for index in range(options.groups):
+            host.set_group(f"group-{index}", NAMES[index % 3 :] + NAMES[: index % 3], open_state_machine)
+        return host, asyncio.create_task(host.run())
+
+    def receive_payload(payload):
+        host.receive_payload(payload)
+
     for index in range(options.groups):
         bootstrap_replica(Disk(), directory / name / f"group-{index}", NAMES)
-        host.set_group(f"group-{index}", NAMES[index % 3 :] + NAMES[: index % 3], open_state_machine)
-    server = await loop.create_server(lambda: PayloadReader(host), sock=listeners[name].dup())
     for peer in NAMES:
         transports[peer], _ = await loop.create_connection(asyncio.Protocol, *listeners[peer].getsockname())
-    task = asyncio.create_task(host.run())
+    host, task = start_host()
+    server = await loop.create_server(lambda: PayloadReader(receive_payload), sock=listeners[name].dup())
     await asyncio.sleep(options.warmup_seconds)
     latencies.clear()
     start_cpu = time.process_time()
-    await asyncio.sleep(options.seconds)
+    end_time = time.monotonic() + options.seconds
+    if options.fault and name == "c":
+        task.cancel()
+        await asyncio.wait([task])
+        if options.fault == "wipe":
+            shutil.rmtree(directory / name)
+        start_time = time.monotonic()
+        host, task = start_host()
+        while time.monotonic() < end_time and not all(map(host.get_state_machine, host.get_status())):
+            await asyncio.sleep(0.005)
+        outcome = "recovered" if time.monotonic() < end_time else "still recovering"
+        print(f"{outcome} after {time.monotonic() - start_time:.2f} s", flush=True)
+    await asyncio.sleep(end_time - time.monotonic())
     result = time.process_time() - start_cpu, list(latencies), max(s.term for s in host.get_status().values())
     await asyncio.sleep(0.3)
     task.cancel()
@@ -119,6 +146,8 @@ async def run_process(name, directory, listeners, options):
 
 
 def report_process(results, name, *arguments):
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, {cores[NAMES.index(name) % len(cores)]})
     results.put((name, uvloop.run(run_process(name, *arguments))))
 
 
@@ -131,11 +160,17 @@ def main():
     parser.add_argument("--warmup-seconds", type=float, default=4)
     parser.add_argument("--seconds", type=float, default=6)
     parser.add_argument("--set", action="append", default=[], help="a RaftSettings field=value")
+    parser.add_argument("--fault", choices=["restart", "wipe"])
+    parser.add_argument("--snapshot-mib", type=int, default=0)
     options = parser.parse_args()
     listeners = {name: socket.create_server(("127.0.0.1", 0)) for name in NAMES}
     context = multiprocessing.get_context("fork")
     results = context.Queue()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        with (Path(directory) / "filler").open("wb") as filler:
+            filler.writelines([random.randbytes(1 << 20)] * options.snapshot_mib)
+            filler.flush()
+            os.fsync(filler.fileno())
         arguments = (Path(directory), listeners, options)
         processes = [
             context.Process(target=report_process, args=(results, name, *arguments)) for name in NAMES
@@ -151,7 +186,7 @@ def main():
     )
     if count := len(latencies):
         print(
-            f", {count / options.seconds:.0f} entries/s, {sum(cpu_times) / count * 1e6:.0f} us CPU per entry, "
+            f", {count / options.seconds:.0f} entries/s, {sum(cpu_times) / count * 1e6:.0f} us/entry, "
             f"p50 {latencies[count // 2] * 1e3:.1f} ms, p99 {latencies[count * 99 // 100] * 1e3:.1f} ms",
             end="",
         )

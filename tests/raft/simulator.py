@@ -11,7 +11,7 @@ import itertools
 import random
 import sys
 from collections import Counter
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from bodega.raft.core import RaftCore
 from bodega.raft.log import Log
@@ -222,13 +222,13 @@ class Simulation:
             node.disk = DiskImage(node.core.term, base)
             self.counts["snapshot"] += 1
 
-    def propose_command(self, core):
-        """Propose one command and request one read."""
+    def propose_command(self, core, is_read_only):
+        """Request one read and, unless `is_read_only`, propose one command."""
         node, leader, log = self.nodes[core.name], core.leader, core.log
         if node.resume_time > self.time:
             return
         is_full = log.count_bytes(core.applied_index, log.last_index) > self.settings.max_uncommitted_bytes
-        if leader.transfer_target is None and not is_full and self.random.random() < 0.8:
+        if leader.transfer_target is None and not is_full and not is_read_only:
             leader.append_command(self.random.randbytes(8))
         node.reads.append((leader, leader.request_read(), log.last_index, len(self.committed) - 1))
         leader.release_batch()
@@ -314,12 +314,12 @@ class Simulation:
             self.run_for(0.05)
             for core in self.get_cores():
                 if core.leader and self.random.random() < 0.7:
-                    self.propose_command(core)
+                    self.propose_command(core, is_read_only=self.random.random() < 0.2)
             node = self.random.choice(list(self.nodes.values()))
             if self.random.random() < 0.05:
                 self.compact_log(node)
             if self.random.random() < 0.1:
-                node.backups.append(replace(node.disk))
+                node.backups.append(node.disk)
             if self.random.random() < fault_probability:
                 self.inject_fault()
 

@@ -249,6 +249,26 @@ async def test_sole_voter_keeps_its_damaged_data(tmp_path):
 
 
 @run_async
+async def test_damaged_data_is_kept_if_the_other_copy_was_wiped(tmp_path):
+    async with HostCluster(tmp_path) as cluster:
+        await cluster.check_convergence()
+        cluster.isolated = {"c"}
+        await cluster.commit_commands(10)
+        await cluster.stop_host("b")
+        cluster.wipe_disk("b")
+        cluster.hosts["a"].report_corruption(GROUP, CorruptionError("bad block"))
+        cluster.isolated = set()
+        cluster.start_host("b")
+        await wait_until(lambda: all(cluster.get_status(name).waiting_for == ("a",) for name in "ab"))
+        await asyncio.sleep(0.6)
+        assert [cluster.get_status(name).role for name in "ab"] == ["recovering"] * 2
+        for name in "ab":
+            cluster.hosts[name].force_recovery(GROUP, ["a"])
+        await cluster.commit_commands(1)
+        assert list((tmp_path / "a" / GROUP / "damaged" / "log").iterdir())
+
+
+@run_async
 async def test_damaged_majority_does_not_recover_from_a_lagging_replica(tmp_path):
     async with HostCluster(tmp_path) as cluster:
         await cluster.check_convergence()

@@ -372,6 +372,18 @@ class RaftCore:
                 break
         return True
 
+    def get_retained_index(self) -> int:
+        """Return the index after which the log should be kept for the sake of lagging peers."""
+        log, settings = self.log, self.settings
+        index = log.find_suffix_start(settings.min_retained_log_bytes)
+        index = max(index, log.last_index - settings.min_retained_entry_count)
+        if self.leader is None:
+            return index
+        return min(
+            index,
+            max(self.leader.get_retained_index(), log.find_suffix_start(settings.max_retained_log_bytes)),
+        )
+
     def is_snapshot_needed(self, base: LogBase) -> bool:
         return self.leader is None and not self.log.has_entry(base.index, base.term)
 

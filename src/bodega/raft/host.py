@@ -7,22 +7,22 @@ import asyncio
 import logging
 import random
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from bodega.protocol.errors import InputError, NotFoundError, check_format_version
+from bodega.raft.context import ReplicaContext
 from bodega.raft.interface import StateMachine, StateMachineOpener
 from bodega.raft.messages import AnyMessage
-from bodega.raft.replica import HostContext, Replica
+from bodega.raft.replica import Replica
 from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
-from bodega.raft.storage import delete_directory, validate_voters
+from bodega.raft.storage import ReplicaDirectory, delete_directory, validate_voters
 from bodega.raft.supervisor import ReplicaSupervisor
-from bodega.raft.tasks import list_leaf_errors, run_blocking
+from bodega.raft.tasks import list_leaf_errors, run_blocking, wait_uninterrupted
 from bodega.runtime.disk import Disk
-
-__all__ = ["ReplicaHost", "ReplicaStatus"]
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +40,10 @@ class ReplicaHost:
         settings: RaftSettings,
         send_payload: Callable[[str, bytes], None],
     ) -> None:
-        self._context = HostContext(name, disk, random, settings, self._send_message, self._request_flush)
+        self._name = name
+        self._disk = disk
+        self._random = random
+        self._settings = settings
         self._directory = directory
         self._send_payload = send_payload
         self._supervisors: dict[str, ReplicaSupervisor] = {}
@@ -49,7 +52,7 @@ class ReplicaHost:
         self._tasks: asyncio.TaskGroup | None = None
         self._is_retiring = False
         self._is_flush_scheduled = False
-        self._replicas_to_flush: dict[Replica, None] = {}
+        self._groups_to_flush: dict[str, None] = {}
         self._outboxes: dict[str, list[tuple[str, AnyMessage]]] = {}
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(tuple[int, str, list[tuple[str, AnyMessage]]])
@@ -63,7 +66,7 @@ class ReplicaHost:
                     self._start_supervisors()
                     while True:
                         # Missed ticks are not made up: a paused process must not time out its peers.
-                        await asyncio.sleep(self._context.settings.tick_seconds)
+                        await asyncio.sleep(self._settings.tick_seconds)
                         tick_count += 1
                         for supervisor in self._supervisors.values():
                             if supervisor.replica is not None:
@@ -80,10 +83,18 @@ class ReplicaHost:
         validate_voters(desired_voters)
         voters = tuple(desired_voters)
         if group not in self._supervisors:
-            directory = self._directory / group
-            self._supervisors[group] = ReplicaSupervisor(
-                self._context, group, directory, voters, open_state_machine
+            context = ReplicaContext(
+                self._name,
+                group,
+                ReplicaDirectory(self._disk, self._directory / group),
+                self._disk,
+                self._random,
+                self._settings,
+                open_state_machine,
+                partial(self._send_message, group),
+                partial(self._request_flush, group),
             )
+            self._supervisors[group] = ReplicaSupervisor(context, voters)
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
         supervisor.configure_core()
@@ -102,9 +113,8 @@ class ReplicaHost:
         """Stop the replica, if any, and delete its data. The membership must no longer include it."""
         self._supervisors.pop(group, None)
         if group not in self._removals:
-            start_task = asyncio.create_task if self._tasks is None else self._tasks.create_task
-            self._removals[group] = start_task(self._delete_group(group))
-        await asyncio.shield(self._removals[group])
+            self._removals[group] = asyncio.create_task(self._delete_group(group))
+        await wait_uninterrupted(self._removals[group])
 
     async def _delete_group(self, group: str) -> None:
         try:
@@ -123,7 +133,9 @@ class ReplicaHost:
     def get_state_machine(self, group: str) -> StateMachine | None:
         """Return None while the state machine is closed or the replica is recovering."""
         replica = self._get_replica(group)
-        return None if replica is None or replica.core.recovery is not None else replica.state_machine
+        if replica is None or replica.core.recovery is not None or replica.runner is None:
+            return None
+        return replica.runner.state_machine
 
     def get_leader(self, group: str) -> str | None:
         replica = self._get_replica(group)
@@ -134,23 +146,26 @@ class ReplicaHost:
 
     async def hand_over_leadership(self) -> None:
         """Stop leading for good. Waits up to two election timeouts for other voters to take over."""
-        settings, loop = self._context.settings, asyncio.get_running_loop()
+        settings, loop = self._settings, asyncio.get_running_loop()
         self._is_retiring = True
         for supervisor in self._supervisors.values():
             supervisor.is_retiring = True
             supervisor.configure_core()
         deadline = loop.time() + 2 * settings.election_ticks * settings.tick_seconds
-        replicas = [r for s in self._supervisors.values() if (r := s.replica) is not None and r.core.leader]
-        replicas = [replica for replica in replicas if len(replica.core.log.membership.voters) > 1]
-        for replica in replicas:
-            replica.core.resign_leadership()
-            self._request_flush(replica)
-        while loop.time() < deadline and any(r.core.leader_name in (None, r.core.name) for r in replicas):
+        cores = []
+        for group in self._supervisors:
+            if (replica := self._get_replica(group)) is not None and replica.core.leader is not None:
+                replica.core.resign_leadership()
+                self._request_flush(group)
+                cores.append(replica.core)
+        while loop.time() < deadline and any(
+            core.leader_name is None if core.leader is None else core.leader.has_successor() for core in cores
+        ):
             await asyncio.sleep(_HANDOVER_POLL_SECONDS)
 
     async def wait_for_exact_index(self, group: str, index: int, timeout_seconds: float) -> None:
-        if (replica := self._get_replica(group)) is not None:
-            await replica.wait_for_exact_index(index, timeout_seconds)
+        if (replica := self._get_replica(group)) is not None and replica.runner is not None:
+            await replica.runner.wait_for_exact_index(index, timeout_seconds)
 
     def report_corruption(self, group: str, error: Exception) -> None:
         """Stop the replica after a CorruptionError or OSError from its state; it repairs from its peers."""
@@ -161,7 +176,7 @@ class ReplicaHost:
         """Recover without `ignored_peers`. If this disk is old, entries that only they hold are lost."""
         replica = self._get_replica(group)
         if replica is None:
-            raise NotFoundError(f"{self._context.name} runs no replica of {group=}")
+            raise NotFoundError(f"{self._name} runs no replica of {group=}")
         if replica.core.recovery is not None:
             logger.warning("group %s: recovering without %s by operator override", group, list(ignored_peers))
             replica.core.recovery.ignored_peers = tuple(ignored_peers)
@@ -183,8 +198,8 @@ class ReplicaHost:
         self._outboxes.setdefault(peer, []).append((group, message))
         self._schedule_flush()
 
-    def _request_flush(self, replica: Replica) -> None:
-        self._replicas_to_flush[replica] = None
+    def _request_flush(self, group: str) -> None:
+        self._groups_to_flush[group] = None
         self._schedule_flush()
 
     def _schedule_flush(self) -> None:
@@ -193,18 +208,19 @@ class ReplicaHost:
             asyncio.get_running_loop().call_soon(self._flush)
 
     def _flush(self) -> None:
-        replicas, self._replicas_to_flush = self._replicas_to_flush, {}
-        for replica in replicas:
-            replica.flush()
+        groups, self._groups_to_flush = self._groups_to_flush, {}
+        for group in groups:
+            if (replica := self._get_replica(group)) is not None:
+                replica.flush()
         outboxes, self._outboxes = self._outboxes, {}
         self._is_flush_scheduled = False
-        if self._replicas_to_flush:
+        if self._groups_to_flush:
             self._schedule_flush()
         for peer, messages in outboxes.items():
             self._send_messages(peer, messages)
 
     def _send_messages(self, peer: str, messages: list[tuple[str, AnyMessage]]) -> None:
-        payload = self._encoder.encode((PAYLOAD_VERSION, self._context.name, messages))
+        payload = self._encoder.encode((PAYLOAD_VERSION, self._name, messages))
         if len(payload) <= MAX_PAYLOAD_BYTES or len(messages) == 1:
             self._send_payload(peer, payload)
         else:

@@ -176,8 +176,9 @@ class Leader:
         elif self.transfer_target is not None:
             self._transfer_ticks += 1
             self._is_timeout_sent = False
-            if self._transfer_ticks > self._settings.election_ticks:
-                self.followers[self.transfer_target].ready_ticks = 0
+            target = self.followers[self.transfer_target]
+            if self._transfer_ticks > self._settings.election_ticks or target.readiness < Readiness.RESIGNED:
+                target.ready_ticks = 0
                 self.transfer_target = None
         elif core.is_disk_stalled:
             # If no follower's disk is ahead, they are all slow and another leader would gain nothing.
@@ -202,6 +203,13 @@ class Leader:
 
     def _has_active_majority(self, membership: Membership) -> bool:
         return sum(map(self._is_active, membership.voters)) >= membership.majority_count
+
+    def has_successor(self) -> bool:
+        return any(
+            self._is_active(peer) and progress.readiness >= Readiness.RESIGNED
+            for peer, progress in self.followers.items()
+            if peer in self._log.membership.voters
+        )
 
     def start_transfer(self, minimum_index: int = 0, candidates: tuple[str, ...] | None = None) -> None:
         """Pick the best voter that can lead, if there is one, and refuse proposals until it does."""

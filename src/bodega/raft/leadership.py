@@ -30,7 +30,8 @@ class TermLeadership:
         self._reads: deque[tuple[int, int, asyncio.Future[None]]] = deque()  # Sequence, index, future.
         self._release_handle: asyncio.Handle | None = None
         self._release_time = 0.0
-        self._batch_request_count = 0
+        self._is_release_delayed = False
+        self._batch_read_count = 0
         self._was_batch_shared = False
 
     @property
@@ -64,6 +65,7 @@ class TermLeadership:
     def confirm_leadership(self) -> asyncio.Future[None]:
         self._check_term()
         future = self._loop.create_future()
+        self._batch_read_count += 1
         self._reads.append((self.leader.request_read(), self._core.log.last_index, future))
         self._schedule_release()
         return future
@@ -82,13 +84,17 @@ class TermLeadership:
         return NotLeaderError(message, leader=self._core.leader_name)
 
     def _schedule_release(self) -> None:
-        """Start a batch at once for a lone caller; with concurrent callers, once per interval."""
-        self._batch_request_count += 1
+        """Start a batch at once for a lone caller; with concurrent callers, once per interval or size."""
+        log, settings = self._core.log, self._core.settings
+        is_full = log.count_bytes(self.leader.released_index, log.last_index) >= settings.batch_bytes
         if self._release_handle is not None:
-            return
+            if not (is_full and self._is_release_delayed):
+                return
+            self._release_handle.cancel()
         is_concurrent = self._was_batch_shared or len(self._proposals) + len(self._reads) > 1
-        delay_seconds = self._release_time + self._core.settings.batch_interval_seconds - self._loop.time()
-        if is_concurrent and delay_seconds > 0:
+        delay_seconds = self._release_time + settings.batch_interval_seconds - self._loop.time()
+        self._is_release_delayed = is_concurrent and delay_seconds > 0 and not is_full
+        if self._is_release_delayed:
             self._release_handle = self._loop.call_later(delay_seconds, self._release_batch)
         else:
             self._release_handle = self._loop.call_soon(self._release_batch)
@@ -96,7 +102,8 @@ class TermLeadership:
     def _release_batch(self) -> None:
         self._release_handle = None
         self._release_time = self._loop.time()
-        self._was_batch_shared, self._batch_request_count = self._batch_request_count > 1, 0
+        request_count = self._batch_read_count + self._core.log.last_index - self.leader.released_index
+        self._was_batch_shared, self._batch_read_count = request_count > 1, 0
         if self._core.leader is self.leader:
             self.leader.release_batch()
             self._request_flush()

@@ -55,10 +55,15 @@ class Recovery:
         self.fetch_timeout_ticks = 0
         self._name = name
         self._log = log
+        self._empty_replicas = set() if log.last_index else {name}
 
     def record_answer(self, peer: str, answer: PollResponse) -> None:
         """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
         known = self.answers.get(peer)
+        if answer.position == (0, 0):
+            self._empty_replicas.add(peer)
+        elif not answer.is_recovering:
+            self._empty_replicas.discard(peer)
         if known is None or known.is_recovering or answer.position < known.position:
             self.answers[peer] = answer
 
@@ -92,7 +97,7 @@ class Recovery:
         return [p for p in peers if p not in self.answers] or self._get_unrepairable_peers(membership) or None
 
     def _get_unrepairable_peers(self, membership: Membership) -> list[str]:
-        """Return the damaged voters if they are a majority and may have held the only copy of an entry."""
+        """Return the damaged voters if the data that they moved aside may be the only copy of an entry."""
         damages = {peer: answer.damage for peer, answer in self.answers.items()} | {self._name: self.damage}
         positions = {
             voter: damage.position
@@ -103,4 +108,7 @@ class Recovery:
         lost = [
             voter for voter, position in positions.items() if position is None or position > best_position
         ]
-        return lost if len(lost) >= membership.majority_count else []
+        empty_count = sum(
+            damages.get(voter) is None and voter in self._empty_replicas for voter in membership.voters
+        )
+        return lost if len(lost) + empty_count >= membership.majority_count else []

@@ -141,7 +141,11 @@ class SegmentStore:
 
     def stage_batch(self, batch: WriteBatch) -> FrameLocation:
         """Encode the next frame for `write_frame`. Call `record_frame` once that has returned."""
-        if self._descriptor is None or self._offset >= self._settings.segment_bytes:
+        if (
+            self._descriptor is None
+            or self._offset >= self._settings.segment_bytes
+            or self._next_number - self._segment >= self._settings.segment_frame_count
+        ):
             self.close()
             self._segment, self._offset, self._partial_block = self._next_number, 0, b""
         body = self._encoder.encode(batch)
@@ -177,7 +181,7 @@ class SegmentStore:
         except OSError as error:
             if error.errno == errno.EINVAL:
                 raise InputError(
-                    f"the file system of {path} refuses O_DIRECT; set uses_direct_io=false"
+                    f"the file system of {path} refuses O_DIRECT; set raft.uses_direct_io to false"
                 ) from error
             raise
 

@@ -19,10 +19,12 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     # A replica that resigned declines to be the preferred leader for this long.
     resignation_ticks: int = 300
     # A follower that is silent for this long no longer delays log compaction.
-    follower_retention_ticks: int = 100
+    follower_retention_ticks: int = 300
 
     # Under concurrent load a leader starts at most one batch per interval; see journal/raft-log.md.
-    batch_interval_seconds: float = 0.004
+    batch_interval_seconds: float = 0.008
+    # A batch of this size starts without waiting for the interval.
+    batch_bytes: int = 256 * KIB
     max_append_bytes: int = 1 * MIB
     max_in_flight_bytes: int = 8 * MIB
     # Proposals are refused while this many bytes are uncommitted or unapplied.
@@ -33,12 +35,15 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     entry_cache_bytes: int = 8 * MIB
 
     segment_bytes: int = 16 * MIB
+    # A restart reads every frame, so these two bound its time for a log of small commands.
+    segment_frame_count: int = 4096
+    min_retained_entry_count: int = 16384
     # Compacted segments kept for reuse: overwriting needs no allocation, so a sync costs less.
-    spare_segment_count: int = 8
+    spare_segment_count: int = 4
     # Write the log with O_DIRECT. Turn it off on a file system that refuses that flag.
     uses_direct_io: bool = True
     # Log kept although a checkpoint covers it: always, and for a follower that is catching up.
-    min_retained_log_bytes: int = 128 * MIB
+    min_retained_log_bytes: int = 64 * MIB
     max_retained_log_bytes: int = 16384 * MIB
 
     snapshot_chunk_bytes: int = 512 * KIB
@@ -46,8 +51,9 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_bytes_per_second: int = 256 * MIB
     snapshot_sync_bytes: int = 32 * MIB
     snapshot_retry_seconds: float = 1.0
-    # Either side abandons a snapshot transfer that makes no progress for this long.
-    snapshot_timeout_seconds: float = 10.0
+    snapshot_retry_count: int = 4
+    # A sender deletes its export if the receiver asks for nothing for this long.
+    snapshot_export_timeout_seconds: float = 30.0
 
     # Delay before another attempt after a full disk or a stopped replica.
     retry_seconds: float = 1.0

@@ -5,13 +5,14 @@ import contextlib
 import os
 from collections import deque
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path, PurePosixPath
 
 import xxhash
 
 from bodega.protocol.errors import InvariantError
+from bodega.raft.context import ReplicaContext
 from bodega.raft.messages import (
-    AnyMessage,
     ChunkRequest,
     ChunkResponse,
     LogBase,
@@ -20,22 +21,18 @@ from bodega.raft.messages import (
     SnapshotRelease,
     SnapshotRequest,
 )
-from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import delete_directory
 from bodega.raft.tasks import run_blocking
-from bodega.runtime.disk import Disk
 
 
 class SnapshotSender:
     """Serves one transfer from an exported directory, which it deletes at the end."""
 
-    def __init__(
-        self, transfer_id: int, directory: Path, settings: RaftSettings, send: Callable[[AnyMessage], None]
-    ) -> None:
+    def __init__(self, context: ReplicaContext, peer: str, transfer_id: int) -> None:
         self.transfer_id = transfer_id
-        self._directory = directory
-        self._settings = settings
-        self._send = send
+        self._directory = context.directory.exports_path / f"{transfer_id:016x}"
+        self._settings = settings = context.settings
+        self._send = partial(context.send_message, peer)
         self._manifest = SnapshotManifest(transfer_id, None, [])
         self._requests: asyncio.Queue[SnapshotMessage] = asyncio.Queue(4 * settings.snapshot_window_chunks)
 
@@ -44,6 +41,9 @@ class SnapshotSender:
             self._send(self._manifest)
         elif not self._requests.full():
             self._requests.put_nowait(message)
+
+    def abandon_transfer(self) -> None:
+        self.handle_message(SnapshotRelease(self.transfer_id))
 
     async def run(self, export_snapshot: Callable[[Path], Awaitable[LogBase]]) -> None:
         try:
@@ -58,7 +58,7 @@ class SnapshotSender:
 
     async def _wait_for_request(self) -> SnapshotMessage | None:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._settings.snapshot_timeout_seconds):
+            async with asyncio.timeout(self._settings.snapshot_export_timeout_seconds):
                 return await self._requests.get()
         return None
 
@@ -78,25 +78,19 @@ class SnapshotSender:
 class SnapshotReceiver:
     """Copies one snapshot into `directory`, durably. Raises TimeoutError if the sender goes silent."""
 
-    def __init__(
-        self,
-        transfer_id: int,
-        directory: Path,
-        disk: Disk,
-        settings: RaftSettings,
-        send: Callable[[AnyMessage], None],
-    ) -> None:
-        self.transfer_id = transfer_id
-        self._directory = directory
-        self._disk = disk
-        self._settings = settings
-        self._send = send
+    def __init__(self, context: ReplicaContext, peer: str) -> None:
+        self.peer = peer
+        self.transfer_id = context.random.getrandbits(62)
+        self._directory = context.directory.incoming_path
+        self._disk = context.disk
+        self._settings = context.settings
+        self._send = partial(context.send_message, peer)
         self._loop = asyncio.get_running_loop()
         self._manifest: SnapshotManifest | None = None
         # Requested chunks by (file_index, offset); None until the chunk arrives.
         self._chunks: dict[tuple[int, int], bytes | None] = {}
         self._has_response = asyncio.Event()
-        self._response_time = self._loop.time()
+        self._retry_count = 0
 
     def handle_message(self, message: SnapshotMessage) -> None:
         if isinstance(message, SnapshotManifest):
@@ -107,7 +101,7 @@ class SnapshotReceiver:
             if key not in self._chunks or xxhash.xxh3_64_intdigest(message.data) != message.checksum:
                 return
             self._chunks[key] = message.data
-        self._response_time = self._loop.time()
+        self._retry_count = 0
         self._has_response.set()
 
     async def run(self) -> LogBase:
@@ -129,8 +123,9 @@ class SnapshotReceiver:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._settings.snapshot_retry_seconds):
                 return await self._has_response.wait()
-        if self._loop.time() - self._response_time > self._settings.snapshot_timeout_seconds:
-            raise TimeoutError(f"no response for {self._settings.snapshot_timeout_seconds=}")
+        self._retry_count += 1
+        if self._retry_count > self._settings.snapshot_retry_count:
+            raise TimeoutError(f"no response after {self._settings.snapshot_retry_count} retries")
         return False
 
     async def _copy_chunks(self, paths: list[Path], sizes: list[int]) -> None:

@@ -2,18 +2,16 @@
 
 import asyncio
 import logging
-from pathlib import Path
 
 from msgspec.structs import replace
 
-from bodega.protocol.errors import CorruptionError, FormatVersionError
+from bodega.protocol.errors import FormatVersionError
+from bodega.raft.context import ReplicaContext
 from bodega.raft.core import RaftCore
-from bodega.raft.interface import StateMachineOpener
 from bodega.raft.log import Log
-from bodega.raft.replica import HostContext, Replica
+from bodega.raft.replica import Replica
 from bodega.raft.status import ReplicaStatus, Role
-from bodega.raft.storage import ReplicaDirectory
-from bodega.raft.tasks import is_resource_error, list_leaf_errors, run_blocking, run_subtask
+from bodega.raft.tasks import is_damage_error, list_leaf_errors, run_blocking, run_subtask
 
 logger = logging.getLogger(__name__)
 
@@ -22,21 +20,11 @@ _MAX_RETRY_FACTOR = 32
 
 
 class ReplicaSupervisor:
-    def __init__(
-        self,
-        context: HostContext,
-        group: str,
-        directory: Path,
-        desired_voters: tuple[str, ...],
-        open_state_machine: StateMachineOpener,
-    ) -> None:
+    def __init__(self, context: ReplicaContext, desired_voters: tuple[str, ...]) -> None:
         self.replica: Replica | None = None
         self.desired_voters = desired_voters
         self.is_retiring = False
         self._context = context
-        self._group = group
-        self._directory = ReplicaDirectory(context.disk, directory)
-        self._open_state_machine = open_state_machine
         self._log: Log | None = None
         self._error: str | None = None
         self._damage_count = 0
@@ -58,13 +46,13 @@ class ReplicaSupervisor:
             retry_factor = min(2 * retry_factor or 1, _MAX_RETRY_FACTOR)
 
     async def _run_replica(self) -> None:
-        context, directory = self._context, self._directory
+        context, directory = self._context, self._context.directory
         self._log = None
         store = await run_blocking(directory.open_store, context.settings)
         self._log, term = await run_blocking(store.load_log)
         damage = await run_blocking(directory.read_damage)
         core = RaftCore(context.name, self._log, term, context.settings, context.random, damage)
-        self.replica = Replica(context, self._group, directory, store, core, self._open_state_machine)
+        self.replica = Replica(context, store, core)
         self.configure_core()
         if damage is None:
             self._error = None
@@ -83,12 +71,10 @@ class ReplicaSupervisor:
             if isinstance(error, FormatVersionError):
                 self._error = str(error)
                 raise error
-        damage_errors = [
-            e for e in errors if isinstance(e, CorruptionError | OSError) and not is_resource_error(e)
-        ]
+        damage_errors = list(filter(is_damage_error, errors))
         error = (damage_errors or errors)[0]
         self._error = f"{type(error).__name__}: {error}"
-        logger.error("group %s: replica stopped: %s", self._group, self._error, exc_info=error)
+        logger.error("group %s: replica stopped: %s", self._context.group, self._error, exc_info=error)
         if not damage_errors:
             return
         self._damage_count += 1
@@ -99,7 +85,7 @@ class ReplicaSupervisor:
             self._error += "; no other voter has a copy, so the data stays in place"
             return
         try:
-            await run_blocking(self._directory.quarantine_data, None if log is None else log.position)
+            await run_blocking(self._context.directory.quarantine_data, None if log is None else log.position)
         except OSError as quarantine_error:
             self._error += f"; moving the data aside failed: {quarantine_error}"
 

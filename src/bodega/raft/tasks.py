@@ -1,4 +1,4 @@
-"""Blocking calls and tasks that never outlive their caller, and which of their errors pass with time."""
+"""Blocking calls and tasks that never outlive their caller, and the kinds of their errors."""
 
 import asyncio
 import contextlib
@@ -6,6 +6,8 @@ import errno
 import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
+
+from bodega.protocol.errors import CorruptionError
 
 logger = logging.getLogger(__name__)
 
@@ -16,11 +18,15 @@ _RESOURCE_ERRNOS = frozenset({errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.EN
 
 async def run_blocking(function: Callable[..., ResultT], *arguments: Any) -> ResultT:
     """Run `function` in a worker thread. If cancelled, wait for it, so that its files can be closed."""
-    call = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+    return await wait_uninterrupted(asyncio.get_running_loop().run_in_executor(None, function, *arguments))
+
+
+async def wait_uninterrupted(future: asyncio.Future[ResultT]) -> ResultT:
+    """Await `future`. A cancellation of the caller takes effect only once it is done."""
     try:
-        return await asyncio.shield(call)
+        return await asyncio.shield(future)
     except asyncio.CancelledError:
-        await wait_until_done(call)
+        await wait_until_done(future)
         raise
 
 
@@ -50,6 +56,13 @@ async def wait_until_done(future: asyncio.Future[Any]) -> None:
 def is_resource_error(error: BaseException) -> bool:
     """Tell whether the machine ran out of something, which leaves the stored data intact."""
     return isinstance(error, OSError) and error.errno in _RESOURCE_ERRNOS
+
+
+def is_damage_error(error: BaseException) -> bool:
+    """Tell whether stored data can no longer be trusted."""
+    if isinstance(error, TimeoutError | ConnectionError | PermissionError):  # Subclasses of OSError.
+        return False
+    return isinstance(error, CorruptionError | OSError) and not is_resource_error(error)
 
 
 def list_leaf_errors(error: BaseException) -> list[BaseException]:

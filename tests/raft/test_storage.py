@@ -1,0 +1,144 @@
+"""The segmented log and the snapshot swap, on real files."""
+
+import itertools
+import random
+
+import pytest
+
+from bodega.protocol.errors import CorruptionError
+from bodega.raft.core import WriteBatch
+from bodega.raft.messages import Entry, LogBase
+from bodega.raft.settings import RaftSettings
+from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.disk import Disk
+
+SETTINGS = RaftSettings(segment_bytes=6000, entry_cache_bytes=0, max_append_bytes=1000)
+
+
+class CrashError(Exception):
+    pass
+
+
+class CrashingDisk(Disk):
+    """Raises CrashError instead of the sync after `sync_count` others."""
+
+    sync_count = -1
+
+    def sync_file(self, descriptor):
+        self.sync_count -= 1
+        if self.sync_count == -1:
+            raise CrashError
+
+    def sync_directory(self, directory):
+        self.sync_file(-1)
+
+
+def open_log(directory):
+    store = ReplicaDirectory(CrashingDisk(), directory).open_store(SETTINGS)
+    return store, store.load_log()[0]
+
+
+def write_batch(store, batch):
+    location = store.stage_batch(batch)
+    store.write_frame()
+    store.record_frame(location)
+    return location
+
+
+def read_log(store, log):
+    entries = []
+    while (index := log.base.index + len(entries) + 1) <= log.last_index:
+        locations = store.plan_read(index)
+        entries += store.read_entries(locations)[index - locations[0].first_index :]
+    return entries
+
+
+def write_frames(directory, frame_count):
+    store, _ = open_log(directory)
+    locations = [write_batch(store, WriteBatch(1, i + 1, [Entry(1, b"x" * 500)])) for i in range(frame_count)]
+    store.close()
+    return locations
+
+
+def damage_frame(directory, location, offset):
+    path = directory / "log" / f"{location.segment:016d}.segment"
+    data = bytearray(path.read_bytes())
+    data[location.offset + offset] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_log_equals_a_list_under_replacement_compaction_reuse_and_reopening(tmp_path, seed):
+    generator, expected = random.Random(seed), []
+    store, log = open_log(tmp_path)
+    for term in range(1, 250):
+        kept_count = len(expected)
+        if generator.random() < 0.15:
+            kept_count = generator.randint(log.base.index, len(expected))
+        entries = [
+            Entry(term, generator.randbytes(generator.randrange(900))) for _ in range(generator.randrange(4))
+        ]
+        write_batch(store, WriteBatch(term, kept_count + 1, entries))
+        if entries:
+            expected[kept_count:] = entries
+            log.truncate_after(kept_count)
+            log.append_entries(entries)
+        if generator.random() < 0.1:
+            index = generator.randint(log.base.index, log.last_index)
+            if metadata := store.plan_compaction(log, index, term):
+                store.write_metadata(metadata)
+        if generator.random() < 0.05:
+            store.close()
+            store, log = open_log(tmp_path)
+        if term % 10 == 9:
+            assert read_log(store, log) == expected[log.base.index :]
+    store.close()
+    assert log.base.index > 0
+
+
+@pytest.mark.parametrize("offset", [0, 8, 16, 20, 300])
+def test_invalid_last_frame_is_a_torn_write_and_any_other_is_corruption(tmp_path, offset):
+    damage_frame(tmp_path, write_frames(tmp_path, 20)[-1], offset)
+    store, log = open_log(tmp_path)
+    assert log.last_index == 19
+    write_batch(store, WriteBatch(2, 20, [Entry(2, b"new")]))
+    store.close()
+    assert read_log(*open_log(tmp_path))[18:] == [Entry(1, b"x" * 500), Entry(2, b"new")]
+
+    for frame_index in range(19):
+        directory = tmp_path / str(frame_index)
+        damage_frame(directory, write_frames(directory, 20)[frame_index], offset)
+        with pytest.raises(CorruptionError, match=f"frame {frame_index + 1} "):
+            open_log(directory)
+
+
+def test_damage_after_opening_is_found_on_read(tmp_path):
+    locations = write_frames(tmp_path, 5)
+    store, log = open_log(tmp_path)
+    damage_frame(tmp_path, locations[2], 100)
+    with pytest.raises(CorruptionError, match="frame 3 "):
+        read_log(store, log)
+
+
+def test_crash_during_snapshot_installation_leaves_the_old_or_the_new_replica(tmp_path):
+    outcomes = set()
+    for sync_count in itertools.count():
+        path, disk = tmp_path / str(sync_count), CrashingDisk()
+        write_frames(path, 20)
+        directory = ReplicaDirectory(disk, path)
+        store = directory.open_store(SETTINGS)
+        store.load_log()
+        (directory.state_path / "old").touch()
+        directory.incoming_path.mkdir()
+        (directory.incoming_path / "new").touch()
+        disk.sync_count = sync_count
+        try:
+            directory.install_snapshot(store, store.plan_reset(LogBase(50, 2), 2))
+            break
+        except CrashError:
+            _, log = open_log(path)
+            outcomes.add(
+                (log.base.index, log.last_index, *(file.name for file in directory.state_path.iterdir()))
+            )
+            assert not directory.incoming_path.exists()
+    assert outcomes == {(0, 20, "old"), (50, 50, "new")}
