@@ -41,16 +41,16 @@ def run_scenario(
     shape: ClusterShape,
     log_stream: TextIO | None = None,
 ) -> RunResult:
-    """`scenario` starts the servers and clients, and leaves the cluster able to settle."""
+    """`scenario` starts the servers and clients. Its faults are cleared when it returns."""
     report = CheckReport()
 
     async def run_and_check() -> None:
         nonlocal report
-        try:
+        with _record_exception(cluster):
             await scenario(cluster)
+        cluster.clear_faults()
+        with _record_exception(cluster):
             report = await cluster.settle_and_check()
-        except Exception:
-            cluster.scheduler.failures.append(traceback.format_exc() + cluster.describe_replicas())
         await cluster.shut_down()
 
     parent_directory = _MEMORY_DIRECTORY if os.access(_MEMORY_DIRECTORY, os.W_OK) else None
@@ -64,6 +64,14 @@ def run_scenario(
                 scheduler.failures.append(str(error))
     failures = scheduler.failures + report.describe_violations()
     return RunResult(seed, failures, report, dict(cluster.counters), scheduler.now, scheduler.callback_count)
+
+
+@contextlib.contextmanager
+def _record_exception(cluster: SimulatedCluster) -> Iterator[None]:
+    try:
+        yield
+    except Exception:
+        cluster.scheduler.failures.append(traceback.format_exc() + cluster.describe_replicas())
 
 
 class _LogObserver(logging.Handler):

@@ -131,7 +131,9 @@ class ProcessLoop(asyncio.BaseEventLoop):
                 set_outcome, outcome = future.set_result, func(*args)
             except Exception as error:
                 set_outcome, outcome = future.set_exception, error
-            self.call_later(self._draw_thread_delay(), lambda: None if future.done() else set_outcome(outcome))
+            self.call_later(
+                self._draw_thread_delay(), lambda: None if future.done() else set_outcome(outcome)
+            )
 
         self.call_later(self._draw_thread_delay(), call_function)
         return future

@@ -1,0 +1,337 @@
+"""Faults that mature systems have shipped. The runner checks every promise after each scenario."""
+
+import asyncio
+import contextlib
+import shutil
+import traceback
+
+from bodega.protocol.errors import RetryableError, SessionExpiredError
+from bodega.protocol.ledger_messages import GetModelVersion, Rejection
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.simulation.deterministic.cluster import ClusterShape
+from bodega.simulation.deterministic.disk import damage_file
+from bodega.simulation.deterministic.processes import compute_simulated_tags
+from tests.simulation.scripting import (
+    SHARD_GROUP,
+    ScriptedMember,
+    count_log_lines,
+    count_lost_leases,
+    fail_over,
+    get_host,
+    get_replicas,
+    get_verdicts,
+    isolate_node,
+    make_texts,
+    start_client,
+    start_load,
+    start_servers,
+    wait_for_leaders,
+)
+
+SCENARIOS = {}
+TEXTS = make_texts("record", 20)
+
+
+def register_scenario(**shape):
+    def add_scenario(run_faults):
+        async def run_scenario(cluster):
+            await start_servers(cluster)
+            await run_faults(cluster)
+
+        SCENARIOS[run_faults.__name__] = (run_scenario, ClusterShape(**{"shard_count": 1} | shape))
+        return run_faults
+
+    return add_scenario
+
+
+# Leases
+
+
+@register_scenario(shard_count=3)
+async def stall_leader_in_fsync(cluster):
+    start_load(cluster)
+    await asyncio.sleep(3)
+    stall_seconds = 3 * cluster.shape.lease_seconds
+    cluster.find_leader(LEDGER_GROUP).endpoint.loop.thread_stall_end = cluster.scheduler.now + stall_seconds
+    await asyncio.sleep(stall_seconds + 5)
+    assert await count_lost_leases(cluster) == 0
+
+
+@register_scenario()
+async def hide_ledger_leader_from_clients(cluster):
+    start_load(cluster)
+    await asyncio.sleep(3)
+    node = cluster.find_leader(LEDGER_GROUP).peer.name
+    cluster.network.blocked_links |= {(client.name, node) for client in cluster.clients}
+    await asyncio.sleep(3 * cluster.shape.lease_seconds)
+    assert await count_lost_leases(cluster) == 0
+
+
+@register_scenario(lease_seconds=10.0)
+async def elect_more_often_than_the_lease(cluster):
+    await (await ScriptedMember(cluster).open_session()).claim_texts(TEXTS)
+    waiter = start_client(cluster, TEXTS)
+    deadline = cluster.scheduler.now + 60
+    while not waiter.has_settled and cluster.scheduler.now < deadline:
+        await asyncio.sleep(1.5)
+        await wait_for_leaders(cluster)
+        await fail_over(cluster)
+        cluster.counters["forced election"] += 1
+    assert cluster.counters["forced election"] >= 4
+
+
+@register_scenario()
+async def resume_holder_after_takeover(cluster):
+    holder = start_client(
+        cluster, TEXTS, records_per_update=len(TEXTS), batch_size=len(TEXTS), delay_seconds_per_record=0.1
+    )
+    await cluster.wait_until(
+        lambda: any(isinstance(call.request, ClaimTags) for call in cluster.recording.history)
+    )
+    await asyncio.sleep(1)
+    holder.set_paused(True)
+    successor = start_client(cluster, TEXTS)
+    await cluster.wait_until(lambda: successor.has_settled)
+    holder.set_paused(False)
+    await cluster.wait_until(lambda: holder.has_settled)
+    assert not any(verdict.accepted for verdict in get_verdicts(cluster, holder))
+
+
+@register_scenario()
+async def submit_prepared_update_after_takeover(cluster):
+    holder = await ScriptedMember(cluster).open_session()
+    request = await holder.prepare_update(TEXTS)
+    successor = start_client(cluster, TEXTS[:1])
+    await cluster.wait_until(lambda: successor.has_settled)
+    verdict = await holder.router.call_leader(request)
+    await asyncio.sleep(1)
+    assert verdict.rejection == Rejection.SESSION_EXPIRED
+    assert await holder.look_up_texts(TEXTS[1:]) == {TagState.UNCLAIMED}
+
+
+@register_scenario(lease_seconds=2.0)
+async def race_requests_against_expiry(cluster):
+    """Send a renewal, a claim or a submit at each of many times around the end of a lease."""
+
+    async def race_request(kind, number):
+        member = await ScriptedMember(cluster).open_session()
+        expiry_time = cluster.scheduler.now + cluster.shape.lease_seconds
+        request = await member.prepare_update(make_texts(f"{kind} {number}", 2))
+        await asyncio.sleep(expiry_time - 0.1 + 0.015 * number - cluster.scheduler.now)
+        with contextlib.suppress(SessionExpiredError):
+            if kind == "submit":
+                return kind, (await member.router.call_leader(request)).accepted
+            await (member.renew_session() if kind == "renew" else member.claim_texts([f"late {number}"]))
+            return kind, True
+        return kind, False
+
+    kinds = ("renew", "claim", "submit")
+    outcomes = await asyncio.gather(*(race_request(kind, number) for kind in kinds for number in range(30)))
+    assert set(outcomes) == {(kind, has_won) for kind in kinds for has_won in (True, False)}
+    all_texts = [text for kind in kinds for number in range(30) for text in make_texts(f"{kind} {number}", 2)]
+    start_client(cluster, all_texts + make_texts("late", 30), delay_seconds_per_record=0)
+
+
+@register_scenario(progress_timeout_seconds=5.0)
+async def renew_without_training(cluster):
+    idler = start_client(cluster, TEXTS, delay_seconds_per_record=1e6)
+    await asyncio.sleep(2)
+    successor = start_client(cluster, TEXTS)
+    await cluster.wait_until(lambda: successor.has_settled, timeout_seconds=30)
+    idler.kill()
+
+
+# Replies and reads
+
+
+@register_scenario(lease_seconds=10.0)
+async def drop_reply_and_change_leader(cluster):
+    member = await ScriptedMember(cluster).open_session()
+
+    async def repeat_after_lost_reply(call, group):
+        cluster.network.filter_frame = lambda source, destination, frame: destination != member.name
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(call(), 0.4)
+        cluster.clear_faults()
+        await fail_over(cluster, group)
+        return await call()
+
+    await member.look_up_texts(TEXTS)  # Finds the leader while replies still arrive.
+    result = await repeat_after_lost_reply(lambda: member.claim_texts(TEXTS), SHARD_GROUP)
+    assert (set(result.states), result.receipt.granted_count) == ({TagState.WON}, len(TEXTS))
+    request = await member.prepare_update(TEXTS)
+    await member.renew_session()
+    verdict = await repeat_after_lost_reply(lambda: member.router.call_leader(request), LEDGER_GROUP)
+    await asyncio.sleep(cluster.shape.lease_seconds + 1)
+    assert await member.router.call_leader(request) == verdict
+    assert verdict.accepted
+
+
+@register_scenario(lease_seconds=30.0)
+async def read_from_deposed_leader(cluster):
+    member = await ScriptedMember(cluster).open_session()
+    deposed = cluster.find_leader(SHARD_GROUP)
+    await member.look_up_texts(TEXTS)
+    isolate_node(cluster, deposed.peer.name)
+    deposed.set_paused(True)
+    await member.train_texts(TEXTS)
+    deposed.set_paused(False)
+    with contextlib.suppress(RetryableError):
+        await member.router.call_process(deposed.name, LookUpTags(0, compute_simulated_tags(TEXTS).tobytes()))
+
+
+@register_scenario(node_count=5)
+async def compact_ledger_while_shard_is_down(cluster):
+    member = await ScriptedMember(cluster).open_session()
+    request = await member.prepare_update(TEXTS)
+    for server in get_replicas(cluster, SHARD_GROUP)[:2]:
+        server.kill(loses_power=True)
+    assert (await member.router.call_leader(request)).accepted
+    accepted_index = get_host(cluster.find_leader(LEDGER_GROUP)).get_status()[LEDGER_GROUP].commit_index
+    async with (await ScriptedMember(cluster).open_session()).keep_renewing():
+        await asyncio.sleep(60)
+    assert (
+        get_host(cluster.find_leader(LEDGER_GROUP))._get_replica(LEDGER_GROUP).core.log.base.index
+        > accepted_index
+    )
+    cluster.clear_faults()
+    late_client = start_client(cluster, TEXTS)
+    await cluster.wait_until(lambda: late_client.has_settled)
+    assert get_verdicts(cluster, late_client) == []
+
+
+# Crashes and disks
+
+
+@register_scenario()
+async def kill_inside_apply_flush_merge_and_snapshot(cluster):
+    start_load(cluster, seconds=60)
+    server = get_replicas(cluster, SHARD_GROUP)[1]
+
+    async def crash_when(is_target):
+        def observe_operation(path):
+            if is_target(path, {frame.f_code.co_name for frame, _ in traceback.walk_stack(None)}):
+                server.kill(loses_power=True)
+
+        server.disk.observe_operation = observe_operation
+        server.start()
+        await cluster.wait_until(lambda: server.endpoint is None)
+
+    await crash_when(
+        lambda path, functions: "/state/done/" in path and "advance" not in functions
+    )  # A flush.
+    await crash_when(lambda path, functions: "/state/done/" in path and "advance" in functions)  # A merge.
+    await asyncio.sleep(15)  # The leader compacts its log, so the restart needs a snapshot.
+    await crash_when(lambda path, functions: f"{SHARD_GROUP}/incoming/" in path)
+    server.start()
+    await cluster.wait_until(
+        lambda: server.server and get_host(server).get_status()[SHARD_GROUP].role == "follower"
+    )
+    await cluster.wait_until(lambda: get_host(server).get_state_machine(SHARD_GROUP))
+    done_index = get_host(server).get_state_machine(SHARD_GROUP)._storage.done
+    done_index.add_tags = lambda tags, value: server.kill(loses_power=True)
+    await cluster.wait_until(lambda: server.endpoint is None)
+
+
+@register_scenario()
+async def damage_preferred_leader(cluster):
+    """Raft hands leadership back to the preferred leader, so each damaged replica is favoured."""
+    start_load(cluster, seconds=60)
+    for group, pattern in (
+        (SHARD_GROUP, "state/done/*"),
+        (SHARD_GROUP, "log/*"),
+        (LEDGER_GROUP, "state/*.sqlite"),
+    ):
+        server = cluster.servers[cluster.router.topology.replicas[group][0]]
+        await asyncio.sleep(10)
+        await cluster.wait_until(lambda: cluster.find_leader(group) is server)  # noqa: B023
+        server.kill()
+        for path in sorted((server.data_directory / "groups" / group).glob(pattern)):
+            damage_file(path, cluster.random)
+        server.start()
+    await asyncio.sleep(10)
+    assert count_log_lines(cluster, "repaired from its peers") >= 2
+
+
+async def restart_with_lost_writes(cluster, replace_data):
+    """Two replicas commit a claim. One of them then forgets it while the other is down."""
+    holder, forgetful, lagging = get_replicas(cluster, SHARD_GROUP)
+    backup_directory = forgetful.directory.with_name("backup")
+    shutil.copytree(forgetful.data_directory, backup_directory)
+    isolate_node(cluster, lagging.peer.name)
+    member = await ScriptedMember(cluster).open_session()
+    await member.train_texts(TEXTS)
+    holder.kill()
+    forgetful.kill()
+    shutil.rmtree(forgetful.data_directory)
+    replace_data(backup_directory, forgetful.data_directory)
+    cluster.network.blocked_links.clear()
+    forgetful.start()
+    outage_start = cluster.scheduler.now
+    start_client(cluster, TEXTS)
+    await asyncio.sleep(15)
+    cluster.outages.append((outage_start, cluster.scheduler.now))
+    assert cluster.find_leader(SHARD_GROUP) is None
+
+
+@register_scenario(lease_seconds=10.0)
+async def restart_old_disk_while_peer_is_down(cluster):
+    await restart_with_lost_writes(cluster, shutil.copytree)
+
+
+@register_scenario(lease_seconds=10.0)
+async def restart_empty_disk_while_peer_is_down(cluster):
+    await restart_with_lost_writes(cluster, lambda backup_directory, data_directory: None)
+
+
+@register_scenario(shard_count=2)
+async def cut_power_to_everything(cluster):
+    start_load(cluster)
+    for _ in range(4):
+        await asyncio.sleep(4)
+        for server in cluster.servers.values():
+            server.kill(loses_power=True)
+        cluster.clear_faults()
+
+
+# Stores and aggregators
+
+
+@register_scenario(aggregator_count=2)
+async def race_and_kill_aggregators(cluster):
+    start_load(cluster, seconds=30)
+
+    async def interrupt_publication(inject_fault):
+        """Stop whichever aggregator has written a version, before the ledger hears of it."""
+        victims = []
+
+        def intercept_publication(source, destination, frame):
+            if b"PublishModelVersion" in frame and not victims:
+                victims.extend(cluster.get_node_servers(source))
+                return False
+            return True
+
+        cluster.network.filter_frame = intercept_publication
+        await cluster.wait_until(lambda: victims)
+        inject_fault(victims[0])
+        stalled_model = await cluster.router.call_leader(GetModelVersion())
+        await asyncio.sleep(5)
+        assert (await cluster.router.call_leader(GetModelVersion())).version > stalled_model.version
+        cluster.clear_faults()
+
+    for _ in range(2):
+        await interrupt_publication(lambda aggregator: aggregator.set_paused(True))
+        await interrupt_publication(lambda aggregator: aggregator.kill())
+
+
+@register_scenario()
+async def wipe_each_store_before_aggregation(cluster):
+    cluster.get_node_servers("aggregator-1")[0].kill()
+    start_load(cluster)
+    for node in cluster.nodes:
+        await asyncio.sleep(5)
+        store = cluster.servers[f"{node}-store"]
+        store.kill()
+        shutil.rmtree(store.data_directory)
+        store.start()

@@ -1,0 +1,123 @@
+"""Each test plants one bug in the production code. The history checker must name the broken promise."""
+
+import asyncio
+import os
+
+import msgspec
+import pytest
+
+from bodega.aggregation.folding import UpdateAccumulator
+from bodega.client.claimer import OffsetFilter
+from bodega.index.tag_index import TagIndex
+from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.leader import LedgerLeader
+from bodega.ledger.state import LedgerState, Session
+from bodega.raft.leadership import TermLeadership
+from bodega.raft.recovery import Recovery
+from bodega.shard.leader import ShardLeader
+from bodega.shard.state import ShardState
+from bodega.simulation.deterministic.disk import FaultyDisk
+from bodega.simulation.deterministic.runner import run_scenario
+from tests.simulation.scenarios import SCENARIOS
+
+
+def wrap_method(monkeypatch, owner, name, wrapper):
+    original = getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda self, *arguments: wrapper(original, self, *arguments))
+
+
+def acknowledge_before_fsync(monkeypatch):
+    def sync_all_but_logs(original, disk, descriptor):
+        if "/log/" not in os.readlink(f"/proc/self/fd/{descriptor}"):
+            original(disk, descriptor)
+
+    wrap_method(monkeypatch, FaultyDisk, "sync_file", sync_all_but_logs)
+
+
+def skip_the_fence(monkeypatch):
+    def accept_from_anyone(original, state, command):
+        state.live.sessions.setdefault(command.session_id, Session(command.member_number, "", 2**60, 0))
+        return original(state, command)
+
+    def ignore_late_acceptance(original, state, event, effects):
+        if event.session_id in state.sessions:
+            original(state, event, effects)
+
+    wrap_method(monkeypatch, LedgerState, "_accept_update", accept_from_anyone)
+    wrap_method(monkeypatch, ShardState, "_accept_update", ignore_late_acceptance)
+
+
+def read_without_confirming_leadership(monkeypatch):
+    monkeypatch.setattr(TermLeadership, "confirm_leadership", lambda self: asyncio.sleep(0))
+
+
+def vote_with_an_old_disk(monkeypatch):
+    monkeypatch.setattr(
+        Recovery, "get_missing_peers", lambda self, desired_voters: None if self.answers else []
+    )
+
+
+def forget_flushed_tags(monkeypatch):
+    monkeypatch.setattr(
+        TagIndex, "lookup_values", lambda self, tags: asyncio.sleep(0, self.lookup_recent(tags))
+    )
+
+
+def forget_claims_on_election(monkeypatch):
+    monkeypatch.setattr(ShardLeader, "_restore_claims", lambda self: asyncio.sleep(0))
+
+
+def cut_leases_short(monkeypatch):
+    def double_time(original, state, tick):
+        return original(state, msgspec.structs.replace(tick, elapsed_ms=2 * tick.elapsed_ms))
+
+    wrap_method(monkeypatch, LedgerState, "_apply_tick", double_time)
+
+
+def restart_leases_on_election(monkeypatch):
+    def rewind_time(original, leader, elapsed_ms):
+        is_first_tick = not vars(leader).get("has_ticked")
+        leader.has_ticked = True
+        return original(leader, -leader._live.time_ms if is_first_tick else elapsed_ms)
+
+    wrap_method(monkeypatch, LedgerLeader, "_commit_tick", rewind_time)
+
+
+def forget_verdicts(monkeypatch):
+    monkeypatch.setattr(LedgerDatabase, "find_update", lambda self, session_id, update_id: None)
+
+
+def aggregate_twice(monkeypatch):
+    def add_twice(original, accumulator, updates, weights):
+        original(accumulator, [*updates, updates[0]], [*weights, weights[0]])
+
+    wrap_method(monkeypatch, UpdateAccumulator, "add_updates", add_twice)
+
+
+def drop_won_records(monkeypatch):
+    wrap_method(
+        monkeypatch, OffsetFilter, "select_new_offsets", lambda original, *arguments: original(*arguments)[1:]
+    )
+
+
+PLANTED_BUGS = [
+    (acknowledge_before_fsync, "cut_power_to_everything", "P1"),
+    (skip_the_fence, "submit_prepared_update_after_takeover", "P2"),
+    (read_without_confirming_leadership, "read_from_deposed_leader", "P5"),
+    (vote_with_an_old_disk, "restart_old_disk_while_peer_is_down", "P1"),
+    (forget_flushed_tags, "stall_leader_in_fsync", "P2"),
+    (forget_claims_on_election, "cut_power_to_everything", "P6"),
+    (cut_leases_short, "race_requests_against_expiry", "P5"),
+    (restart_leases_on_election, "elect_more_often_than_the_lease", "P4"),
+    (forget_verdicts, "drop_reply_and_change_leader", "P1"),
+    (aggregate_twice, "resume_holder_after_takeover", "P1"),
+    (drop_won_records, "stall_leader_in_fsync", "P3"),
+]
+
+
+@pytest.mark.parametrize(("plant_bug", "scenario_name", "promise"), PLANTED_BUGS)
+def test_checker_catches_planted_bug(monkeypatch, plant_bug, scenario_name, promise):
+    plant_bug(monkeypatch)
+    scenario, shape = SCENARIOS[scenario_name]
+    result = run_scenario(scenario, 0, shape)
+    assert result.report.promises[promise].violation_count, result.failures
