@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pytest
 
-from bodega.client.sources.range_reads import read_ranges
+from bodega.client.sources.range_reads import read_equal_ranges, read_ranges
 
 
 @pytest.mark.parametrize("range_count", [0, 1, 2, 10, 500])
@@ -21,3 +21,6 @@ def test_ranges_match_separate_reads(tmp_path, range_count, is_sorted):
         descriptors = np.where(np.arange(range_count) % 100 < 50, first.fileno(), second.fileno())
         expected = list(map(os.pread, descriptors, lengths, offsets))
         assert read_ranges(descriptors, offsets, lengths) == expected
+        expected = [os.pread(first.fileno(), 32, offset) for offset in offsets]
+        assert read_equal_ranges(first.fileno(), offsets, 32) == b"".join(expected)
+        assert read_equal_ranges(first.fileno(), np.append(200_090, offsets), 32) == b""

@@ -13,7 +13,7 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
-from bodega.client.sources.range_reads import read_ranges
+from bodega.client.sources.range_reads import read_equal_ranges
 from bodega.client.sources.records import ENTRY_TYPE, EntryArray, SourcePosition
 from bodega.client.tag_cache.chunking import Chunk
 from bodega.client.tag_cache.frame_log import FrameBody, FrameLog
@@ -97,8 +97,7 @@ class RecordIndex:
         if (resident_entries := self._resident_entries) is not None:
             return resident_entries.take(record_indexes), spool_offsets[windows]
         offsets = entry_offsets[windows] + (record_indexes - first_indexes[windows]) * ENTRY_TYPE.itemsize
-        descriptors = np.full_like(offsets, self._log.get_descriptor())
-        data = b"".join(read_ranges(descriptors, offsets, np.full_like(offsets, ENTRY_TYPE.itemsize)))
+        data = read_equal_ranges(self._log.get_descriptor(), offsets, ENTRY_TYPE.itemsize)
         if len(data) != len(offsets) * ENTRY_TYPE.itemsize:
             raise CorruptionError(f"{self._log.path} was truncated while in use; restart to rebuild it")
         return np.frombuffer(data, ENTRY_TYPE), spool_offsets[windows]
