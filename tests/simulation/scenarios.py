@@ -169,6 +169,14 @@ async def drop_reply_and_change_leader(cluster):
 
 
 @register_scenario(lease_seconds=30.0)
+async def claim_across_failover(cluster):
+    holder, rival = [await ScriptedMember(cluster).open_session() for _ in range(2)]
+    await holder.claim_texts(TEXTS)
+    await fail_over(cluster, SHARD_GROUP)
+    assert set((await rival.claim_texts(TEXTS)).states) == {TagState.CONTESTED}
+
+
+@register_scenario(lease_seconds=30.0)
 async def read_from_deposed_leader(cluster):
     member = await ScriptedMember(cluster).open_session()
     deposed = cluster.find_leader(SHARD_GROUP)
@@ -176,7 +184,10 @@ async def read_from_deposed_leader(cluster):
     isolate_node(cluster, deposed.peer.name)
     deposed.set_paused(True)
     await member.train_texts(TEXTS)
+    while await member.look_up_texts(TEXTS) != {TagState.DONE}:
+        await asyncio.sleep(0.1)
     deposed.set_paused(False)
+    await asyncio.sleep(0.01)
     with contextlib.suppress(RetryableError):
         await member.router.call_process(deposed.name, LookUpTags(0, compute_simulated_tags(TEXTS).tobytes()))
 
@@ -218,11 +229,10 @@ async def kill_inside_apply_flush_merge_and_snapshot(cluster):
         server.start()
         await cluster.wait_until(lambda: server.endpoint is None)
 
-    await crash_when(
-        lambda path, functions: "/state/done/" in path and "advance" not in functions
-    )  # A flush.
-    await crash_when(lambda path, functions: "/state/done/" in path and "advance" in functions)  # A merge.
-    await asyncio.sleep(15)  # The leader compacts its log, so the restart needs a snapshot.
+    await crash_when(lambda path, functions: "/done-" in path and "advance" not in functions)  # A flush.
+    await crash_when(lambda path, functions: "/done-" in path and "advance" in functions)  # A merge.
+    await asyncio.sleep(15)
+    shutil.rmtree(server.data_directory)  # The leader has compacted its log, so this needs a snapshot.
     await crash_when(lambda path, functions: f"{SHARD_GROUP}/incoming/" in path)
     server.start()
     await cluster.wait_until(
@@ -238,20 +248,28 @@ async def kill_inside_apply_flush_merge_and_snapshot(cluster):
 async def damage_preferred_leader(cluster):
     """Raft hands leadership back to the preferred leader, so each damaged replica is favoured."""
     start_load(cluster, seconds=60)
-    for group, pattern in (
-        (SHARD_GROUP, "state/done/*"),
-        (SHARD_GROUP, "log/*"),
-        (LEDGER_GROUP, "state/*.sqlite"),
-    ):
+
+    async def damage_files(group, pattern):
         server = cluster.servers[cluster.router.topology.replicas[group][0]]
+
+        def list_files():
+            return sorted((server.data_directory / "groups" / group).glob(pattern))
+
         await asyncio.sleep(10)
-        await cluster.wait_until(lambda: cluster.find_leader(group) is server)  # noqa: B023
+        await cluster.wait_until(lambda: cluster.find_leader(group) is server)
+        await cluster.wait_until(list_files)
         server.kill()
-        for path in sorted((server.data_directory / "groups" / group).glob(pattern)):
-            damage_file(path, cluster.random)
+        for path in list_files() * 8:  # A single flip may hit unused space.
+            if path.stat().st_size:
+                damage_file(path, cluster.random)
+        repair_count = count_log_lines(cluster, "repaired from its peers")
         server.start()
-    await asyncio.sleep(10)
-    assert count_log_lines(cluster, "repaired from its peers") >= 2
+        await cluster.wait_until(lambda: count_log_lines(cluster, "repaired from its peers") > repair_count)
+
+    await damage_files(SHARD_GROUP, "state/**/done-*")
+    await damage_files(SHARD_GROUP, "log/0*")
+    await damage_files(SHARD_GROUP, "log/metadata")
+    await damage_files(LEDGER_GROUP, "state/*")
 
 
 async def restart_with_lost_writes(cluster, replace_data):
@@ -293,6 +311,17 @@ async def cut_power_to_everything(cluster):
         for server in cluster.servers.values():
             server.kill(loses_power=True)
         cluster.clear_faults()
+
+
+@register_scenario(lease_seconds=300.0)
+async def cut_power_after_each_reply(cluster):
+    holder, rival = [await ScriptedMember(cluster).open_session() for _ in range(2)]
+    for text in TEXTS:
+        await holder.claim_texts([text])
+        for server in cluster.servers.values():
+            server.kill(loses_power=True)
+        cluster.clear_faults()
+        assert set((await rival.claim_texts([text])).states) == {TagState.CONTESTED}
 
 
 # Stores and aggregators

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 
 import msgspec
 import pytest
@@ -27,11 +28,14 @@ def wrap_method(monkeypatch, owner, name, wrapper):
 
 
 def acknowledge_before_fsync(monkeypatch):
-    def sync_all_but_logs(original, disk, descriptor):
-        if "/log/" not in os.readlink(f"/proc/self/fd/{descriptor}"):
-            original(disk, descriptor)
+    def sync_all_but_last_log_write(original, disk, descriptor):
+        inode = os.fstat(descriptor).st_ino
+        last_writes = disk._unsynced_writes.get(inode, [])[-1:]
+        original(disk, descriptor)
+        if re.search(r"/log/\d", os.readlink(f"/proc/self/fd/{descriptor}")):
+            disk._unsynced_writes[inode] = last_writes
 
-    wrap_method(monkeypatch, FaultyDisk, "sync_file", sync_all_but_logs)
+    wrap_method(monkeypatch, FaultyDisk, "sync_file", sync_all_but_last_log_write)
 
 
 def skip_the_fence(monkeypatch):
@@ -101,12 +105,12 @@ def drop_won_records(monkeypatch):
 
 
 PLANTED_BUGS = [
-    (acknowledge_before_fsync, "cut_power_to_everything", "P1"),
+    (acknowledge_before_fsync, "cut_power_after_each_reply", "P6"),
     (skip_the_fence, "submit_prepared_update_after_takeover", "P2"),
     (read_without_confirming_leadership, "read_from_deposed_leader", "P5"),
     (vote_with_an_old_disk, "restart_old_disk_while_peer_is_down", "P1"),
     (forget_flushed_tags, "stall_leader_in_fsync", "P2"),
-    (forget_claims_on_election, "cut_power_to_everything", "P6"),
+    (forget_claims_on_election, "claim_across_failover", "P6"),
     (cut_leases_short, "race_requests_against_expiry", "P5"),
     (restart_leases_on_election, "elect_more_often_than_the_lease", "P4"),
     (forget_verdicts, "drop_reply_and_change_leader", "P1"),

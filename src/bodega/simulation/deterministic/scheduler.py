@@ -51,6 +51,21 @@ class Scheduler:
             asyncio._set_running_loop(None)
 
 
+class _Future(asyncio.Future[Any]):
+    """asyncio keeps futures in sets, whose order would otherwise depend on memory addresses."""
+
+    def __init__(self, *args: Any, loop: "ProcessLoop", **options: Any) -> None:
+        self._sequence_number = next(loop.future_numbers)
+        super().__init__(*args, loop=loop, **options)
+
+    def __hash__(self) -> int:
+        return self._sequence_number
+
+
+class _Task(_Future, asyncio.Task[Any]):
+    pass
+
+
 class ProcessLoop(asyncio.BaseEventLoop):
     """A loop with its own skewed clock. Its worker threads are delayed calls, each one atomic."""
 
@@ -63,6 +78,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self.thread_stall_end = 0.0  # No worker thread finishes before this scheduler time.
         self.is_dead = False  # It only releases its resources, so its errors do not count.
         self.tasks: dict[asyncio.Task[Any], None] = {}
+        self.future_numbers = itertools.count()
         self._scheduler = scheduler
         self._clock_offset = clock_offset
         self._clock_rate = clock_rate
@@ -113,8 +129,11 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self._scheduler.schedule_handle((when - self._clock_offset) / self._clock_rate + 1e-7, self, handle)
         return handle
 
+    def create_future(self) -> asyncio.Future[Any]:
+        return _Future(loop=self)
+
     def create_task(self, coro: Coroutine[Any, Any, Any], **options: Any) -> asyncio.Task[Any]:  # type: ignore[override]
-        task = asyncio.Task(coro, loop=self, **options)
+        task = _Task(coro, loop=self, **options)
         self.tasks[task] = None
         task.add_done_callback(self.tasks.pop)
         return task
