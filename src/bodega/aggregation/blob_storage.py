@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import os
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -26,6 +27,7 @@ from bodega.runtime.disk import Disk
 logger = logging.getLogger(__name__)
 
 _COMPACTION_LIVE_FRACTION = 0.25
+_LOAD_RETRY_SECONDS = 1.0
 
 
 class BlobStorage:
@@ -44,7 +46,15 @@ class BlobStorage:
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
     async def load_files(self) -> None:
-        for path, blobs in (await asyncio.to_thread(self._scan_directory)).items():
+        """Wait out a full or failing disk."""
+        files = None
+        while files is None:
+            try:
+                files = await asyncio.to_thread(self._scan_directory)
+            except OSError as error:
+                logger.error("cannot load %s; retrying: %s", self._directory, error)
+                await asyncio.sleep(_LOAD_RETRY_SECONDS)
+        for path, blobs in files.items():
             self.index.add_file(path)
             for blob in blobs:
                 self.index.add_blob(blob)
@@ -259,7 +269,11 @@ class BlobStorage:
                 # A killed process leaves unsynced records in the page cache. A retry must not get a
                 # receipt for them before they are durable.
                 with path.open("r+b", buffering=0) as file:
-                    self._disk.sync_file(file.fileno())
+                    try:
+                        self._disk.sync_file(file.fileno())
+                    except OSError:  # The next scan must read the disk, not pages that failed to reach it.
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                        raise
                 files[path] = blob_format.scan_records(path, self._count_damaged_record)
         self._disk.sync_directory(self._directory)
         self._disk.sync_directory(self._directory.parent)
