@@ -35,7 +35,8 @@ def read_equal_ranges(descriptor: int, offsets: npt.NDArray[Any], length: int) -
     data, starts = _read_spans(descriptors, offsets, lengths, is_first)
     if len(data) != starts[-1] + length:
         return b""
-    return np.ndarray(len(data) - length + 1, f"V{length}", data, strides=(1,))[starts].tobytes()
+    ranges: npt.NDArray[np.void] = np.ndarray(len(data) - length + 1, f"V{length}", data, strides=(1,))
+    return bytes(ranges[starts].data)
 
 
 def _find_span_starts(
