@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import types
 from pathlib import Path
 
 import psutil
@@ -47,6 +48,13 @@ def measure_client(directory, arguments):
     start_time = float(os.environ["START_TIME"])
     import bodega
 
+    bodega.Client  # noqa: B018 - imports the client.
+    import_cpu_seconds = time.process_time()
+
+    if arguments.skip_reads:
+        from bodega.client.tag_cache.cached_corpus import CachedCorpus
+
+        CachedCorpus.read_records = lambda _, indexes: types.SimpleNamespace(texts=["x"] * len(indexes))
     milestones = {}
     settings = bodega.ClientSettings(**json.loads(arguments.settings))
     source = [directory / "records.jsonl"]
@@ -73,6 +81,7 @@ def measure_client(directory, arguments):
         "seconds": seconds,
         "records_per_second": arguments.records / seconds,
         "records_per_cpu_second": arguments.records / (usage.ru_utime + usage.ru_stime),
+        "import_cpu_seconds": import_cpu_seconds,
         "peak_resident_mib": int(peak_kib.split()[1]) / 1024,
         "renewal_process_mib": renewal_bytes / 2**20,
         "records_per_update": arguments.records / statistics.accepted_update_count,
@@ -125,6 +134,7 @@ def main():
     parser.add_argument("--batch-size", type=int, default=32)
     parser.add_argument("--blocking-submit", action="store_true", help="do not overlap submissions")
     parser.add_argument("--settings", default="{}", help="ClientSettings as JSON")
+    parser.add_argument("--skip-reads", action="store_true", help="measure without reading the texts")
     parser.add_argument("--cold", action="store_true")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=3)

@@ -60,6 +60,27 @@ async def test_unique_records_precede_shared_ones(harness, unique_first):
     await harness.check_model(texts)
 
 
+@simulate()
+async def test_records_that_a_later_member_shares_are_deferred(harness):
+    texts = create_texts(300)
+    async with harness.create_client(texts) as client:
+        await harness.wait_until(lambda: client.get_statistics().unique_record_count == 300)
+        async with harness.create_client(texts[::2]) as other:
+            await harness.wait_until(lambda: other.get_statistics().registered_record_count == 150)
+        updates = await harness.train_all(client, max_records=10, step_seconds=0.1)
+    assert set(texts[1::2]) <= {text for update in updates[:17] for text in update}
+    await harness.check_model(texts)
+
+
+@simulate()
+async def test_refused_registration_does_not_stop_claims(harness):
+    async with harness.create_client(create_texts(300)) as client:
+        await harness.wait_until(lambda: client.get_statistics().unique_record_count == 300)
+        harness.cluster.network.filter_frame = lambda source, destination, frame: b"RegisterTags" not in frame
+        await asyncio.wait_for(harness.train_all(client, max_records=10), 5.0)
+    assert client.get_statistics().trained_record_count == 300
+
+
 @pytest.mark.parametrize("max_records", [20, 4096])
 @simulate()
 async def test_slow_trainer_claims_little_beyond_its_next_update(harness, max_records):

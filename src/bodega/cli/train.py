@@ -8,7 +8,8 @@ import os
 import pkgutil
 import signal
 import sys
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import Future
 from typing import Any, TypeAlias, cast
 
 import click
@@ -19,8 +20,8 @@ from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
 from bodega.client.fake_training import run_fake_training
-from bodega.client.task import DEFAULT_BATCH_SIZE
-from bodega.client.task_state import Delta, Tensors
+from bodega.client.task import DEFAULT_BATCH_SIZE, Task
+from bodega.client.task_state import Delta, SubmitResult, Tensors
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 
@@ -29,6 +30,7 @@ logger = logging.getLogger(__name__)
 Trainer: TypeAlias = Callable[[Tensors, Iterator[Batch]], Delta]
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+_STOP_OUTAGE_SECONDS = 5
 
 
 @click.command(name="train")
@@ -106,16 +108,42 @@ def _load_trainer(name: str) -> Trainer:
 async def _run_trainer(
     client: AsyncClient, trainer: Trainer, records_per_update: int, batch_size: int
 ) -> None:
-    async for async_task in client.iter_tasks(records_per_update):
-        task = async_task.create_blocking_task()
-        weights = await async_task.load_model()
-        delta = await asyncio.to_thread(trainer, weights, task.iter_batches(batch_size))
+    def train_task(task: Task) -> Future[SubmitResult]:
+        delta = trainer(task.load_model(), task.iter_batches(batch_size))
         if not task.record_count and task.is_lease_valid and not client.is_stopping:
             raise InputError("the trainer returned without finishing a batch; it must loop over its batches")
-        await async_task.submit(delta)
+        return task.submit_in_background(delta)
+
+    async def wait_for_verdict(submission: Future[SubmitResult]) -> None:
+        await asyncio.wrap_future(submission)
+
+    try:
+        async with asyncio.TaskGroup() as submissions:
+            async for task in client.iter_tasks(records_per_update):
+                submission = await asyncio.to_thread(train_task, task.create_blocking_task())
+                submissions.create_task(wait_for_verdict(submission))
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from None
 
 
-async def _run_client(client: AsyncClient, train: Callable[[], Awaitable[None]]) -> dict[str, Any]:
+async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) -> None:
+    """After a stop signal, do not wait for a service that is unreachable."""
+    outage_seconds = 0
+    try:
+        while not (await asyncio.wait([training], timeout=1.0))[0]:
+            outage_seconds = (
+                outage_seconds + 1 if client.is_stopping and client.get_statistics().outage else 0
+            )
+            if outage_seconds >= _STOP_OUTAGE_SECONDS:
+                logger.warning("the service is still unreachable; exiting without waiting for it")
+                return
+        training.result()
+    finally:
+        training.cancel()
+        await asyncio.gather(training, return_exceptions=True)
+
+
+async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, Any, None]]) -> dict[str, Any]:
     loop = asyncio.get_running_loop()
 
     def stop_training() -> None:
@@ -130,7 +158,7 @@ async def _run_client(client: AsyncClient, train: Callable[[], Awaitable[None]])
     progress = asyncio.create_task(TrainingProgress(client.get_statistics).run())
     try:
         async with client:
-            await train()
+            await _wait_for_training(client, asyncio.create_task(train()))
             statistics = client.get_statistics()
             distinct_count = await client.count_distinct_records() if statistics.is_complete else None
     finally:

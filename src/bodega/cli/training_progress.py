@@ -36,12 +36,18 @@ class TrainingProgress:
         self._get_statistics = get_statistics
         self._console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
         self._samples: collections.deque[tuple[float, int]] = collections.deque(maxlen=_RATE_SAMPLE_COUNT)
-        logger = logging.getLogger("bodega")
-        logger.addHandler(_ConsoleHandler(self._console))
-        logger.setLevel(logging.INFO)
 
     async def run(self) -> None:
-        """Show progress until cancelled."""
+        """Show progress and Bodega's log until cancelled."""
+        logger, handler = logging.getLogger("bodega"), _ConsoleHandler(self._console)
+        logger.addHandler(handler)
+        logger.setLevel(logging.INFO)
+        try:
+            await self._show_progress()
+        finally:
+            logger.removeHandler(handler)
+
+    async def _show_progress(self) -> None:
         if self._console.is_terminal:
             with Live(
                 console=self._console, auto_refresh=False, transient=True, redirect_stdout=False

@@ -72,6 +72,7 @@ class AsyncClient:
 
         self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine
         self._resources = contextlib.AsyncExitStack()
+        self._resources_lock = asyncio.Lock()
         self._engine: Engine | None = None
         self._is_opened = False
         self.is_stopping = False
@@ -125,9 +126,10 @@ class AsyncClient:
             return
         self._is_opened = True
         try:
-            self._engine = engine = await self._create_engine(self._resources)
-            self._resources.push_async_callback(engine.close)
-            engine.start()
+            async with self._resources_lock:
+                self._engine = engine = await self._create_engine(self._resources)
+                self._resources.push_async_callback(engine.close)
+                engine.start()
             if self.is_stopping:
                 engine.request_stop()
             await engine.wait_until_connected()
@@ -138,7 +140,8 @@ class AsyncClient:
     async def close(self) -> None:
         """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
         self._is_opened = True
-        await self._resources.aclose()
+        async with self._resources_lock:
+            await self._resources.aclose()
 
     async def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> AsyncIterator[AsyncTask]:
         """Yield a task whenever there is work, until every record of this member is done.

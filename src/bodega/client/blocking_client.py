@@ -5,6 +5,8 @@ import threading
 from collections.abc import Iterator
 from typing import Self
 
+import uvloop
+
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.opening import PathArgument
 from bodega.client.settings import ClientSettings
@@ -42,7 +44,7 @@ class Client:
             settings=settings,
         )
         self.credentials = self._client.credentials
-        self._loop = asyncio.new_event_loop()
+        self._loop = uvloop.new_event_loop()
         self._closing = asyncio.Event()
         self._thread = threading.Thread(target=self._run_loop, name="bodega-client", daemon=True)
         self._thread.start()

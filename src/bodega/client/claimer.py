@@ -13,8 +13,8 @@ from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.shard_calls import ShardCall, ShardCalls
 from bodega.client.watcher import ClaimWatcher
-from bodega.protocol.errors import SessionExpiredError
-from bodega.protocol.shard_messages import TagState, WaitUntilSaved
+from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
+from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, WaitUntilSaved
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
@@ -67,6 +67,7 @@ class Claimer:
         self._needs_probes = False
         self._stalled = ChangeSignal()
 
+        self._next_refresh_time = -math.inf
         self._win_ratio = 1.0
         self._recent_record_count = 0.0  # Consumed by the trainer, decaying over lookahead_seconds.
         self._last_take_count = 0
@@ -171,6 +172,11 @@ class Claimer:
             self._order_index, self._visit_record_count = order_index + 1, 0
 
     async def _claim_entries(self, stage: Stage, call: ShardCall) -> None:
+        if stage == Stage.UNIQUE and self._should_refresh_sharing():
+            await self._defer_shared_entries(call)
+            if not len(call.entries):
+                self.calls.remove_call(call)
+                return
         # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
         with contextlib.suppress(SessionExpiredError):
             outcome = await self.session.claim(call.shard, call.entries["tag"])
@@ -193,6 +199,29 @@ class Claimer:
             else:
                 self._win_ratio = (self._win_ratio + len(won) / len(entries)) / 2
             backlog.changed.notify_waiters()
+
+    def _should_refresh_sharing(self) -> bool:
+        """The first claim is never delayed, and a fast trainer is done before it is likely to leave."""
+        settings = self._settings
+        records_per_second = self._recent_record_count / settings.lookahead_seconds
+        return (
+            settings.unique_first
+            and self.held_record_count > 0
+            and asyncio.get_running_loop().time() >= self._next_refresh_time
+            and records_per_second < settings.max_refresh_records_per_second
+        )
+
+    async def _defer_shared_entries(self, call: ShardCall) -> None:
+        entries = call.entries
+        request = RegisterTags(call.shard, entries["tag"].tobytes())
+        try:
+            result = await self._router.call_leader(request, self._settings.refresh_timeout_seconds)
+        except OutcomeUnknownError:  # Registration has the lowest priority, as during a join storm.
+            self._next_refresh_time = asyncio.get_running_loop().time() + self._settings.refresh_pause_seconds
+        else:
+            is_shared = np.frombuffer(result.sharing, np.uint8) == Sharing.SHARED
+            self.calls.replace_entries(call, entries.compress(~is_shared))
+            self._backlog.append_entries(Stage.SHARED, call.shard, entries.compress(is_shared))
 
     def _handle_stall(self) -> None:
         self._needs_probes = True

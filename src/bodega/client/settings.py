@@ -11,6 +11,12 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     unique_first: bool = True
     # At the start, shared records wait this long for registration to find unique ones.
     shared_delay_seconds: float = 1.0
+    # The first member to register a tag is told that it is unique, even if others follow. So a trainer
+    # below this rate registers unique records again just before claiming them; 0 turns that off.
+    max_refresh_records_per_second: float = 3000.0
+    # After this timeout the records are claimed on the old answer, and refreshes pause.
+    refresh_timeout_seconds: float = 0.5
+    refresh_pause_seconds: float = 30.0
 
     claim_tag_count: int = 1000
     max_claims_in_flight: int = 16
