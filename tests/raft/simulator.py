@@ -100,7 +100,7 @@ class Simulation:
         return "\n".join(
             f"{core.name}: term={core.term} leader={core.leader_name} commit={core.commit_index} "
             f"base={core.log.base.index} {core.log.position} {core.log.membership} "
-            f"missing={core.recovery and core.recovery.get_missing_peers(self.desired_voters)}"
+            f"missing={core.recovery and core.recovery.get_missing_peers()}"
             for core in self.get_cores()
         )
 
@@ -122,7 +122,7 @@ class Simulation:
         node.core.is_state_machine_open = True
         node.core.desired_voters = self.desired_voters
         node.resume_time = 0.0
-        self._schedule_input(0, node, node.core.send_polls)
+        self._schedule_input(0, node, node.core.recovery.send_polls)
         self._schedule_input(self.random.uniform(0, self.settings.tick_seconds), node, self._tick, node, 0)
 
     def crash_node(self, node):

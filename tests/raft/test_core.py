@@ -67,7 +67,7 @@ def confirm_reads_locally(leader):
 @pytest.mark.parametrize(
     ("owner", "name", "replacement"),
     [
-        (Recovery, "get_missing_peers", lambda self, _: None if self.get_membership().voters else []),
+        (Recovery, "get_missing_peers", lambda self: None if self.get_membership().voters else []),
         (Recovery, "get_target", lambda self: (0, 0)),
         (Leader, "request_read", confirm_reads_locally),
     ],

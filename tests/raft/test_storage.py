@@ -6,8 +6,7 @@ import random
 import pytest
 
 from bodega.protocol.errors import CorruptionError
-from bodega.raft.core import WriteBatch
-from bodega.raft.messages import Entry, LogBase
+from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk

@@ -56,9 +56,7 @@ def read_without_confirming_leadership(monkeypatch):
 
 
 def vote_with_an_old_disk(monkeypatch):
-    monkeypatch.setattr(
-        Recovery, "get_missing_peers", lambda self, desired_voters: None if self.answers else []
-    )
+    monkeypatch.setattr(Recovery, "get_missing_peers", lambda self: None if self.answers else [])
 
 
 def forget_flushed_tags(monkeypatch):

@@ -8,8 +8,6 @@ restarted replica treats the highest term that it hears of as one in which it ha
 import random
 from dataclasses import dataclass, field
 
-import msgspec
-
 from bodega.protocol.errors import InvariantError
 from bodega.raft.leader import Leader
 from bodega.raft.log import Log
@@ -18,7 +16,6 @@ from bodega.raft.messages import (
     AppendRequest,
     AppendResponse,
     Damage,
-    Entry,
     FetchRequest,
     FetchResponse,
     LogBase,
@@ -30,21 +27,13 @@ from bodega.raft.messages import (
     TimeoutNow,
     VoteRequest,
     VoteResponse,
+    WriteBatch,
 )
-from bodega.raft.recovery import Recovery, RestartFence
+from bodega.raft.recovery import Recovery, RestartFence, build_fetch_response
 from bodega.raft.settings import RaftSettings
 
 # Covers a wide-area round trip: separates the voters' election timeouts, and bounds the tie-break.
 _STAGGER_TICKS = 2
-_FETCH_TIMEOUT_TICKS = 4
-
-
-class WriteBatch(msgspec.Struct, array_like=True, gc=False):
-    """The current term, and entries that replace the log from first_index on."""
-
-    term: int
-    first_index: int
-    entries: list[Entry]
 
 
 @dataclass(slots=True)
@@ -84,7 +73,7 @@ class RaftCore:
         self.campaign: Campaign | None = None
         incarnation = random.getrandbits(62)
         self.fence = RestartFence(incarnation)
-        self.recovery: Recovery | None = Recovery(name, incarnation, log, damage)
+        self.recovery: Recovery | None = Recovery(self, incarnation, damage)
         self.is_resignation_pending = False
         # The peer from which the driver should fetch a snapshot.
         self.snapshot_source: str | None = None
@@ -168,7 +157,8 @@ class RaftCore:
         if self.leader is not None:
             self.leader.advance_commit()
         self._count_votes()
-        self._advance_recovery()
+        if self.recovery is not None:
+            self.recovery.advance_recovery()
 
     def handle_tick(self, tick_count: int) -> None:
         """`tick_count` is shared by the groups of a process, so that their heartbeats share a payload."""
@@ -183,8 +173,7 @@ class RaftCore:
         if self._elapsed_ticks >= self.settings.election_ticks:
             self.leader_name = None
         if self.recovery is not None:
-            self.recovery.fetch_timeout_ticks -= 1
-            self.send_polls()
+            self.recovery.handle_tick()
         elif self._elapsed_ticks >= self._timeout_ticks:
             self._start_campaign(is_pre_vote=True)
         else:
@@ -207,12 +196,11 @@ class RaftCore:
             case PollRequest():
                 self._handle_poll(peer, message)
             case PollResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
-                self.recovery.record_answer(peer, message)
-                self._advance_recovery()
+                self.recovery.handle_poll_response(peer, message)
             case FetchRequest():
-                self._handle_fetch_request(peer, message)
+                self.send_message(peer, build_fetch_response(self, message))
             case FetchResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
-                self._handle_fetch_response(peer, message, self.recovery)
+                self.recovery.handle_fetch_response(peer, message)
 
     # Elections
 
@@ -329,7 +317,7 @@ class RaftCore:
         if state is None or state.epoch != request.epoch:
             state = self._acknowledgement = Acknowledgement(request.epoch)
         state.read_sequence = max(state.read_sequence, request.read_sequence)
-        if self._merge_entries(peer, request):
+        if self.merge_entries(peer, request):
             last_index = request.previous_index + len(request.entries)
             state.received_index = max(state.received_index, last_index)
             state.is_due |= not request.entries or last_index <= self.log.durable_index
@@ -353,9 +341,11 @@ class RaftCore:
             state.received_index,
         )
 
-    def _merge_entries(self, peer: str, source: LogSlice) -> bool:
+    def merge_entries(self, peer: str, source: LogSlice) -> bool:
         """Append the entries, replacing any that conflict. Return False if the preceding one differs."""
         log = self.log
+        if isinstance(source, FetchResponse):
+            self._acknowledgement = None  # What matched a former leader's log may be replaced now.
         if not log.has_entry(source.previous_index, source.previous_term):
             if source.is_log_start:
                 self.snapshot_source = peer
@@ -395,17 +385,9 @@ class RaftCore:
         self.commit_index = self.applied_index = base.index
         self.campaign = self.snapshot_source = self._acknowledgement = None
         if self.recovery is not None:
-            self.recovery.fetch_index, self.recovery.fetch_timeout_ticks = None, 0
+            self.recovery.restart_fetch()
 
     # Restart protocol
-
-    def send_polls(self) -> None:
-        if self.recovery is not None:
-            peers = [*self.recovery.get_membership().voters, *self.desired_voters, *self.recovery.answers]
-            for peer in dict.fromkeys([*peers, self.leader_name or self.name]):
-                if peer != self.name:
-                    self.send_message(peer, PollRequest(self.recovery.nonce))
-            self._advance_recovery()
 
     def _handle_poll(self, peer: str, request: PollRequest) -> None:
         recovery = self.recovery
@@ -426,64 +408,11 @@ class RaftCore:
             ),
         )
 
-    def _advance_recovery(self) -> None:
-        recovery, log = self.recovery, self.log
-        if recovery is None or recovery.get_missing_peers(self.desired_voters) is not None:
-            return
-        target, donor = recovery.get_target(), recovery.get_donor()
-        if (log.get_term(log.durable_index), log.durable_index) >= target:
-            self.recovery = None
-            self._voted_for = self.name
-            self._reset_timeout()
-            if self._acknowledgement is not None:
-                self._acknowledgement.is_due = True
-            if self.leader_name is None and self.desired_voters[:1] == (self.name,):
-                self._timeout_ticks = 0
-        elif (
-            donor is not None
-            and self.leader_name is None  # A leader sends its log by itself.
-            and log.position < target
-            and recovery.fetch_timeout_ticks <= 0
-            and log.count_bytes(log.durable_index, log.last_index) < self.settings.max_in_flight_bytes
-        ):
-            if recovery.fetch_index is None:
-                recovery.fetch_index = log.last_index
-            recovery.fetch_timeout_ticks = _FETCH_TIMEOUT_TICKS
-            self.send_message(donor, FetchRequest(recovery.nonce, recovery.fetch_index))
-
-    def _handle_fetch_request(self, peer: str, request: FetchRequest) -> None:
-        log = self.log
-        index = max(log.base.index, min(request.previous_index, log.last_index))
-        entries: list[Entry] = []
-        if index < log.last_index:
-            entries = log.get_entries(index + 1, log.last_index, self.settings.max_append_bytes)
-        response = FetchResponse(
-            self.term,
-            index,
-            log.get_term(index),
-            index == log.base.index,
-            entries,
-            request.nonce,
-            request.previous_index,
-            log.position,
-        )
-        self.send_message(peer, response)
-
-    def _handle_fetch_response(self, peer: str, response: FetchResponse, recovery: Recovery) -> None:
-        if self.leader_name is not None or response.requested_index != recovery.fetch_index:
-            return
-        if response.position <= self.log.position:
-            return
-        self._acknowledgement = None
-        if self._merge_entries(peer, response):
-            recovery.fetch_index = response.previous_index + len(response.entries)
-        elif not response.is_log_start:
-            recovery.fetch_index = self.log.find_possible_match(
-                response.previous_index, response.previous_term
-            )
-            if recovery.fetch_index == response.previous_index:
-                recovery.fetch_index -= 1
-        else:
-            return
-        recovery.fetch_timeout_ticks = 0
-        self._advance_recovery()
+    def finish_recovery(self) -> None:
+        self.recovery = None
+        self._voted_for = self.name
+        self._reset_timeout()
+        if self._acknowledgement is not None:
+            self._acknowledgement.is_due = True
+        if self.leader_name is None and self.desired_voters[:1] == (self.name,):
+            self._timeout_ticks = 0

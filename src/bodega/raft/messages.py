@@ -40,6 +40,14 @@ class LogBase(msgspec.Struct, frozen=True, array_like=True):
     membership: Membership = Membership()
 
 
+class WriteBatch(msgspec.Struct, array_like=True, gc=False):
+    """The current term, and entries that replace the log from first_index on."""
+
+    term: int
+    first_index: int
+    entries: list[Entry]
+
+
 class Readiness(enum.IntEnum):
     RECOVERING = 0  # Its acknowledgements do not count.
     VOTING = 1  # It cannot lead now: its disk or state machine is behind, or it is shutting down.

@@ -3,10 +3,23 @@
 See docs/consensus.md for the argument and spec/restart.pml for the model.
 """
 
-from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
-from bodega.raft.log import Log
-from bodega.raft.messages import Damage, LogPosition, Membership, PollResponse
+from bodega.raft.messages import (
+    Damage,
+    Entry,
+    FetchRequest,
+    FetchResponse,
+    LogPosition,
+    Membership,
+    PollRequest,
+    PollResponse,
+)
+
+if TYPE_CHECKING:
+    from bodega.raft.core import RaftCore
+
+_FETCH_TIMEOUT_TICKS = 4
 
 
 class RestartFence:
@@ -43,21 +56,34 @@ class RestartFence:
 
 
 class Recovery:
-    """The poll answers of one incarnation, and what follows from them."""
+    """One incarnation's polls, and the copying of the most up-to-date log that they find."""
 
-    def __init__(self, name: str, nonce: int, log: Log, damage: Damage | None) -> None:
+    def __init__(self, core: "RaftCore", nonce: int, damage: Damage | None) -> None:
         self.nonce = nonce
         self.damage = damage
         self.answers: dict[str, PollResponse] = {}
         self.ignored_peers: tuple[str, ...] = ()
         # The outstanding fetch: its previous_index and the ticks until it is repeated.
-        self.fetch_index: int | None = None
-        self.fetch_timeout_ticks = 0
-        self._name = name
-        self._log = log
-        self._empty_replicas = set() if log.last_index else {name}
+        self._fetch_index: int | None = None
+        self._fetch_timeout_ticks = 0
+        self._core = core
+        self._name = core.name
+        self._log = core.log
+        self._empty_replicas = set() if core.log.last_index else {core.name}
 
-    def record_answer(self, peer: str, answer: PollResponse) -> None:
+    def handle_tick(self) -> None:
+        self._fetch_timeout_ticks -= 1
+        self.send_polls()
+
+    def send_polls(self) -> None:
+        core = self._core
+        peers = [*self.get_membership().voters, *core.desired_voters, *self.answers, core.leader_name]
+        for peer in dict.fromkeys(peers):
+            if peer is not None and peer != self._name:
+                core.send_message(peer, PollRequest(self.nonce))
+        self.advance_recovery()
+
+    def handle_poll_response(self, peer: str, answer: PollResponse) -> None:
         """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
         known = self.answers.get(peer)
         if answer.position == (0, 0):
@@ -66,6 +92,44 @@ class Recovery:
             self._empty_replicas.discard(peer)
         if known is None or known.is_recovering or answer.position < known.position:
             self.answers[peer] = answer
+        self.advance_recovery()
+
+    def advance_recovery(self) -> None:
+        core, log = self._core, self._log
+        if self.get_missing_peers() is not None:
+            return
+        target, donor = self.get_target(), self.get_donor()
+        if (log.get_term(log.durable_index), log.durable_index) >= target:
+            core.finish_recovery()
+        elif (
+            donor is not None
+            and core.leader_name is None  # A leader sends its log by itself.
+            and log.position < target
+            and self._fetch_timeout_ticks <= 0
+            and log.count_bytes(log.durable_index, log.last_index) < core.settings.max_in_flight_bytes
+        ):
+            if self._fetch_index is None:
+                self._fetch_index = log.last_index
+            self._fetch_timeout_ticks = _FETCH_TIMEOUT_TICKS
+            core.send_message(donor, FetchRequest(self.nonce, self._fetch_index))
+
+    def handle_fetch_response(self, peer: str, response: FetchResponse) -> None:
+        if self._core.leader_name is not None or response.requested_index != self._fetch_index:
+            return
+        if response.position <= self._log.position:  # Only a more up-to-date log may replace entries.
+            return
+        if self._core.merge_entries(peer, response):
+            self._fetch_index = response.previous_index + len(response.entries)
+        elif not response.is_log_start:
+            match_index = self._log.find_possible_match(response.previous_index, response.previous_term)
+            self._fetch_index = min(match_index, response.previous_index - 1)
+        else:
+            return  # The driver fetches a snapshot.
+        self._fetch_timeout_ticks = 0
+        self.advance_recovery()
+
+    def restart_fetch(self) -> None:
+        self._fetch_index, self._fetch_timeout_ticks = None, 0
 
     def get_donor(self) -> str | None:
         """Return the peer with the most up-to-date log."""
@@ -80,9 +144,9 @@ class Recovery:
             return self._log.membership
         return self.answers[donor].membership
 
-    def get_missing_peers(self, desired_voters: Sequence[str]) -> list[str] | None:
+    def get_missing_peers(self) -> list[str] | None:
         """Return None once the answers cover every quorum that this replica may have joined."""
-        membership = self.get_membership()
+        membership, desired_voters = self.get_membership(), self._core.desired_voters
         # An old disk may predate the second voter, so a sole voter also waits for the desired ones.
         candidates = (
             membership.voters if len(membership.voters) > 1 else (*membership.voters, *desired_voters)
@@ -112,3 +176,21 @@ class Recovery:
             damages.get(voter) is None and voter in self._empty_replicas for voter in membership.voters
         )
         return lost if len(lost) + empty_count >= membership.majority_count else []
+
+
+def build_fetch_response(core: "RaftCore", request: FetchRequest) -> FetchResponse:
+    log = core.log
+    index = max(log.base.index, min(request.previous_index, log.last_index))
+    entries: list[Entry] = []
+    if index < log.last_index:
+        entries = log.get_entries(index + 1, log.last_index, core.settings.max_append_bytes)
+    return FetchResponse(
+        core.term,
+        index,
+        log.get_term(index),
+        index == log.base.index,
+        entries,
+        request.nonce,
+        request.previous_index,
+        log.position,
+    )

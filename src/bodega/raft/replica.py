@@ -60,9 +60,10 @@ class Replica:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_entries())
                 tasks.create_task(self._run_state_machines())
-                if self.core.recovery is not None and self.core.recovery.damage is not None:
-                    tasks.create_task(self._finish_repair(self.core.recovery))
-                self.core.send_polls()
+                if (recovery := self.core.recovery) is not None:
+                    if recovery.damage is not None:
+                        tasks.create_task(self._finish_repair(recovery))
+                    recovery.send_polls()
                 self._context.request_flush()
                 try:
                     raise await asyncio.shield(self._failure)

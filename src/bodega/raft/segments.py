@@ -22,9 +22,8 @@ import msgspec
 import xxhash
 
 from bodega.protocol.errors import CorruptionError, InputError
-from bodega.raft.core import WriteBatch
 from bodega.raft.log import Log
-from bodega.raft.messages import Entry, LogBase
+from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk

@@ -15,8 +15,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import CorruptionError, InputError
-from bodega.raft.core import WriteBatch
-from bodega.raft.messages import Damage, Entry, LogPosition, Membership
+from bodega.raft.messages import Damage, Entry, LogPosition, Membership, WriteBatch
 from bodega.raft.segments import FORMAT_VERSION, METADATA_NAME, LogMetadata, SegmentStore
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file

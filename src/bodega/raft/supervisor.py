@@ -102,7 +102,7 @@ class ReplicaSupervisor:
         role: Role
         if core.recovery is not None:
             role = "recovering"
-            waiting_for = core.recovery.get_missing_peers(self.desired_voters)
+            waiting_for = core.recovery.get_missing_peers()
             if waiting_for is None and (donor := core.leader_name or core.recovery.get_donor()) is not None:
                 waiting_for = [donor]
         elif core.leader is not None:
