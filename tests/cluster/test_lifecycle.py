@@ -74,7 +74,7 @@ def test_a_busy_port_is_named_and_nothing_keeps_running(create_cluster, command)
     with socket.create_server(split_address(address)), start_command(*command, cluster.path) as process:
         _, error_output = process.communicate(timeout=200)
     assert process.returncode == 2
-    assert f"cannot listen on {address}" in error_output
+    assert f"server-1-store exited with code 2: cannot listen on {address}" in error_output
     assert not any(get_pids(cluster).values())
 
 

@@ -80,6 +80,13 @@ def test_growth_moves_only_the_share_of_the_new_nodes():
         assert set(grown.get_group_hosts(group)) >= set(voters)
 
 
+def test_one_more_node_moves_only_its_share():
+    before = create_topology(6, process_count=4, shard_count=96)
+    grown = add_active_servers(before, describe_server("new", process_count=4))
+    check_placement(grown)
+    assert count_moves(before, grown) <= 96 * 3 // 7 + 1
+
+
 def test_an_added_node_gets_no_data_until_it_responds():
     before = create_topology(3)
     added = changes.add_processes(before, describe_server("new").describe_processes())

@@ -156,3 +156,12 @@ def test_forced_recovery_needs_consent(start_new_cluster):
     run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
     train_texts(cluster, "second", texts)
     check_model(cluster, texts)
+
+
+def test_a_single_node_grows_to_three(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", node_count=1, settings=FAST_SETTINGS)
+    train_texts(cluster, "library", CORPORA[0][:100])
+    run_command("node", "add", cluster.path, "--count", 2)
+    assert "Checked 6 replicas" in run_command("audit", cluster.path).stdout
+    kill_node(cluster, "server-1")
+    check_model(cluster, CORPORA[0][:100])

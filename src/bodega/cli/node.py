@@ -9,7 +9,7 @@ from bodega.cli.options import PATH, cluster_argument, print_progress
 from bodega.cluster import nodes, recovery, renewal
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT
-from bodega.cluster.launcher import launch_cluster
+from bodega.cluster.launcher import launch_cluster, wait_until_serving
 from bodega.cluster.machines import MachinesFile
 from bodega.protocol.errors import InputError
 from bodega.protocol.topology import ProcessInfo
@@ -129,5 +129,7 @@ async def _start_nodes(
         local_nodes = list(dict.fromkeys(process.node for process in local_processes))
         print_progress(f"Starting {', '.join(local_nodes)} and copying data...")
         await launch_cluster(cluster, timeout_seconds, local_nodes)
-        await nodes.wait_until_placed(cluster, [process.name for process in local_processes], timeout_seconds)
+        names = [process.name for process in local_processes]
+        await nodes.wait_until_placed(cluster, names, timeout_seconds)
+        await wait_until_serving(cluster, timeout_seconds, names)
         print_progress("Done.")

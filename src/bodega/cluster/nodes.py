@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import tempfile
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,8 +16,15 @@ from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.status import survey_cluster
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.node import topology_changes
+from bodega.node.blob_census import count_blob_copies
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
-from bodega.protocol.errors import ConflictError, InputError, NotFoundError, OutcomeUnknownError
+from bodega.protocol.errors import (
+    ConflictError,
+    InputError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RetryableError,
+)
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
@@ -81,12 +88,12 @@ async def retire_nodes(cluster: ClusterDirectory, nodes: Collection[str]) -> Non
 
 async def remove_nodes(cluster: ClusterDirectory, nodes: Collection[str], timeout_seconds: float) -> None:
     """Move the nodes' data away, then stop those that run here and archive their directories."""
+
+    async def have_left(router: Router) -> bool:
+        return all(process.node not in nodes for process in router.topology.processes.values())
+
     await retire_nodes(cluster, nodes)
-    await _wait_for_topology(
-        cluster,
-        lambda topology: all(p.node not in nodes for p in topology.processes.values()),
-        timeout_seconds,
-    )
+    await _wait_for_move(cluster, have_left, timeout_seconds)
     archived = [_archive_node_directory(cluster, node) for node in nodes]
     terminate_node_processes(filter(None, archived))
 
@@ -94,14 +101,15 @@ async def remove_nodes(cluster: ClusterDirectory, nodes: Collection[str], timeou
 async def wait_until_placed(
     cluster: ClusterDirectory, names: Collection[str], timeout_seconds: float
 ) -> None:
-    """Wait until the processes `names` are active and no replica is moving."""
-    await _wait_for_topology(
-        cluster,
-        lambda topology: (
-            not topology.retiring_replicas and set(names).isdisjoint(topology.inactive_processes)
-        ),
-        timeout_seconds,
-    )
+    """Wait until the processes `names` are active, no replica is moving and the blobs have followed."""
+
+    async def is_placed(router: Router) -> bool:
+        topology = router.topology
+        if topology.retiring_replicas or not set(names).isdisjoint(topology.inactive_processes):
+            return False
+        return all(copies.has_majority for copies in await count_blob_copies(router, topology))
+
+    await _wait_for_move(cluster, is_placed, timeout_seconds)
 
 
 async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo]:
@@ -157,13 +165,17 @@ async def _change_topology(cluster: ClusterDirectory, change: Callable[[Topology
     raise ConflictError(f"the topology changed {_MAX_CONFLICT_COUNT} times meanwhile; try again")
 
 
-async def _wait_for_topology(
-    cluster: ClusterDirectory, is_reached: Callable[[Topology], bool], timeout_seconds: float
+async def _wait_for_move(
+    cluster: ClusterDirectory, is_finished: Callable[[Router], Awaitable[bool]], timeout_seconds: float
 ) -> None:
     async with cluster.connect_as_operator() as router:
         try:
             async with asyncio.timeout(timeout_seconds):
-                while not is_reached(await _fetch_topology(router)):
+                while True:
+                    await _fetch_topology(router)
+                    with contextlib.suppress(RetryableError):
+                        if await is_finished(router):
+                            return
                     await asyncio.sleep(_POLL_SECONDS)
         except TimeoutError:
             raise OutcomeUnknownError(

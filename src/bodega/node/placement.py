@@ -41,6 +41,7 @@ class _Placement:
         self._current = current
         self._processes = {process.name: process for process in registries}
         self._process_counts = Counter(process.node for process in registries)
+        self._zones = sorted({process.zone for process in registries})
         # Loads count shard replicas only: the ledger's one replica cannot be divided evenly.
         self._process_loads: Counter[str] = Counter()
         self._node_loads: Counter[str] = Counter()
@@ -54,22 +55,31 @@ class _Placement:
         names = self.replicas[group]
         replica_count = count_replicas(group, len(self._process_counts))
         while len(names) > replica_count:
-            self._remove_replica(group, max(reversed(names), key=lambda name: self._count_zone(names, name)))
+            self._remove_replica(
+                group,
+                max(reversed(names), key=lambda name: self._count_zone(names, self._processes[name].zone)),
+            )
         while len(names) < replica_count:
             self._add_replica(group, self._choose_process(names))
 
     def move_one_replica(self, groups: list[str]) -> bool:
         """Make one move that improves the spread, if there is any. Each lowers a bounded cost."""
+        loads = {name: self._get_load(name) for name in self._processes}
+        least_load = min(loads.values())
         replicas = [(group, name) for group in groups for name in self.replicas[group]]
         # A replica that is not yet where it is planned moves again at no cost.
-        replicas.sort(key=lambda pair: (-self._process_loads[pair[1]], pair[1] in self._current[pair[0]]))
+        replicas.sort(key=lambda pair: (loads[pair[1]], pair[1] not in self._current[pair[0]]), reverse=True)
         for group, source in replicas:
             others = [name for name in self.replicas[group] if name != source]
-            self._change_load(group, source, -1)
-            target = self._choose_process(others)
             # Only a better zone is worth moving a replica of the ledger.
             compared = slice(1 if group == LEDGER_GROUP else None)
-            is_better = self._get_cost(others, target)[compared] < self._get_cost(others, source)[compared]
+            self._change_load(group, source, -1)
+            cost = self._get_cost(others, source)[compared]
+            target = source
+            lower_bound = (min(self._count_zone(others, zone) for zone in self._zones), *least_load)
+            if lower_bound[compared] < cost:  # Otherwise the search, which dominates the time, is futile.
+                target = self._choose_process(others)
+            is_better = self._get_cost(others, target)[compared] < cost
             self._change_load(group, source, 1)
             if is_better:
                 self._remove_replica(group, source)
@@ -109,17 +119,19 @@ class _Placement:
 
     def _choose_process(self, others: list[str]) -> str:
         used_nodes = {self._processes[name].node for name in others}
-        candidates = (name for name, process in self._processes.items() if process.node not in used_nodes)
-        return min(candidates, key=lambda name: self._get_cost(others, name))
+        zone_counts = {zone: self._count_zone(others, zone) for zone in self._zones}
+        candidates = (process for process in self._processes.values() if process.node not in used_nodes)
+        return min(candidates, key=lambda p: (zone_counts[p.zone], self._get_load(p.name))).name
 
     def _get_cost(self, others: list[str], name: str) -> tuple[int, int, float]:
-        node = self._processes[name].node
-        node_load = self._node_loads[node] / self._process_counts[node]
-        return self._count_zone(others, name), self._process_loads[name], node_load
+        return self._count_zone(others, self._processes[name].zone), *self._get_load(name)
 
-    def _count_zone(self, names: Iterable[str], name: str) -> int:
-        zone = self._processes[name].zone
-        return sum(self._processes[other].zone == zone for other in names)
+    def _get_load(self, name: str) -> tuple[int, float]:
+        node = self._processes[name].node
+        return self._process_loads[name], self._node_loads[node] / self._process_counts[node]
+
+    def _count_zone(self, names: Iterable[str], zone: str) -> int:
+        return sum(self._processes[name].zone == zone for name in names)
 
     def _add_replica(self, group: str, name: str) -> None:
         self.replicas[group].append(name)

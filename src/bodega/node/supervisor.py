@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 
+import msgspec
 import psutil
 
 from bodega.node import layout
@@ -39,6 +40,10 @@ _LOG_TAIL_BYTES = 4096
 _PYTHON_COMMAND = (sys.executable, "-P")
 # Each server process uses one core; BLAS would start a thread for every core of the machine.
 _SINGLE_THREAD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
+
+
+class _LogRecord(msgspec.Struct):
+    message: str
 
 
 @dataclasses.dataclass(frozen=True)
@@ -93,6 +98,8 @@ class LocalProcess:
             with contextlib.suppress(OSError), self.log_path.open("rb") as log_file:
                 log_file.seek(max(0, self.log_path.stat().st_size - _LOG_TAIL_BYTES))
                 last_line = log_file.read().decode(errors="replace").rstrip().rpartition("\n")[2]
+                with contextlib.suppress(msgspec.DecodeError):  # A traceback is not a structured record.
+                    last_line = msgspec.json.decode(last_line, type=_LogRecord).message
                 message += f": {last_line}"
         error_type = InputError if exit_code == _INPUT_ERROR_EXIT_CODE else BodegaError
         return error_type(f"{message} (see {self.log_path})")
