@@ -178,6 +178,21 @@ def test_leader_that_cannot_receive_is_replaced():
     assert simulation.nodes["a"].core.leader is None
 
 
+def test_log_is_copied_from_disk_over_a_link_slower_than_the_tick():
+    simulation = Simulation(0, voter_count=3, spare_count=0)
+    simulation.run_until(simulation.has_converged)
+    for _ in range(50):
+        simulation.propose_command(simulation.get_leader(), is_read_only=False)
+        simulation.run_for(0.01)
+    simulation.delay_seconds = 0.15
+    simulation.get_leader().become_follower()
+    simulation.crash_node(simulation.nodes["c"])
+    restart_with_empty_disk(simulation, "b")
+    simulation.nodes["b"].core.recovery.ignored_peers = ("c",)
+    simulation.run_until(lambda: simulation.nodes["b"].core.recovery is None)
+    assert simulation.nodes["b"].core.log.last_index > 50
+
+
 def test_sole_voter_that_resigned_still_adds_voters():
     simulation = Simulation(0, voter_count=1, settings=RaftSettings())
     simulation.run_until(simulation.has_converged)

@@ -92,6 +92,7 @@ class RaftCore:
         self._timeout_ticks = settings.election_ticks
         self._resignation_ticks = 0
         self._acknowledgement: Acknowledgement | None = None
+        self._fetch_requests: dict[str, FetchRequest] = {}  # By peer, until their entries are in memory.
         self._messages: list[tuple[str, AnyMessage]] = []
         # Per peer and type, the latest message that waits for the term to become durable.
         self._deferred_messages: dict[tuple[str, type], AnyMessage] = {}
@@ -128,6 +129,10 @@ class RaftCore:
             if state.is_due or match_index > state.sent_match_index:
                 self.send_message(self.leader_name, self._build_response(state))
                 state.is_due, state.sent_match_index = False, match_index
+        for peer in list(self._fetch_requests):
+            if (response := build_fetch_response(self, self._fetch_requests[peer])) is not None:
+                self.send_message(peer, response)
+                del self._fetch_requests[peer]
         messages, self._messages = self._messages, []
         return messages
 
@@ -198,7 +203,7 @@ class RaftCore:
             case PollResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
                 self.recovery.handle_poll_response(peer, message)
             case FetchRequest():
-                self.send_message(peer, build_fetch_response(self, message))
+                self._fetch_requests[peer] = message
             case FetchResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
                 self.recovery.handle_fetch_response(peer, message)
 

@@ -178,12 +178,15 @@ class Recovery:
         return lost if len(lost) + empty_count >= membership.majority_count else []
 
 
-def build_fetch_response(core: "RaftCore", request: FetchRequest) -> FetchResponse:
+def build_fetch_response(core: "RaftCore", request: FetchRequest) -> FetchResponse | None:
+    """Return None if the entries must be loaded from disk first."""
     log = core.log
     index = max(log.base.index, min(request.previous_index, log.last_index))
     entries: list[Entry] = []
     if index < log.last_index:
         entries = log.get_entries(index + 1, log.last_index, core.settings.max_append_bytes)
+        if not entries:
+            return None
     return FetchResponse(
         core.term,
         index,
