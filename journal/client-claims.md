@@ -1,0 +1,37 @@
+# How far ahead to claim, and how to wait
+
+**Problem.** Claiming early hoards: other members idle, and more is stranded when the client dies. Claiming late idles the trainer. The same
+code must suit 10 and 500,000 records per second, and updates of 1 to 500,000 records. These rules come from reasoning and are pinned by
+`tests/client/test_pipeline.py`; except where a figure is given, the alternatives were not built.
+
+| Rule | Without it |
+|---|---|
+| Refill the hot queue to what the trainer consumed in about 3 s, at least half a claim and at most one update. | A fixed depth either starves a fast trainer or hoards for a slow one. |
+| A claim has 1,000 tags, or one update's if that is less. | With updates of 20 records, the first client would take a small corpus whole. |
+| That size is divided by the recent share of tags won. | A client with updates of 2 records needs 5,000 round trips to pass 10,000 records that became done. It takes under 40. |
+| A task that runs out waits up to 3 s, and only while tagging, registration or a claim is under way. | Not waiting makes small updates; waiting for contested records deadlocks two clients that hold each other's. |
+| A claim never times out. After 1 s it only stops counting as supply. | A forgotten grant is held, untrained, for as long as the session lives. |
+| After such a stall, every shard is probed with a call that grants nothing, and only those that answer get claims. | Moving on to the next shard costs 1 s per unreachable shard, and after an outage the client holds one claim per shard. |
+
+Duplicates within a client need no table of tags, which would take 800 MB at 50 million records. The shard answers a repeated tag with the
+same offset, so one byte per granted offset finds them. A high-water mark is not enough, because answers arrive out of order.
+
+## Watching contested records
+
+Each shard has one long poll for all of its contested records. The difficulty is that the set changes while the poll waits.
+
+| Option | Cost |
+|---|---|
+| Always poll for 1 s | 4,000 clients times 200 shards is up to 800,000 requests per second. |
+| Restart the poll at each change | Abandoned polls fill the 256 calls of a connection, and under constant change no poll ever returns. |
+| **Poll for 0.5 s after a change, then double up to 8 s. Abandon only polls longer than 0.5 s.** | A new record is watched within 0.5 s. An abandoned poll follows a quiet period of its own length, so few are outstanding. |
+
+A claim ends only when all of its tags are done, so an idle client could wait for a slow holder's whole claim although its own records were
+submitted long ago. When an 8 s poll ends empty, an idle client therefore claims its contested records again.
+
+## Queues
+
+An entry is 24 bytes: tag, record index and offset. At 50 million records that is 1.2 GB, so blocks of 2,048 entries beyond 128 MiB go to
+an unlinked file in the state directory. Queues are bytearrays rather than lists of arrays, so a queue's overhead does not depend on how
+small its appends were. The 48 KB reads and writes of the spill file run on the event loop. They are never synced; a stalled disk delays
+claims, but not the lease.

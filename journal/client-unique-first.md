@@ -1,0 +1,34 @@
+# Unique records first
+
+**Problem.** A record that only one member holds is lost if that member leaves for good; a shared one is not. So unique records should be
+trained first. How much does that gain?
+
+`benchmarks/client_unique_first.py` runs production clients and servers in virtual time: 30 clients of 1,200 records join at once, a
+third of each one's records come from a Zipf pool of 3,600, and each leaves at an exponential time. The figure is the share of all distinct
+records in the final model, as the mean of three seeds. The variants share each seed's corpora and lifetimes.
+
+| Mean lifetime / time to train alone | Plain order | Unique first | Unique first, refreshed |
+|---|---|---|---|
+| 0.25 | 24.5% | 24.3% | 24.5% |
+| 0.5 | 46.3% | 46.7% | 47.7% |
+| 1 | 68.6% | 69.1% | 70.5% |
+| 2 | 83.1% | 83.3% | 84.3% |
+| 5 | 91.0% | 91.2% | 91.4% |
+
+**The first version gained almost nothing**: 0.5 points at best, and a loss on some seeds. A rough estimate had said 2 to 3. The cause is
+that the first member to register a tag is told "unique", and never hears of the others. So every shared record had exactly one
+holder that trained it early, and as much early work went to shared records as in plain order.
+
+Two fixes were considered. Registering the whole unique queue again now and then costs a full join each time. Registering each claim's
+tags again just before the claim costs one more lookup per unique record in total, and is as fresh as possible. That was built.
+It raises the gain to 1.9 points at a ratio of 1 (1.6, 2.0 and 1.9 per seed), which is 6% of the records that plain order loses.
+
+The gain stays small because shared records are a third of the occurrences but only about an eighth of the distinct records, and so of the
+work. When clients leave very early, order does not matter, since any record trained is one more. When they stay, everything is trained.
+
+The refresh adds a round trip per claim, in the servers' lowest-priority lane. So it is skipped for a session's first claim and for trainers above 3,000
+records per second, and after a timeout of 0.5 s it pauses for 30 s. Its cost in server CPU was not measured.
+`ClientSettings(max_refresh_records_per_second=0)` turns it off, and `unique_first=False` gives plain order.
+
+Shared records also wait up to 1 s after the first registration. Otherwise the first shard to answer would have its shared records claimed
+before the other shards' unique ones were known. Waiting for all registration would keep a mirror without unique records idle for a minute.
