@@ -30,14 +30,14 @@ from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.manifest import Aggregation, TagScheme
 from bodega.protocol.tags import decode_tags
-from bodega.protocol.tensors import DTYPES, encode_tensors, encode_update, view_tensors
+from bodega.protocol.tensors import DTYPE_NAMES, encode_tensors, encode_update, get_dtype, view_tensors
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 
 
 def create_tensors(arguments, value):
-    dtype = DTYPES[arguments.dtype]
+    dtype = get_dtype(arguments.dtype)
     return {"weights": np.full(arguments.update_bytes // dtype.itemsize, value, dtype)}
 
 
@@ -149,7 +149,7 @@ async def measure_cluster(arguments, cluster, pids):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--update-bytes", type=int, default=1024)
-    parser.add_argument("--dtype", choices=list(DTYPES), default="I64")
+    parser.add_argument("--dtype", choices=list(DTYPE_NAMES), default="I64")
     parser.add_argument("--aggregation", type=Aggregation, default=Aggregation.SUM)
     parser.add_argument("--rate", type=float, default=3000, help="updates per second; 0 for a closed loop")
     parser.add_argument("--nodes", type=int, default=3)

@@ -5,9 +5,9 @@ import pytest
 from bodega.aggregation.folding import UpdateAccumulator, compute_weights
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
-from bodega.protocol.tensors import DTYPES, FLOAT_DTYPE_NAMES, encode_update
+from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, encode_update, get_dtype
 
-float_dtypes = pytest.mark.parametrize("dtype", [DTYPES[name] for name in FLOAT_DTYPE_NAMES], ids=str)
+float_dtypes = pytest.mark.parametrize("dtype", [get_dtype(name) for name in FLOAT_DTYPE_NAMES], ids=str)
 
 
 def fold_deltas(aggregation, model, deltas, record_counts=None, staleness=0):

@@ -7,11 +7,11 @@ import safetensors.numpy
 
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import (
-    DTYPES,
     FLOAT_DTYPE_NAMES,
     decode_tensors,
     encode_tensors,
     encode_update,
+    get_dtype,
     read_schema,
     validate_update,
 )
@@ -69,7 +69,7 @@ def test_update_must_match_the_schema(delta, message):
 @pytest.mark.parametrize("dtype_name", FLOAT_DTYPE_NAMES)
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
 def test_values_must_be_finite(dtype_name, value):
-    tensor = np.full(300_000, -ml_dtypes.finfo(DTYPES[dtype_name]).max, DTYPES[dtype_name])
+    tensor = np.full(300_000, -ml_dtypes.finfo(get_dtype(dtype_name)).max, get_dtype(dtype_name))
     data = encode_update({"t": tensor}, b"")
     validate_update(read_schema(data), data)
     tensor[-1] = value

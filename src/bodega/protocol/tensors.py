@@ -4,12 +4,13 @@ The safetensors library writes them. Its readers copy every tensor or need a fil
 the header is parsed here and tensors are views of the caller's buffer.
 """
 
+import functools
+import importlib
 import math
 import mmap
 from collections.abc import Callable, Mapping
 from typing import Annotated, Any, TypeAlias
 
-import ml_dtypes
 import msgspec
 import numpy as np
 import safetensors.numpy
@@ -21,18 +22,17 @@ from bodega.protocol.manifest import TensorSpec
 Tensors: TypeAlias = dict[str, NDArray[Any]]
 TensorBuffer: TypeAlias = bytes | bytearray | memoryview | mmap.mmap
 
-DTYPES: Mapping[str, np.dtype[Any]] = {
-    "F64": np.dtype("<f8"),
-    "F32": np.dtype("<f4"),
-    "F16": np.dtype("<f2"),
-    "BF16": np.dtype(ml_dtypes.bfloat16),
-    **{f"I{8 * size}": np.dtype(f"<i{size}") for size in (8, 4, 2, 1)},
-    **{f"U{8 * size}": np.dtype(f"<u{size}") for size in (8, 4, 2, 1)},
-    "BOOL": np.dtype(np.bool_),
+# The safetensors name of each dtype -> its NumPy name.
+DTYPE_NAMES: Mapping[str, str] = {
+    **{f"F{bit_count}": f"float{bit_count}" for bit_count in (64, 32, 16)},
+    "BF16": "bfloat16",
+    **{f"I{bit_count}": f"int{bit_count}" for bit_count in (64, 32, 16, 8)},
+    **{f"U{bit_count}": f"uint{bit_count}" for bit_count in (64, 32, 16, 8)},
+    "BOOL": "bool",
 }
 FLOAT_DTYPE_NAMES = ("F64", "F32", "F16", "BF16")
 
-_NUMPY_DTYPE_NAMES = tuple(dtype.name for dtype in DTYPES.values())
+_NUMPY_DTYPE_NAMES = tuple(DTYPE_NAMES.values())
 _METADATA_KEY = "__metadata__"
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 16 * 2**20
@@ -49,6 +49,13 @@ class _HeaderEntry(msgspec.Struct):
 
 _decode_header = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 _decode_header_entry = msgspec.json.Decoder(_HeaderEntry).decode
+
+
+@functools.cache
+def get_dtype(name: str) -> np.dtype[Any]:
+    if name == "BF16":
+        importlib.import_module("ml_dtypes")  # Registers bfloat16. It takes 0.5 s, so only on demand.
+    return np.dtype(DTYPE_NAMES[name])
 
 
 def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> bytes:
@@ -89,7 +96,7 @@ def read_schema(data: TensorBuffer) -> dict[str, TensorSpec]:
 
 
 def count_tensor_bytes(schema: Mapping[str, TensorSpec]) -> int:
-    return sum(math.prod(spec.shape) * DTYPES[spec.dtype].itemsize for spec in schema.values())
+    return sum(math.prod(spec.shape) * get_dtype(spec.dtype).itemsize for spec in schema.values())
 
 
 def validate_update(
@@ -143,7 +150,7 @@ def _is_finite(tensor: NDArray[Any], on_read: Callable[[int], None]) -> bool:
 
 def _view_tensor(data: TensorBuffer, data_start: int, name: str, entry: _HeaderEntry) -> NDArray[Any]:
     try:
-        return np.ndarray(entry.shape, DTYPES[entry.dtype], data, data_start + entry.data_offsets[0])
+        return np.ndarray(entry.shape, get_dtype(entry.dtype), data, data_start + entry.data_offsets[0])
     except ValueError as error:
         raise InputError(f"tensor {name[:200]!r} has invalid shape {entry.shape}: {error}") from error
 
@@ -163,11 +170,11 @@ def _parse_header(data: TensorBuffer) -> tuple[int, dict[str, _HeaderEntry]]:
         raise InputError(f"not safetensors data: invalid header: {str(error)[:200]}") from error
     offset = 0
     for name, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):
-        if entry.dtype not in DTYPES:
+        if entry.dtype not in DTYPE_NAMES:
             raise InputError(
-                f"tensor {name[:200]!r} has dtype {entry.dtype[:20]}, expected one of {', '.join(DTYPES)}"
+                f"tensor {name[:200]!r} has dtype {entry.dtype[:20]}, expected one of {', '.join(DTYPE_NAMES)}"
             )
-        expected_offsets = (offset, offset + math.prod(entry.shape) * DTYPES[entry.dtype].itemsize)
+        expected_offsets = (offset, offset + math.prod(entry.shape) * get_dtype(entry.dtype).itemsize)
         if entry.data_offsets != expected_offsets:
             raise InputError(
                 f"not safetensors data: tensor {name[:200]!r} has data_offsets {entry.data_offsets}, "
