@@ -172,7 +172,8 @@ def _parse_header(data: TensorBuffer) -> tuple[int, dict[str, _HeaderEntry]]:
     for name, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):
         if entry.dtype not in DTYPE_NAMES:
             raise InputError(
-                f"tensor {name[:200]!r} has dtype {entry.dtype[:20]}, expected one of {', '.join(DTYPE_NAMES)}"
+                f"tensor {name[:200]!r} has dtype {entry.dtype[:20]}, "
+                f"expected one of {', '.join(DTYPE_NAMES)}"
             )
         expected_offsets = (offset, offset + math.prod(entry.shape) * get_dtype(entry.dtype).itemsize)
         if entry.data_offsets != expected_offsets:
