@@ -141,8 +141,10 @@ class ResidentFilter:
         file = _OpenFile(self.run.path, os.O_RDONLY)
         self.run.read_lines(file, first_line, lines)
         self.loaded_line_count = first_line + len(lines)
-        if lines.nbytes > _MAX_FOLIO_BYTES:  # Do not keep a large filter in memory twice.
-            file.evict_pages(compute_line_offset(first_line), compute_line_offset(first_line) + lines.nbytes)
+        # Do not keep a large filter in memory twice. Lookups still use the file for this step's lines.
+        if first_line * LINE_BYTES > _MAX_FOLIO_BYTES:
+            start = compute_line_offset(max(0, first_line - len(lines)))
+            file.evict_pages(start, compute_line_offset(first_line))
         return lines.nbytes
 
 
