@@ -31,7 +31,7 @@ from bodega.protocol.shard_messages import TagState
 
 CLAIM_SIZE = 1000
 UPDATE_SIZE = 10_000
-CONNECTION_COUNTS = {"valkey": 32, "postgresql": 12, "etcd": 12}
+CONNECTION_COUNTS = {"valkey": 64, "postgresql": 24, "etcd": 12}
 START_DELAY_SECONDS = 4.0  # For the load processes to start and connect.
 DRAIN_SECONDS = 1.0  # Lets the slower replica finish, so that its CPU time counts.
 
