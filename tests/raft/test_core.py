@@ -193,6 +193,22 @@ def test_log_is_copied_from_disk_over_a_link_slower_than_the_tick():
     assert simulation.nodes["b"].core.log.last_index > 50
 
 
+@pytest.mark.parametrize("restarted_name", "ab")
+@pytest.mark.parametrize("tick_count", range(6))
+def test_restart_during_the_replacement_of_a_dead_voter_needs_no_override(tick_count, restarted_name):
+    simulation = Simulation(0, voter_count=3, spare_count=1)
+    simulation.run_until(simulation.has_converged)
+    simulation.crash_node(simulation.nodes["c"])
+    simulation.run_for(2)
+    simulation.set_desired_voters("abd")
+    simulation.run_until(lambda: set(simulation.nodes["b"].core.log.membership.voters) != set("abc"))
+    simulation.run_for(0.05 * tick_count)
+    simulation.crash_node(simulation.nodes[restarted_name])
+    simulation.start_node(simulation.nodes[restarted_name])
+    simulation.run_until(simulation.has_converged)
+    assert set(simulation.get_leader().log.membership.voters) == set("abd")
+
+
 def test_sole_voter_that_resigned_still_adds_voters():
     simulation = Simulation(0, voter_count=1, settings=RaftSettings())
     simulation.run_until(simulation.has_converged)

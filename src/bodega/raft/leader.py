@@ -236,23 +236,34 @@ class Leader:
         if learners != self._log.membership.learners:
             self._append_internal_entry(Membership(voters, learners))
             return
+        # A leader never removes itself; it hands over and its successor removes it.
+        surplus_voters = [voter for voter in voters if voter not in desired_voters and voter != name]
         for learner in learners:
             if self._is_caught_up(self.followers[learner]):
-                self._append_internal_entry(Membership((*voters, learner), _remove_member(learners, learner)))
+                # A dead voter goes first: among four voters, a restarted one would wait for it.
+                dead_voters = [voter for voter in surplus_voters if not self._is_active(voter)]
+                if not (len(voters) == 3 and self._remove_one_voter(dead_voters)):
+                    self._append_internal_entry(
+                        Membership((*voters, learner), _remove_member(learners, learner))
+                    )
                 return
         if len(voters) > len(desired_voters):
-            # A leader never removes itself; it hands over and its successor removes it.
-            surplus_voters = [voter for voter in voters if voter not in desired_voters and voter != name]
-            for voter in sorted(surplus_voters, key=self._is_active):
-                membership = Membership(_remove_member(voters, voter), learners)
-                if self._has_active_majority(membership):
-                    self._append_internal_entry(membership)
-                    return
+            if self._remove_one_voter(sorted(surplus_voters, key=self._is_active)):
+                return
             if name not in desired_voters:
                 self.start_transfer(candidates=desired_voters)
         preferred = self.followers.get(desired_voters[0])
         if preferred is not None and preferred.ready_ticks >= self._settings.preferred_leader_ticks:
             self.start_transfer(candidates=desired_voters[:1])
+
+    def _remove_one_voter(self, candidates: list[str]) -> bool:
+        current = self._log.membership
+        for voter in candidates:
+            membership = Membership(_remove_member(current.voters, voter), current.learners)
+            if self._has_active_majority(membership):
+                self._append_internal_entry(membership)
+                return True
+        return False
 
     def _append_internal_entry(self, membership: Membership | None) -> None:
         self._log.append_entries((Entry(self.term, None, membership),))
