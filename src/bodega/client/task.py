@@ -64,6 +64,11 @@ class _BaseTask:
         """For a trainer that prefetches: whether a training step may start now."""
         return self._state.session.is_lease_valid
 
+    @property
+    def is_over(self) -> bool:
+        """For a trainer that prefetches: whether the task was stopped or submitted, or its client stopped."""
+        return self._state.is_over()
+
     def mark_trained(self, task_indexes: Iterable[int]) -> None:
         """State that the delta contains these records, named by values from `batch.task_indexes`."""
         self._state.records.mark_trained(task_indexes)

@@ -58,7 +58,7 @@ class TaskState:
 
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch if it needs no waiting. This may be called off the event loop."""
-        if self.records.buffered_count >= batch_size and self.session.is_lease_valid and not self._is_over():
+        if self.records.buffered_count >= batch_size and self.session.is_lease_valid and not self.is_over():
             return self.records.cut_batch(batch_size, auto_mark)
         return None
 
@@ -109,15 +109,15 @@ class TaskState:
     async def submit(self, delta: Delta) -> SubmitResult:
         return await self.wait_for_result(await self.start_submission(delta))
 
-    def _is_over(self) -> bool:
+    def is_over(self) -> bool:
         engine = self._engine
         return self.is_stopped or self.records.is_sealed or engine.is_stopping or not engine.is_running
 
     async def _wait_for_lease(self) -> bool:
         """Return whether the task may go on, waiting while the state of the lease is unknown."""
         session = self.session
-        await self._engine.wait_until(lambda: session.is_lease_valid or session.has_ended or self._is_over())
-        return not session.has_ended and not self._is_over()
+        await self._engine.wait_until(lambda: session.is_lease_valid or session.has_ended or self.is_over())
+        return not session.has_ended and not self.is_over()
 
     async def _take_records(self, batch_size: int) -> None:
         """Take a chunk from the hot queue, waiting for a full batch only while more is imminent."""
@@ -127,7 +127,7 @@ class TaskState:
         batch_stop = min(records.handed_count + batch_size, self._max_records)
 
         def has_ended() -> bool:
-            return self.session.has_ended or self._is_over()
+            return self.session.has_ended or self.is_over()
 
         while records.taken_count < chunk_stop and not self._is_exhausted and not has_ended():
             records.append_entries(self._claimer.take_entries(chunk_stop - records.taken_count))
@@ -144,7 +144,7 @@ class TaskState:
         unread_count = records.taken_count - records.handed_count
         if unread_count > batch_size and records.taken_count < self._max_records:
             unread_count -= unread_count % batch_size  # The rest starts the next chunk.
-        if unread_count <= records.buffered_count or self._is_over():
+        if unread_count <= records.buffered_count or self.is_over():
             return
         task_indexes = range(records.handed_count, records.handed_count + unread_count)
 
