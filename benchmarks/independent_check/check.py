@@ -1,0 +1,317 @@
+"""Checks a recorded run against docs/guarantees.md: `check.py RUN_DIRECTORY`. Exits 1 on a violation.
+
+It shares no code with the product's own history checker.
+"""
+
+import collections
+import hashlib
+import itertools
+import math
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+from history import CONTESTED, DONE, UNCLAIMED, WON, Answer, History, Tag, load_run
+from scan_for_leaks import HASH_NAMES
+from workload import TENSOR_LENGTH, compute_delta, format_text, sample_record_ids
+
+CLOCK_TOLERANCE_SECONDS = 0.25  # Between two machines. Times from one machine are compared exactly.
+TAKEOVER_SECONDS = 30.0
+OUTAGE_SECONDS = 1.5  # A longer gap between a group's answers to the probe is an outage.
+
+
+def is_before(first_time: float, first_machine: str, second_time: float, second_machine: str) -> bool:
+    """Whether the first time is certainly earlier."""
+    return first_time + (first_machine != second_machine) * CLOCK_TOLERANCE_SECONDS < second_time
+
+
+def precedes(first: Answer, second: Answer) -> bool:
+    return is_before(first.end, first.machine, second.start, second.machine)
+
+
+class Checker:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.violations = collections.defaultdict(list)  # "Promise: rule" -> details.
+        self.figures = collections.Counter()
+        self.takeover_delays = []
+        self.outages = {
+            key: [(start, end) for start, end in itertools.pairwise(times) if end - start > OUTAGE_SECONDS]
+            for key, times in history.probe_times.items()
+        }
+        self._tags_by_offset = {}
+        self._accepted_ranges = collections.defaultdict(list)
+        for update_id in history.accepted:
+            update = history.updates[update_id]
+            for shard, ranges in update.ranges.items():
+                self._accepted_ranges[update.session_id, shard] += [(*pair, update_id) for pair in ranges]
+
+    def run_checks(self) -> None:
+        self._check_verdicts()
+        self._check_models()
+        self._check_records()
+        self._check_sessions()
+        for tag_bytes, tag in self.history.tags.items():
+            self._check_tag(tag_bytes.hex(), tag)
+
+    def _require(self, condition, rule: str, *details) -> None:
+        if not condition:
+            self.violations[rule].append(details)
+
+    def _check_verdicts(self) -> None:
+        history = self.history
+        numbers = [update["update_number"] for update in history.accepted.values()]
+        self._require(numbers == list(range(1, len(numbers) + 1)), "P1: update numbers have a gap")
+        for update_id, update in history.updates.items():
+            entry = history.accepted.get(update_id)
+            expected_number = entry["update_number"] if entry else 0
+            for verdict in filter(None, [*update.verdicts, update.result]):
+                is_equal = (verdict["accepted"], verdict["update_number"]) == (bool(entry), expected_number)
+                self._require(is_equal, "P1: a verdict differs from the ledger", update_id, verdict)
+            self.figures["accepted updates" if entry else "updates not accepted"] += 1
+            if entry:
+                self.figures["accepted updates whose client never learned it"] += update.result is None
+                session = history.sessions[update.session_id]
+                self._require(update.send_time < session.ended_time, "P2: accepted after expiry", update_id)
+                count = sum(stop - start for ranges in update.ranges.values() for start, stop in ranges)
+                is_equal = count == entry["record_count"] == self._get_delta(update_id)[0]
+                self._require(is_equal, "P1: trained and accepted record counts differ", update_id)
+
+    def _get_delta(self, update_id: str) -> np.ndarray:
+        submission = self.history.updates[update_id].submission
+        return np.frombuffer(submission["delta"] if submission else bytes(8 * TENSOR_LENGTH), np.int64)
+
+    def _check_models(self) -> None:
+        history, versions = self.history, self.history.run.ledger["versions"]
+        sums = np.cumsum([np.zeros(TENSOR_LENGTH, np.int64), *map(self._get_delta, history.accepted)], axis=0)
+        self._require((history.run.model == sums[-1]).all(), "P1: the model is not the sum of the updates")
+        for _, event in history.events["model"]:
+            update_count = min(versions[event["version"]]["last_update_number"], len(sums) - 1)
+            is_equal = event["values"] == sums[update_count].tobytes()
+            self._require(is_equal, "P1: a loaded model is not a prefix sum", event["version"])
+            self.figures["loaded models"] += 1
+        points = []
+        for start, end, _, model in history.version_reads:
+            points += [(start - CLOCK_TOLERANCE_SECONDS, 0, model["version"]), (end, 1, model["version"])]
+        newest_version = 0
+        for _, is_end, version in sorted(points):
+            if is_end:
+                newest_version = max(newest_version, version)
+            else:
+                # No violation: a deposed leader may give a member any published version.
+                self.figures["stale model version reads"] += version < newest_version
+        self._require(history.run.audit["findings"] == [], "Audit: findings", history.run.audit["findings"])
+
+    def _check_records(self) -> None:
+        history = self.history
+        finished_jobs = {stream.job for stream, _ in history.events["finish"]}
+        self._require(history.jobs, "P3: the history has no job")
+        for job in history.jobs:
+            self._require(job.name in finished_jobs, "P3: a job never finished", job.name)
+        for _, event in history.events["exit"]:
+            self._require(event["exit_code"] in (0, -9), "P3: a client failed", event)
+        updates_by_record = {}
+        for update_id in history.accepted:
+            for record_id in (history.updates[update_id].submission or {}).get("record_ids", []):
+                self._require(record_id not in updates_by_record, "P2: a record is accepted twice", record_id)
+                updates_by_record[record_id] = history.updates[update_id]
+        finish_times = {stream.job: (stream, event["time"]) for stream, event in history.events["finish"]}
+        corpora, text_ids = [], set()
+        for job in history.jobs:
+            corpora.append(job.generate_record_ids())
+            stream, finish_time = finish_times.get(job.name, (None, math.inf))
+            for record_id in sample_record_ids(corpora[-1], job.kind) if stream else []:
+                update = updates_by_record.get(record_id)
+                is_trained = update and not is_before(
+                    finish_time, stream.machine, update.send_time, history.sessions[update.session_id].machine
+                )
+                self._require(is_trained, "P3: finished with an untrained record", job.name, record_id)
+                if job.kind == "text":
+                    text_ids.add(record_id)
+        record_ids = np.concatenate(corpora)
+        record_ids.sort()
+        distinct_ids = record_ids[np.append(True, record_ids[1:] != record_ids[:-1])]
+        expected_model = sum(map(compute_delta, np.array_split(distinct_ids, 256)))
+        counts = history.run.model[0], len(distinct_ids), history.run.audit["done_tag_count"]
+        self._require((history.run.model == expected_model).all(), "P3: not the distinct sum", counts)
+        self._require(counts[1] == counts[2], "P3: done tags and distinct records differ", counts)
+        self.figures["record occurrences"], self.figures["distinct records"] = len(record_ids), counts[1]
+        self.figures["distinct records from raw text"] = int((distinct_ids < 1 << 50).sum())
+        self._check_retraining(updates_by_record)
+        for text in (format_text(record_id).encode() for record_id in text_ids):
+            for name in HASH_NAMES:
+                prefix = hashlib.new(name, text).digest()[:16]
+                self._require(prefix not in history.tags, "P7: a tag is an unkeyed hash", name)
+
+    def _check_retraining(self, updates_by_record: dict) -> None:
+        """A pause excuses one batch."""
+        for session_id, session in self.history.sessions.items():
+            stale_batch_count = 0
+            for batch in session.batches:
+                is_leased = any(
+                    end <= batch["time"] <= start + session.lease_seconds + CLOCK_TOLERANCE_SECONDS
+                    for start, end in session.confirmations
+                )
+                updates = filter(None, map(updates_by_record.get, batch["record_ids"]))
+                is_done = any(u.send_time + CLOCK_TOLERANCE_SECONDS < batch["time"] for u in updates)
+                stale_batch_count += is_done or not is_leased
+            self.figures["training batches"] += len(session.batches)
+            is_excused = stale_batch_count <= len(session.pause_times)
+            self._require(is_excused, "P2: trained without a lease, or again", session_id, stale_batch_count)
+
+    def _check_sessions(self) -> None:
+        for session_id, session in self.history.sessions.items():
+            self._require(session.ended_time >= session.earliest_expiry, "P5: lease cut short", session_id)
+            if session.ended_time < session.close_time:
+                self.figures[f"leases lost by {'paused' if session.pause_times else 'running'} clients"] += 1
+
+    def _check_tag(self, name: str, tag: Tag) -> None:
+        history = self.history
+        self.figures["sampled tags"] += 1
+        self.figures["sampled tag answers"] += len(tag.answers)
+        wins = {}
+        for answer in sorted((a for a in tag.answers if a.state == WON), key=lambda a: a.end):
+            first_win = wins.setdefault(answer.session_id, answer)
+            owner = self._tags_by_offset.setdefault((answer.session_id, tag.shard, answer.offset), name)
+            self._require(first_win.offset == answer.offset and owner == name, "P2: offsets differ", name)
+        update_ids = [
+            update_id
+            for win in wins.values()
+            for start, stop, update_id in self._accepted_ranges.get((win.session_id, tag.shard), ())
+            if start <= win.offset < stop
+        ]
+        self._require(len(update_ids) <= 1, "P2: a tag is in two accepted updates", name, update_ids)
+        self._require(update_ids, "P3: a tag is in no accepted update", name)
+        update = history.updates[update_ids[0]] if update_ids else None
+
+        def can_be_released(session_id: int, answer: Answer) -> bool:
+            session = history.sessions[session_id]
+            is_accepted = update is not None and update.session_id == session_id
+            return not is_accepted and not is_before(
+                answer.end, answer.machine, session.earliest_expiry, session.machine
+            )
+
+        for first, second in itertools.combinations(wins.values(), 2):
+            is_ordered = can_be_released(first.session_id, second) or (
+                can_be_released(second.session_id, first) and not precedes(first, second)
+            )
+            self._require(is_ordered, "P6: two unexpired sessions hold a tag", name, first, second)
+        self.figures["sampled tags won by several sessions"] += len(wins) > 1
+        first_done = min((a for a in tag.answers if a.state == DONE), key=lambda a: a.end, default=None)
+        if first_done:
+            is_justified = update is not None and not is_before(
+                first_done.end, first_done.machine, update.send_time, wins[update.session_id].machine
+            )
+            self._require(is_justified, "P1: done before its update was sent", name, first_done)
+        position = min((v["ledger_position"] for v in update.verdicts), default=0) if update else 0
+        contested = [answer for answer in tag.answers if answer.state == CONTESTED]
+        for answer in tag.answers:
+            if answer.state != DONE:
+                self._require(not (first_done and precedes(first_done, answer)), "P5: done reverted", name)
+                self._require(not 0 < position <= answer.ledger_position, "P1: saved but not done", name)
+            if answer.state == UNCLAIMED:
+                for win in wins.values():
+                    is_valid = not precedes(win, answer) or can_be_released(win.session_id, answer)
+                    self._require(is_valid, "P5: a claim vanished", name, win, answer)
+                if any(precedes(earlier, answer) for earlier in contested):
+                    is_valid = any(can_be_released(holder, answer) for holder in tag.claim_times)
+                    self._require(is_valid, "P5: a contested tag became unclaimed", name, answer)
+        for answer in contested:
+            self._check_contested_answer(name, tag, wins, answer)
+
+    def _check_contested_answer(self, name: str, tag: Tag, wins: dict, answer: Answer) -> None:
+        sessions = self.history.sessions
+
+        def list_releases(session_id: int) -> list[Answer]:
+            """The answers which prove that the session's claim has ended."""
+            return [
+                other
+                for other in (tag.answers if session_id in wins else ())
+                if other.state in (UNCLAIMED, WON, DONE)
+                and other.session_id != session_id
+                and precedes(wins[session_id], other)
+            ]
+
+        holders = [
+            holder
+            for holder, claim_time in tag.claim_times.items()
+            if holder != answer.session_id
+            and not is_before(answer.end, answer.machine, claim_time, sessions[holder].machine)
+            and not any(precedes(release, answer) for release in list_releases(holder))
+        ]
+        self._require(holders, "P5: contested without a holder", name, answer)
+        self.figures["sampled contested answers"] += 1
+        if not holders:
+            return
+        # The lease runs from the last confirmation, and only while the service is available.
+        renewal_time = max(end for holder in holders for _, end in sessions[holder].confirmations)
+        lease_seconds = sessions[holders[0]].lease_seconds
+        age_seconds = self._count_available_seconds(answer.machine, tag.shard, renewal_time, answer.start)
+        self._require(age_seconds <= lease_seconds + TAKEOVER_SECONDS, "P4: still claimed", name, answer)
+        successors = [win for win in wins.values() if win.end > answer.end and win.session_id not in holders]
+        if answer.session_id and successors:
+            waiter = sessions[answer.session_id]
+            pause_times = [max(pause_time, answer.end) for pause_time in waiter.pause_times]
+            last_sign_of_life = max(waiter.confirmations)[1]
+            stop_time = min(successors[0].end, last_sign_of_life + lease_seconds / 5, *pause_times)
+            delay_seconds = min(
+                self._count_available_seconds(answer.machine, tag.shard, renewal_time, stop_time)
+                - lease_seconds,
+                self._count_available_seconds(answer.machine, tag.shard, answer.end, stop_time),
+            )
+            self._require(delay_seconds <= TAKEOVER_SECONDS, "P4: late takeover", name, delay_seconds)
+            if stop_time == successors[0].end:
+                self.takeover_delays.append(max(delay_seconds, 0.0))
+
+    def _count_available_seconds(self, machine: str, shard: int, start: float, end: float) -> float:
+        outages = self.outages.get((machine, shard), []) + self.outages.get((machine, "ledger"), [])
+        return (end - start) - sum(
+            max(0.0, min(end, stop) - max(start, begin)) for begin, stop in merge_intervals(outages)
+        )
+
+
+def merge_intervals(intervals: list[tuple[float, float]]) -> list[tuple[float, float]]:
+    merged = []
+    for start, end in sorted(intervals):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(end, merged[-1][1])
+        else:
+            merged.append((start, end))
+    return merged
+
+
+def print_report(checker: Checker) -> None:
+    def format_time(seconds: float) -> str:
+        return time.strftime("%H:%M:%S", time.gmtime(seconds))
+
+    history = checker.history
+    counts = {f"{name} events": len(history.events[name]) for name in ("job", "kill", "pause")}
+    for name, count in (counts | {"sessions": len(history.sessions)} | checker.figures).items():
+        print(f"{name}: {count:,}")
+    if checker.takeover_delays:
+        quantiles = np.quantile(checker.takeover_delays, [0.5, 0.99, 1]).round(2)
+        print(f"takeovers: {len(checker.takeover_delays):,}; median, p99, maximum seconds: {quantiles}")
+    for machine in sorted({machine for machine, _ in checker.outages}):
+        outages = [pair for key, pairs in checker.outages.items() if key[0] == machine for pair in pairs]
+        descriptions = (
+            f"{format_time(start)} {end - start:.1f} s" for start, end in merge_intervals(outages)
+        )
+        print(f"some group did not answer {machine}: {', '.join(descriptions)}")
+    for session_id, session in history.sessions.items():
+        if session.ended_time < session.close_time and not session.pause_times:
+            print(f"lost lease: {session_id} on {session.machine} at {format_time(session.ended_time)}")
+    for rule, details in sorted(checker.violations.items()):
+        print(f"VIOLATION {rule}: {len(details)} times, first {details[0]}")
+    print("FAILED" if checker.violations else "PASSED")
+
+
+def main() -> None:
+    checker = Checker(History(load_run(Path(sys.argv[1]))))
+    checker.run_checks()
+    print_report(checker)
+    sys.exit(bool(checker.violations))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,102 @@
+"""Shows that check.py can fail: `check_mutations.py RUN_DIRECTORY` of a run that passes.
+
+Each mutation edits the loaded history as one bug in the service would, and must trigger its rule.
+"""
+
+import sys
+from pathlib import Path
+
+from check import Checker
+from history import CONTESTED, DONE, UNCLAIMED, WON, Answer, History, Tag, load_run
+
+
+def find_win(history: History) -> tuple[Tag, Answer]:
+    """Return a tag that only one session ever won, and that answer."""
+    for tag in history.tags.values():
+        wins = [answer for answer in tag.answers if answer.state == WON]
+        if len(wins) == 1 and len(tag.claim_times) == 1:
+            return tag, wins[0]
+    raise LookupError("no tag has exactly one winner")
+
+
+def add_answer(history: History, state: int, delay_seconds: float, session_id: int = 0) -> None:
+    tag, win = find_win(history)
+    time = win.end + delay_seconds
+    tag.answers.append(Answer(state, time, time, win.machine, session_id, 2**31))
+
+
+def grant_twice(history: History) -> None:
+    history.sessions[-1].confirmed_until = float("inf")
+    add_answer(history, WON, 0.001, session_id=-1)
+
+
+def revert_done(history: History) -> None:
+    add_answer(history, DONE, 5000)
+    add_answer(history, UNCLAIMED, 5001)
+
+
+def accept_tag_twice(history: History) -> None:
+    tag, win = find_win(history)
+    other = next(
+        u for i, u in history.updates.items() if i in history.accepted and u.session_id != win.session_id
+    )
+    other.ranges.setdefault(tag.shard, []).append([2**31, 2**31 + 1])
+    add_answer(history, WON, 5000, other.session_id)
+
+
+def lose_accepted_update(history: History) -> None:
+    del history.accepted[next(i for i in history.accepted if history.updates[i].verdicts)]
+
+
+def aggregate_update_twice(history: History) -> None:
+    history.run.model[0] += next(iter(history.accepted.values()))["record_count"]
+
+
+def accept_after_expiry(history: History) -> None:
+    update = history.updates[next(iter(history.accepted))]
+    history.sessions[update.session_id].ended_time = update.send_time - 0.001
+
+
+def train_without_lease(history: History) -> None:
+    session = next(s for s in history.sessions.values() if s.batches and not s.pause_times)
+    session.batches.append({"time": session.confirmed_until + 1, "record_ids": []})
+
+
+def keep_claim(history: History) -> None:
+    tag, win = find_win(history)
+    tag.answers[:] = [win]
+    add_answer(history, CONTESTED, 5000)
+
+
+MUTATIONS = {
+    "P1: done before its update was sent": lambda history: add_answer(history, DONE, -60),
+    "P1: a verdict differs from the ledger": lose_accepted_update,
+    "P1: the model is not the sum of the updates": aggregate_update_twice,
+    "P2: a tag is in two accepted updates": accept_tag_twice,
+    "P2: accepted after expiry": accept_after_expiry,
+    "P2: trained without a lease, or again": train_without_lease,
+    "P3: a job never finished": lambda history: history.events["finish"].pop(),
+    "P3: finished with an untrained record": lose_accepted_update,
+    "P4: still claimed": keep_claim,
+    "P5: a claim vanished": lambda history: add_answer(history, UNCLAIMED, 0.001),
+    "P5: contested without a holder": lambda history: add_answer(history, CONTESTED, -60),
+    "P5: done reverted": revert_done,
+    "P5: lease cut short": accept_after_expiry,
+    "P6: two unexpired sessions hold a tag": grant_twice,
+}
+
+
+def main() -> None:
+    missed_count = 0
+    for rule, mutate_history in MUTATIONS.items():
+        history = History(load_run(Path(sys.argv[1])))
+        mutate_history(history)
+        checker = Checker(history)
+        checker.run_checks()
+        missed_count += rule not in checker.violations
+        print(f"{'caught' if rule in checker.violations else 'MISSED'}: {rule}", flush=True)
+    sys.exit(missed_count > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,119 @@
+"""Runs one machine's clients, kills and pauses them at random, and ends when every job has finished."""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import os
+import random
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+
+import recorder
+from workload import PROFILES, WAVE_SECONDS, Job
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+DRAIN_TIMEOUT_SECONDS = 600
+PROBE_TIMEOUT_SECONDS = 3600
+
+
+class Driver:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self._arguments = arguments
+        self._stop_time = time.time() + arguments.duration_seconds
+
+    async def run_clients(self) -> None:
+        arguments = self._arguments
+        kinds = ["text"] * arguments.text_clients + ["bulk"] * arguments.bulk_clients
+        credentials_path = arguments.members / f"{arguments.first_slot}.toml"
+        probe = await self._start_script("probe", 1, "probe.py", credentials_path, PROBE_TIMEOUT_SECONDS)
+        try:
+            timeout_seconds = arguments.duration_seconds + DRAIN_TIMEOUT_SECONDS
+            async with asyncio.timeout(timeout_seconds), asyncio.TaskGroup() as self._tasks:
+                for slot, kind in enumerate(kinds, arguments.first_slot):
+                    self._tasks.create_task(self._run_slot(slot, kind))
+        finally:
+            probe.kill()
+        print("every job has finished")
+
+    async def _run_slot(self, slot: int, kind: str) -> None:
+        generation = 0
+        while time.time() < self._stop_time and not (self._arguments.history / "STOP").exists():
+            wave = int(time.time() / WAVE_SECONDS) % 50_000
+            job = Job(self._arguments.seed, kind, slot, generation, wave)
+            recorder.record_event("job", job=dataclasses.asdict(job))
+            generator = random.Random(f"{job.seed}-{job.name}")
+            if not await self._run_job(job, generator, has_faults=True):
+                self._tasks.create_task(self._restart_job(job, generator))
+            generation += 1
+
+    async def _restart_job(self, job: Job, generator: random.Random) -> None:
+        await asyncio.sleep(generator.choice([0, 5, 45, 70]))
+        if generator.random() < 0.5:
+            shutil.rmtree(self._arguments.work / job.name / "state", ignore_errors=True)
+        await self._run_job(job, generator, has_faults=False)
+
+    async def _run_job(self, job: Job, generator: random.Random, has_faults: bool) -> bool:
+        work_directory = self._arguments.work / job.name
+        work_directory.mkdir(parents=True, exist_ok=True)
+        process = await self._start_script(
+            job.name,
+            PROFILES[job.kind].sampling_modulus,
+            "member.py",
+            self._arguments.members / f"{job.slot}.toml",
+            work_directory,
+            json.dumps(dataclasses.asdict(job)),
+        )
+        exit_task = asyncio.create_task(process.wait())
+        fault = generator.choices(["kill", "pause", None], [2, 1, 7])[0] if has_faults else None
+        try:
+            if fault and not (await asyncio.wait([exit_task], timeout=generator.uniform(2, 15)))[0]:
+                recorder.record_event(fault, job=job.name, pid=process.pid)
+                process.send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+                if fault == "pause":
+                    await asyncio.sleep(generator.choice([5, 27, 31, 45]))
+                    recorder.record_event("resume", job=job.name, pid=process.pid)
+                    process.send_signal(signal.SIGCONT)
+            exit_code = await exit_task
+        finally:
+            if process.returncode is None:
+                process.kill()
+        recorder.record_event("exit", job=job.name, pid=process.pid, exit_code=exit_code)
+        if exit_code == 0:
+            shutil.rmtree(work_directory)
+        return exit_code == 0
+
+    async def _start_script(self, name: str, sampling_modulus: int, script: str, *arguments):
+        environment = os.environ | {
+            "BODEGA_RUNTIME_HOOK": "recorder:install_recorder",
+            "PYTHONPATH": os.pathsep.join(sys.path),
+            recorder.JOB_VARIABLE: name,
+            recorder.MODULUS_VARIABLE: str(sampling_modulus),
+        }
+        with (self._arguments.history / f"{name}.log").open("ab") as log:
+            command = [sys.executable, SCRIPT_DIRECTORY / script, *map(str, arguments)]
+            return await asyncio.create_subprocess_exec(*command, env=environment, stdout=log, stderr=log)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--members", type=Path, required=True, help="holds SLOT.toml for each slot")
+    parser.add_argument("--history", type=Path, required=True, help="a file STOP in it ends the load early")
+    parser.add_argument("--work", type=Path, required=True)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--first-slot", type=int, default=0, help="slots must differ between machines")
+    parser.add_argument("--text-clients", type=int, default=10)
+    parser.add_argument("--bulk-clients", type=int, default=5)
+    parser.add_argument("--duration-seconds", type=float, default=960)
+    arguments = parser.parse_args()
+    arguments.history.mkdir(parents=True, exist_ok=True)
+    os.environ[recorder.DIRECTORY_VARIABLE] = str(arguments.history)
+    os.environ[recorder.JOB_VARIABLE] = "driver"
+    asyncio.run(Driver(arguments).run_clients())
+
+
+if __name__ == "__main__":
+    main()

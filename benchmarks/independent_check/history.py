@@ -1,0 +1,189 @@
+"""Loads a run directory, and indexes its events by session, update and tag."""
+
+import collections
+import dataclasses
+import json
+import math
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import safetensors.numpy
+from recorder import decode_events
+from workload import TENSOR_NAME, Job
+
+UNCLAIMED, WON, CONTESTED, DONE = range(4)
+NOT_DONE = 4  # A registration's UNIQUE or SHARED.
+
+
+class Stream(NamedTuple):
+    machine: str
+    job: str
+    pid: int
+    events: list[dict]
+
+
+class Run(NamedTuple):
+    streams: list[Stream]
+    ledger: dict
+    audit: dict
+    model: np.ndarray
+
+
+class Answer(NamedTuple):
+    state: int
+    start: float
+    end: float
+    machine: str
+    session_id: int = 0  # Of a claim.
+    offset: int = -1  # Of a won tag.
+    ledger_position: int = 0
+
+
+@dataclasses.dataclass
+class Session:
+    machine: str = ""
+    job: str = ""
+    lease_seconds: float = 0.0
+    confirmations: list[tuple[float, float]] = dataclasses.field(default_factory=list)  # Send, reply.
+    confirmed_until: float = 0.0
+    close_time: float = math.inf  # When CloseSession was first sent.
+    ended_time: float = math.inf  # When a reply first showed that it has ended.
+    pause_times: list[float] = dataclasses.field(default_factory=list)
+    batches: list[dict] = dataclasses.field(default_factory=list)
+
+    @property
+    def earliest_expiry(self) -> float:
+        return min(self.confirmed_until, self.close_time)
+
+
+@dataclasses.dataclass
+class Update:
+    session_id: int = 0
+    send_time: float = math.inf  # Of the first AcceptUpdate.
+    ranges: dict[int, list[list[int]]] = dataclasses.field(default_factory=dict)
+    verdicts: list[dict] = dataclasses.field(default_factory=list)
+    submission: dict | None = None
+    result: dict | None = None  # What `submit` returned to the trainer.
+
+
+@dataclasses.dataclass
+class Tag:
+    shard: int = -1
+    answers: list[Answer] = dataclasses.field(default_factory=list)
+    # Session id -> when it first sent a claim that was not definitely refused or lost.
+    claim_times: dict[int, float] = dataclasses.field(default_factory=dict)
+
+
+def load_run(directory: Path) -> Run:
+    """`directory` holds ledger.json, audit.json, model.safetensors and one subdirectory per machine."""
+    streams = []
+    for path in sorted(directory.glob("*/*.history")):
+        job, pid, _ = path.stem.split(".")
+        streams.append(Stream(path.parent.name, job, int(pid), decode_events(path.read_bytes())[0]))
+    ledger, audit = (json.loads((directory / f"{name}.json").read_text()) for name in ("ledger", "audit"))
+    model = safetensors.numpy.load_file(directory / "model.safetensors")[TENSOR_NAME]
+    return Run(streams, ledger, audit, model)
+
+
+def split_tags(data: bytes) -> list[bytes]:
+    return [data[offset : offset + 16] for offset in range(0, len(data), 16)]
+
+
+class History:
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        self.sessions = collections.defaultdict(Session)
+        self.updates = collections.defaultdict(Update)
+        self.tags = collections.defaultdict(Tag)
+        self.events = collections.defaultdict(list)  # Event name -> (stream, event), calls excepted.
+        self.version_reads = []  # (start, end, machine, ModelVersion)
+        self.probe_times = collections.defaultdict(list)  # (machine, shard or "ledger") -> reply times.
+        self.call_count = 0
+        for stream in run.streams:
+            self._index_stream(stream)
+        self.jobs = [Job(**event["job"]) for _, event in self.events["job"]]
+        self.accepted = {update["update_id"]: update for update in run.ledger["updates"]}
+        for _, event in self.events["pause"]:
+            for session in self.sessions.values():
+                if session.job == event["job"]:
+                    session.pause_times.append(event["time"])
+
+    def _index_stream(self, stream: Stream) -> None:
+        pending = {}
+        for event in stream.events:
+            name = event["event"]
+            if name == "send":
+                self.call_count += 1
+                pending[event["number"]] = event
+                self._index_request(event)
+            elif name == "reply":
+                request = event["request"] or pending.pop(event["number"], event)["request"]
+                self._index_reply(stream, event, request)
+            elif name == "error":
+                if event["error"] == "SessionExpiredError":
+                    self._mark_ended(pending[event["number"]]["request"]["session_id"], event["time"])
+                if event["is_refused"]:
+                    del pending[event["number"]]
+            elif name == "batch":
+                self.sessions[event["session_id"]].batches.append(event)
+            elif name == "submit":
+                self.updates[event["update_id"]].submission = event
+            elif name == "verdict":
+                self.updates[event["result"]["update_id"]].result = event["result"]
+            else:
+                self.events[name].append((stream, event))
+        for event in pending.values():
+            if event["call"] == "ClaimTags":
+                for tag in split_tags(event["request"]["tags"]):
+                    self._add_possible_claim(self.tags[tag], event["request"]["session_id"], event["time"])
+
+    def _index_request(self, event: dict) -> None:
+        request = event["request"]
+        if event["call"] == "CloseSession":
+            session = self.sessions[request["session_id"]]
+            session.close_time = min(session.close_time, event["time"])
+        elif event["call"] == "AcceptUpdate":
+            update = self.updates[request["update_id"]]
+            update.session_id, update.send_time = request["session_id"], min(update.send_time, event["time"])
+            for claims in request["claims"]:
+                ranges = np.frombuffer(claims["ranges"], "<u4").reshape(-1, 2)
+                update.ranges[claims["shard"]] = ranges.tolist()
+
+    def _index_reply(self, stream: Stream, event: dict, request: dict) -> None:
+        call, response, start, end = event["call"], event["response"], event["send_time"], event["time"]
+        if stream.job == "probe":
+            self.probe_times[stream.machine, (request or {}).get("shard", "ledger")].append(end)
+        if call in ("OpenSession", "RenewSession"):
+            session = self.sessions[response["session_id"]]
+            session.machine, session.job = stream.machine, stream.job
+            session.lease_seconds = response["lease_seconds"]
+            session.confirmations.append((start, end))
+            session.confirmed_until = max(session.confirmed_until, start + session.lease_seconds)
+        elif call == "CloseSession":
+            self._mark_ended(request["session_id"], end)
+        elif call == "AcceptUpdate":
+            self.updates[request["update_id"]].verdicts.append(response | {"time": end})
+            if response["rejection"] == "session_expired":
+                self._mark_ended(request["session_id"], end)
+        elif call == "GetModelVersion":
+            self.version_reads.append((start, end, stream.machine, response))
+        else:
+            offsets = iter(np.frombuffer(response.get("offsets", b""), "<u4").tolist())
+            session_id, position = request.get("session_id", 0), response.get("ledger_position", 0)
+            for tag_bytes, state in zip(split_tags(request["tags"]), response["states"], strict=True):
+                if call == "RegisterTags" and state != DONE:
+                    state = NOT_DONE
+                tag = self.tags[tag_bytes]
+                tag.shard = request["shard"]
+                offset = next(offsets) if state == WON else -1
+                tag.answers.append(Answer(state, start, end, stream.machine, session_id, offset, position))
+                if state == WON:
+                    self._add_possible_claim(tag, session_id, start)
+
+    def _mark_ended(self, session_id: int, time: float) -> None:
+        self.sessions[session_id].ended_time = min(self.sessions[session_id].ended_time, time)
+
+    @staticmethod
+    def _add_possible_claim(tag: Tag, session_id: int, time: float) -> None:
+        tag.claim_times[session_id] = min(time, tag.claim_times.get(session_id, math.inf))

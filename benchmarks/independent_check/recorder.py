@@ -1,0 +1,88 @@
+"""Appends a process's calls to its own MessagePack stream, unbuffered so that SIGKILL loses nothing.
+
+A tag is recorded if its first byte is a multiple of the sampling modulus, so every client records the
+same tags and each of those has its complete history.
+"""
+
+import functools
+import itertools
+import os
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from bodega.protocol.errors import NotLeaderError, RequestRefusedError
+
+DIRECTORY_VARIABLE = "CHECK_HISTORY_DIRECTORY"
+JOB_VARIABLE = "CHECK_JOB"
+MODULUS_VARIABLE = "CHECK_SAMPLING_MODULUS"
+
+_RECORDED_CALLS = {
+    *("OpenSession", "RenewSession", "CloseSession", "AcceptUpdate", "GetModelVersion"),
+    *("ClaimTags", "LookUpTags", "RegisterTags"),
+}
+_call_numbers = itertools.count()
+
+
+@functools.cache
+def _open_history() -> int:
+    name = f"{os.environ[JOB_VARIABLE]}.{os.getpid()}.{time.time_ns()}.history"
+    return os.open(Path(os.environ[DIRECTORY_VARIABLE]) / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+
+
+def record_event(event: str, **fields) -> None:
+    data = msgspec.msgpack.encode({"event": event, "time": time.time(), **fields})
+    os.write(_open_history(), len(data).to_bytes(4, "little") + data)
+
+
+def decode_events(data: bytes) -> tuple[list[dict], int]:
+    """Return the complete events of a stream, and their size in bytes."""
+    events, offset = [], 0
+    while (stop := offset + 4 + int.from_bytes(data[offset : offset + 4], "little")) <= len(data):
+        events.append(msgspec.msgpack.decode(data[offset + 4 : stop]))
+        offset = stop
+    return events, offset
+
+
+def _convert_struct(value) -> dict:
+    return msgspec.to_builtins(value, builtin_types=[bytes]) or {}
+
+
+def observe_call(request):
+    call = type(request).__name__
+    if call not in _RECORDED_CALLS:
+        return lambda _: None
+    number, fields = next(_call_numbers), _convert_struct(request)
+    fields.pop("blob_receipts", None)
+    if "tags" in fields:
+        tags = np.frombuffer(request.tags, np.uint8).reshape(-1, 16)
+        is_sampled = tags[:, 0].astype(int) % int(os.environ[MODULUS_VARIABLE]) == 0
+        fields["tags"] = tags[is_sampled].tobytes()
+    send_time = time.time()
+    has_effect = call in ("ClaimTags", "AcceptUpdate", "CloseSession", "RenewSession")
+    if has_effect:
+        record_event("send", call=call, number=number, request=fields)
+
+    def record_outcome(outcome) -> None:
+        common = {"call": call, "number": number, "send_time": send_time}
+        if isinstance(outcome, Exception):
+            if has_effect:
+                is_refused = isinstance(outcome, NotLeaderError | RequestRefusedError)
+                record_event("error", error=type(outcome).__name__, is_refused=is_refused, **common)
+            return
+        response = _convert_struct(outcome)
+        if "tags" in fields:
+            states = np.frombuffer(response.pop("sharing" if call == "RegisterTags" else "states"), np.uint8)
+            response["states"] = states[is_sampled].tobytes()
+            if call == "ClaimTags":
+                response["offsets"] = np.frombuffer(outcome.offsets, "<u4")[is_sampled[states == 1]].tobytes()
+                del response["claim_ids"], response["receipt"]
+        record_event("reply", request=None if has_effect else fields, response=response, **common)
+
+    return record_outcome
+
+
+def install_recorder(runtime) -> None:
+    runtime.observe_call = observe_call

@@ -1,0 +1,32 @@
+"""Searches a server's files for record text and unkeyed hashes (P7): `scan_for_leaks.py PATH...`."""
+
+import hashlib
+import sys
+from pathlib import Path
+
+from workload import MARKER, format_text
+
+HASH_NAMES = ("sha256", "sha512", "sha1", "md5", "blake2b")
+RECORD_COUNT = 3  # Every text job holds the records with the lowest ids.
+
+
+def list_patterns() -> list[bytes]:
+    texts = [format_text(record_id).encode() for record_id in range(RECORD_COUNT)]
+    prefixes = [hashlib.new(name, text).digest()[:8] for name in HASH_NAMES for text in texts]
+    return [MARKER.encode(), *prefixes, *(prefix.hex().encode() for prefix in prefixes)]
+
+
+def main() -> None:
+    patterns, byte_count, leak_count = list_patterns(), 0, 0
+    for path in (path for root in sys.argv[1:] for path in Path(root).rglob("*") if path.is_file()):
+        data = path.read_bytes()
+        byte_count += len(data)
+        for pattern in filter(data.__contains__, patterns):
+            leak_count += 1
+            print(f"{path} contains {pattern!r}")
+    print(f"P7: {leak_count} leaks in {byte_count:,} bytes")
+    sys.exit(leak_count > 0 or byte_count == 0)
+
+
+if __name__ == "__main__":
+    main()

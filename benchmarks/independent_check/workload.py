@@ -1,0 +1,83 @@
+"""The records of each job, and the model change that they must cause. Uses no product code."""
+
+import dataclasses
+import unicodedata
+
+import numpy as np
+
+MARKER = "INDEPENDENTCHECKMARKER"  # In every text; no server may ever store it.
+TENSOR_NAME = "record_sum"
+TENSOR_LENGTH = 128
+WAVE_SECONDS = 40.0  # Jobs that start in one wave draw from one pool of shared records.
+
+
+@dataclasses.dataclass(frozen=True)
+class Profile:
+    unique_count: int
+    pool_count: int
+    shared_count: int
+    hot_count: int
+    records_per_second: float
+    update_record_count: int
+    sampling_modulus: int  # The history holds one in this many tags and records; the model covers all.
+
+
+PROFILES = {
+    "text": Profile(10_000, 24_000, 9_000, 300, 600.0, 1_500, 16),  # Raw text through the key service.
+    "bulk": Profile(200_000, 400_000, 150_000, 3_000, 12_000.0, 30_000, 256),  # Already tagged.
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Job:
+    seed: int
+    kind: str
+    slot: int
+    generation: int
+    wave: int
+
+    @property
+    def name(self) -> str:
+        return f"{self.kind}-{self.slot}-{self.generation}"
+
+    def generate_record_ids(self) -> np.ndarray:
+        """Return uint64 ids, some repeated. A third of the jobs hold shared records only."""
+        profile = PROFILES[self.kind]
+        generator = np.random.default_rng([self.seed, self.slot, self.generation])
+        pool_start = (self.wave + 1) << 20
+        parts = [
+            np.arange(profile.hot_count),
+            pool_start + np.arange(profile.hot_count),
+            pool_start + generator.integers(0, profile.pool_count, profile.shared_count),
+            pool_start - (1 << 20) + generator.integers(0, profile.pool_count, profile.shared_count // 4),
+        ]
+        if generator.random() < 2 / 3:
+            unique_start = ((self.slot + 1) << 36) + (self.generation << 20)
+            parts.append(unique_start + np.arange(int(profile.unique_count * generator.uniform(0.1, 2))))
+        record_ids = generator.permutation(np.concatenate(parts)) + ((self.kind == "bulk") << 50)
+        return record_ids.astype(np.uint64)
+
+
+def format_text(record_id: int, form: str = "NFC") -> str:
+    return unicodedata.normalize(form, f"{record_id} {MARKER} caf\u00e9 \ud55c")
+
+
+def mix_bits(values: np.ndarray) -> np.ndarray:
+    """The SplitMix64 finalizer, which is a bijection."""
+    values = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    values = (values ^ (values >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return values ^ (values >> np.uint64(31))
+
+
+def compute_delta(record_ids: np.ndarray) -> np.ndarray:
+    """Element 0 counts the records; each record adds a 31-bit hash to one other element."""
+    hashes = mix_bits(record_ids + np.uint64(1))
+    delta = np.zeros(TENSOR_LENGTH, np.int64)
+    indexes = 1 + hashes % np.uint64(TENSOR_LENGTH - 1)
+    np.add.at(delta, indexes.astype(np.int64), (hashes >> np.uint64(33)).astype(np.int64))
+    delta[0] = len(record_ids)
+    return delta
+
+
+def sample_record_ids(record_ids: np.ndarray, kind: str) -> list[int]:
+    return record_ids[record_ids % np.uint64(PROFILES[kind].sampling_modulus) == 0].tolist()
