@@ -190,7 +190,7 @@ class SimulatedClient(SimulatedProcess):
     async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
         profile, trained_texts = self.profile, self._recording.trained_texts
         runtime = self.create_runtime(endpoint, generator)
-        corpus = _MemoryCorpus(profile.texts)
+        corpus = MemoryCorpus(profile.texts)
         async with AsyncClient.from_parts(
             self._credentials, corpus, runtime, settings=profile.settings
         ) as client:
@@ -237,7 +237,7 @@ def compute_simulated_tags(texts: list[str]) -> TagArray:
 
 
 @dataclasses.dataclass
-class _MemoryCorpus:
+class MemoryCorpus:
     texts: list[str]
 
     @property
@@ -250,8 +250,8 @@ class _MemoryCorpus:
                 compute_simulated_tags, self.texts[start : start + _TAG_WINDOW_SIZE]
             )
 
-    def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> "_MemoryCorpus":
-        return _MemoryCorpus([self.texts[index] for index in record_indexes])
+    def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> "MemoryCorpus":
+        return MemoryCorpus([self.texts[index] for index in record_indexes])
 
     def count_distinct_records(self) -> int:
         return len(set(self.texts))
