@@ -39,6 +39,7 @@ class SessionTail(msgspec.Struct):
     member_number: int
     granted_count: int
     first_offsets: dict[int, int] = {}  # Of its open claims, by id in ascending order.
+    costs: dict[int, int] = {}  # What each of them adds to the member's quota.
 
 
 @compile_kernel
@@ -120,9 +121,9 @@ class ClaimTable:
         self._table.insert_values(
             claim.select_open_rows(decode_tags(claim.tags)), claim.select_open_rows(values)
         )
-        tail = self.get_session_tail(claim.session_id)
-        tail.first_offsets[claim.claim_id] = claim.first_offset
-        self.member_costs[tail.member_number] += max(claim.tag_count, _MIN_CLAIM_COST)
+        self._add_claim(
+            self.get_session_tail(claim.session_id), claim.claim_id, claim.first_offset, claim.tag_count
+        )
 
     def lookup_states(self, tags: TagArray, done_values: WordArray) -> bytes:
         self._delete_released_tags(tags)
@@ -154,9 +155,8 @@ class ClaimTable:
             except BaseException:
                 self._table.delete_tags(new_tags)
                 raise
-            tail.first_offsets[claim_id] = tail.granted_count
+            self._add_claim(tail, claim_id, tail.granted_count, new_tag_count)
             tail.granted_count += new_tag_count
-            self.member_costs[tail.member_number] += max(new_tag_count, _MIN_CLAIM_COST)
         return Decision(states.tobytes(), offsets.tobytes(), contested_ids.tobytes(), new_tag_count)
 
     def apply_effects(self, effects: EventEffects) -> None:
@@ -166,7 +166,7 @@ class ClaimTable:
         for claim in itertools.chain(effects.done_claims, released):
             tail = self._tails[claim.session_id]
             del tail.first_offsets[claim.claim_id]
-            self.member_costs[tail.member_number] -= max(claim.tag_count, _MIN_CLAIM_COST)
+            self.member_costs[tail.member_number] -= tail.costs.pop(claim.claim_id)
         for session_id in effects.expired_sessions:
             self._tails.pop(session_id, None)
         if released:
@@ -185,6 +185,11 @@ class ClaimTable:
         self._delete_released_tags(decode_tags(b"".join(parts)))
         if not self.released_claims:
             self._released_ids = np.empty(0, np.uint64)
+
+    def _add_claim(self, tail: SessionTail, claim_id: int, first_offset: int, tag_count: int) -> None:
+        tail.first_offsets[claim_id] = first_offset
+        tail.costs[claim_id] = cost = max(tag_count, _MIN_CLAIM_COST)
+        self.member_costs[tail.member_number] += cost
 
     def _delete_released_tags(self, tags: TagArray) -> None:
         """Delete those of `tags` whose entry names a released claim, not one that took them over."""

@@ -46,7 +46,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     claim_id: int  # The log index of the command.
     session_id: int
-    first_offset: int
+    first_offset: int  # Of `tags`, from which an accepted prefix may have been dropped.
     tags: bytes
     open_mask: bytes = b""  # One boolean per tag, false once it is done. Empty while no tag is done.
 
@@ -200,6 +200,11 @@ def _split_claim(claim: Claim, bounds: list[int]) -> tuple[bytes, Claim | None]:
             return b"", claim
         if not claim.open_mask:
             return claim.tags, None
+    if stop - start == 1 and start % 2 == 1 and not claim.open_mask:  # A prefix: the usual end of an update.
+        byte_count = (bounds[start] - claim.first_offset) * TAG_BYTES
+        return claim.tags[:byte_count], Claim(
+            claim.claim_id, claim.session_id, bounds[start], claim.tags[byte_count:]
+        )
     segment_lengths = np.diff([claim.first_offset, *bounds[start:stop], stop_offset])
     is_accepted = np.repeat(np.arange(start, stop + 1) % 2 == 1, segment_lengths)
     was_open = np.frombuffer(claim.open_mask, np.bool_) if claim.open_mask else np.True_
