@@ -117,7 +117,12 @@ class ShardHarness:
         self.disk = AdjustableDisk()
         self.log = []
         self.members = {}
-        settings = {"feed_interval_seconds": 0.0, "readiness_timeout_seconds": 30.0, **settings}
+        settings = {
+            "feed_interval_seconds": 0.0,
+            "batch_interval_seconds": 0.0,
+            "readiness_timeout_seconds": 30.0,
+            **settings,
+        }
         manifest = types.SimpleNamespace(shard_count=SHARD_COUNT)
         config = NodeConfig(
             1, "node", manifest, None, None, receipt_key=RECEIPT_KEY, settings={"shard": settings}
@@ -155,7 +160,7 @@ class ShardHarness:
     async def end_term(self):
         self.leadership.end_term()
         self._leader_task.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
+        with contextlib.suppress(asyncio.CancelledError, NotLeaderError):
             await self._leader_task
 
     async def change_leader(self):

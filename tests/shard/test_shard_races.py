@@ -35,6 +35,7 @@ def test_no_reply_reflects_an_uncommitted_grant(tmp_path):
         calls = [
             asyncio.create_task(harness.claim_tags(session, [1, 2])) for session in (first, first, second)
         ]
+        await run_ready_tasks()
         lookup = asyncio.create_task(harness.lookup_tags([1, 3]))
         await run_ready_tasks()
         assert not any(call.done() for call in [*calls, lookup])
@@ -272,3 +273,35 @@ def test_position_without_events_is_committed_once(tmp_path):
         assert len(harness.log) == 1
 
     run_scenario(tmp_path, scenario, feed_wait_seconds=0.005, position_commit_seconds=0.01)
+
+
+def test_claims_of_one_batch_fail_separately(tmp_path):
+    async def scenario(harness):
+        session, expired = await harness.open_session(), await harness.open_session()
+        await harness.expire_session(expired)
+        first, foreign, late, second = await asyncio.gather(
+            harness.claim_tags(session, [1, 2]),
+            harness.send_request(ClaimTags(0, session, create_tags([3]) + b"\xff" * 16)),
+            harness.claim_tags(expired, [3]),
+            harness.claim_tags(session, [3, 2]),
+            return_exceptions=True,
+        )
+        assert (type(foreign), type(late)) == (InputError, SessionExpiredError)
+        assert (first.offsets, second.offsets) == ([0, 1], [2, 1])
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("step_count", range(8))
+def test_claim_that_arrives_while_the_term_ends_is_answered(tmp_path, step_count):
+    async def scenario(harness):
+        session = await harness.open_session()
+        ending = asyncio.create_task(harness.end_term())
+        for _ in range(step_count):
+            await asyncio.sleep(0)
+        with pytest.raises((NotLeaderError, OutcomeUnknownError)):
+            await asyncio.wait_for(harness.claim_tags(session, [1]), 30)
+        await ending
+        await harness.start_term()
+
+    run_scenario(tmp_path, scenario)

@@ -6,11 +6,14 @@ every earlier proposal is applied and a majority has confirmed the term.
 
 import asyncio
 import collections
+import functools
 import math
 from collections.abc import Awaitable
+from typing import Any
 
 import numpy as np
 
+from bodega.index.kernel import WordArray
 from bodega.index.tag_index import SHARED_VALUE
 from bodega.protocol import limits
 from bodega.protocol.errors import (
@@ -20,6 +23,7 @@ from bodega.protocol.errors import (
     NotLeaderError,
     QuotaExceededError,
     RequestRefusedError,
+    RetryableError,
     SessionExpiredError,
 )
 from bodega.protocol.identity import Peer
@@ -38,9 +42,10 @@ from bodega.protocol.shard_messages import (
     TagState,
     WaitUntilSaved,
 )
-from bodega.protocol.tags import TagArray, compute_shards, decode_tags
+from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
+from bodega.shard.batching import ClaimBatcher, PendingClaim, fail_claim
 from bodega.shard.claim_table import ClaimTable, SessionTail
 from bodega.shard.feed import LedgerFeed
 from bodega.shard.settings import ShardSettings
@@ -73,6 +78,8 @@ class ShardLeader:
         self._counters = counters
         self.claim_table = ClaimTable(context.runtime.random.getrandbits(64), self._state.sessions)
         self.watchers = ClaimWatchers(self._state, settings)
+        self._batcher = ClaimBatcher(settings)
+        self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False
         self._has_ended = False
         self._progress_signal = ChangeSignal()  # Readiness, the ledger position and the end of the term.
@@ -88,12 +95,15 @@ class ShardLeader:
             self.is_ready = True
             self._progress_signal.notify_waiters()
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.watchers.run_wakeups())
                 tasks.create_task(self._purge_released_claims())
                 await feed.run(self._state.progress, self._commit_events, self._leadership.resign_leadership)
         finally:
             self.is_ready = False
             self._has_ended = True
+            self._batcher.close()
+            self.watchers.close()
             self._progress_signal.notify_waiters()
             self._storage.done.disable_lookups()
             self._storage.holders.disable_lookups()
@@ -115,41 +125,11 @@ class ShardLeader:
             )
 
     async def claim_tags(self, peer: Peer, request: ClaimTags) -> ClaimResult:
-        tags = self._decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
-        session_id = request.session_id
-        if session_id > self._state.progress.ledger_position:
-            await self._wait_for_session(session_id)
-        done_values = await self._storage.done.lookup_values(tags)
-
-        # From here to the proposal is one event-loop step, in which `done_values` is current.
+        _check_tag_count(request.tags, limits.MAX_CLAIM_TAGS)
+        if request.session_id > self._state.progress.ledger_position:
+            await self._wait_for_session(request.session_id)
         self._check_term()
-        claim_id = self._leadership.next_index
-        if session_id not in self._state.sessions or session_id in self._expiring_session_ids:
-            await self._leadership.confirm_leadership()
-            raise SessionExpiredError(f"session {session_id} has expired")
-        tail = self.claim_table.get_session_tail(session_id)
-        if tail.member_number != peer.member_number:
-            raise AccessDeniedError(f"session {session_id} belongs to another member")
-        commit: Awaitable[object] | None = None
-
-        def propose_grant(new_tags: bytes) -> None:
-            nonlocal commit
-            self._check_grant_allowed(tail)
-            commit = self._leadership.propose_command(encode_command(GrantTags(session_id, new_tags)))
-
-        decision = self.claim_table.claim_tags(tail, claim_id, tags, done_values, propose_grant)
-        granted_count = tail.granted_count
-        ledger_position = self._state.progress.ledger_position
-        await (commit or self._leadership.confirm_leadership())
-
-        contested_count = len(decision.claim_ids) // 8
-        self._counters["claim_requests_total"] += 1
-        self._counters["won_tags_total"] += decision.new_tag_count
-        self._counters["contested_tags_total"] += contested_count
-        self._counters["done_answers_total"] += len(tags) - contested_count - len(decision.offsets) // 4
-        mac = sign_claims(self._context.config.receipt_key, session_id, self._shard, granted_count)
-        receipt = ClaimReceipt(granted_count, mac)
-        return ClaimResult(decision.states, decision.offsets, decision.claim_ids, receipt, ledger_position)
+        return await self._batcher.submit_claim(peer.member_number, request)
 
     async def lookup_tags(self, request: LookUpTags) -> LookupResult:
         tags = self._decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
@@ -182,6 +162,59 @@ class ShardLeader:
     async def wait_until_saved(self, request: WaitUntilSaved) -> SavedPosition:
         await self._wait_for_position(request.ledger_position, request.wait_seconds)
         return SavedPosition(self._state.progress.ledger_position)
+
+    async def _evaluate_claims(self, claims: list[PendingClaim]) -> None:
+        tags = decode_tags(b"".join([claim.request.tags for claim in claims]))
+        has_foreign_tags = self._find_foreign_tag(tags) is not None
+        done_values = await self._storage.done.lookup_values(tags)
+
+        # From here on is one event-loop step, in which `done_values` is current.
+        self._last_commit = None
+        outcomes: list[ClaimResult | BodegaError] = []
+        stop = 0
+        for claim in claims:
+            start, stop = stop, stop + len(claim.request.tags) // TAG_BYTES
+            try:
+                if has_foreign_tags:
+                    self._check_own_tags(tags[start:stop])
+                outcomes.append(self._evaluate_claim(claim, tags[start:stop], done_values[start:stop]))
+            except (InputError, QuotaExceededError, RetryableError) as error:
+                fail_claim(claim, error)
+                outcomes.append(error)
+            except SessionExpiredError as error:
+                outcomes.append(error)
+        barrier = self._last_commit or asyncio.ensure_future(self._leadership.confirm_leadership())
+        barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
+
+    def _evaluate_claim(self, claim: PendingClaim, tags: TagArray, done_values: WordArray) -> ClaimResult:
+        session_id = claim.request.session_id
+        claim_id = self._leadership.next_index
+        if session_id not in self._state.sessions or session_id in self._expiring_session_ids:
+            raise SessionExpiredError(f"session {session_id} has expired")
+        tail = self.claim_table.get_session_tail(session_id)
+        if tail.member_number != claim.member_number:
+            raise AccessDeniedError(f"session {session_id} belongs to another member")
+
+        def propose_grant(new_tags: bytes) -> None:
+            self._check_grant_allowed(tail)
+            self._last_commit = self._leadership.propose_command(
+                encode_command(GrantTags(session_id, new_tags))
+            )
+
+        decision = self.claim_table.claim_tags(tail, claim_id, tags, done_values, propose_grant)
+        contested_count = len(decision.claim_ids) // 8
+        self._counters["claim_requests_total"] += 1
+        self._counters["won_tags_total"] += decision.new_tag_count
+        self._counters["contested_tags_total"] += contested_count
+        self._counters["done_answers_total"] += len(tags) - contested_count - len(decision.offsets) // 4
+        mac = sign_claims(self._context.config.receipt_key, session_id, self._shard, tail.granted_count)
+        return ClaimResult(
+            decision.states,
+            decision.offsets,
+            decision.claim_ids,
+            ClaimReceipt(tail.granted_count, mac),
+            self._state.progress.ledger_position,
+        )
 
     async def _restore_claims(self) -> None:
         """No command is applied meanwhile, because only this leader proposes and it is not ready."""
@@ -222,13 +255,18 @@ class ShardLeader:
             )
 
     def _decode_own_tags(self, data: bytes, max_tag_count: int) -> TagArray:
+        _check_tag_count(data, max_tag_count)
         tags = decode_tags(data)
-        if len(tags) > max_tag_count:
-            raise InputError(f"request has {len(tags)} tags, which exceeds the limit of {max_tag_count}")
-        is_foreign = compute_shards(tags, self._context.config.manifest.shard_count) != self._shard
-        if is_foreign.any():
-            raise InputError(f"the tag at index {is_foreign.argmax()} does not belong to shard {self._shard}")
+        self._check_own_tags(tags)
         return tags
+
+    def _check_own_tags(self, tags: TagArray) -> None:
+        if (index := self._find_foreign_tag(tags)) is not None:
+            raise InputError(f"the tag at index {index} does not belong to shard {self._shard}")
+
+    def _find_foreign_tag(self, tags: TagArray) -> int | None:
+        is_foreign = compute_shards(tags, self._context.config.manifest.shard_count) != self._shard
+        return int(is_foreign.argmax()) if is_foreign.any() else None
 
     def _check_term(self) -> None:
         if self._has_ended:
@@ -258,3 +296,22 @@ class ShardLeader:
     def _create_refusal(self, message: str) -> BodegaError:
         self._counters["refused_requests_total"] += 1
         return RequestRefusedError(message, retry_after_seconds=_REFUSAL_RETRY_SECONDS)
+
+
+def _check_tag_count(data: bytes, max_tag_count: int) -> None:
+    if len(data) % TAG_BYTES or len(data) > max_tag_count * TAG_BYTES:
+        tag_count = len(decode_tags(data))  # Raises for a truncated tag.
+        raise InputError(f"request has {tag_count} tags, which exceeds the limit of {max_tag_count}")
+
+
+def _answer_claims(
+    claims: list[PendingClaim], outcomes: list[ClaimResult | BodegaError], barrier: asyncio.Future[Any]
+) -> None:
+    failure = barrier.exception()
+    for claim, outcome in zip(claims, outcomes, strict=True):
+        if failure is not None:
+            fail_claim(claim, failure)
+        elif isinstance(outcome, BodegaError):
+            fail_claim(claim, outcome)
+        elif not claim.reply.done():
+            claim.reply.set_result(outcome)

@@ -13,6 +13,11 @@ class ShardSettings(msgspec.Struct, frozen=True):
     slice_tag_count: int = 65_536  # Claim table work between two yields to the event loop.
     readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.
 
+    # Concurrent claims form one batch per interval, or sooner once either count is reached.
+    batch_interval_seconds: float = 0.008
+    batch_claim_count: int = 24
+    batch_tag_count: int = 16_384
+
     feed_wait_seconds: float = 1.0  # Of each ReadEvents long poll.
     feed_interval_seconds: float = 0.02  # The least time between two polls, so that events form batches.
     position_commit_seconds: float = 3.0  # The least time between two commits without events.

@@ -74,24 +74,24 @@ class ClaimWatchers:
                     self._enqueue_wakeup(watcher)
 
     async def run_wakeups(self) -> None:
-        """Wake queued watchers until cancelled, then fail all that remain."""
+        """Wake queued watchers until cancelled."""
         settings = self._settings
         max_stage_count = max(1.0, settings.max_wake_spread_seconds / settings.wake_interval_seconds)
-        try:
-            while True:
-                await self._wake_queue_signal.wait_until(lambda: self._wake_queue)
-                stage_size = settings.min_wake_count
-                while self._wake_queue:
-                    stage_size = max(stage_size, math.ceil(len(self._wake_queue) / max_stage_count))
-                    for _ in range(min(stage_size, len(self._wake_queue))):
-                        if not (wakeup := self._wake_queue.popleft().wakeup).done():
-                            wakeup.set_result(None)
-                    await asyncio.sleep(settings.wake_interval_seconds)
-        finally:
-            for watchers in self._watchers.values():
-                for watcher in watchers:
-                    if not watcher.wakeup.done():
-                        watcher.wakeup.set_exception(NotLeaderError("the shard's leader has changed"))
+        while True:
+            await self._wake_queue_signal.wait_until(lambda: self._wake_queue)
+            stage_size = settings.min_wake_count
+            while self._wake_queue:
+                stage_size = max(stage_size, math.ceil(len(self._wake_queue) / max_stage_count))
+                for _ in range(min(stage_size, len(self._wake_queue))):
+                    if not (wakeup := self._wake_queue.popleft().wakeup).done():
+                        wakeup.set_result(None)
+                await asyncio.sleep(settings.wake_interval_seconds)
+
+    def close(self) -> None:
+        for watchers in self._watchers.values():
+            for watcher in watchers:
+                if not watcher.wakeup.done():
+                    watcher.wakeup.set_exception(NotLeaderError("the shard's leader has changed"))
 
     def _may_include_release(self, ended_ids: set[int]) -> bool:
         return min(ended_ids) <= self._unknown_outcome_id or not ended_ids.isdisjoint(self._released_ids)

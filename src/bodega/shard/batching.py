@@ -1,0 +1,85 @@
+"""Collects concurrent claims into batches.
+
+A batch shares one index lookup and one log write, and runs the claim path while its code is in the CPU
+caches. A lone caller is not delayed.
+"""
+
+import asyncio
+import collections
+import math
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.shard_messages import ClaimResult, ClaimTags
+from bodega.protocol.tags import TAG_BYTES
+from bodega.shard.settings import ShardSettings
+
+
+class PendingClaim(msgspec.Struct, gc=False):
+    member_number: int
+    request: ClaimTags
+    reply: asyncio.Future[ClaimResult]
+
+
+class ClaimBatcher:
+    def __init__(self, settings: ShardSettings) -> None:
+        self._settings = settings
+        self._loop = asyncio.get_running_loop()
+        self._queue: collections.deque[PendingClaim] = collections.deque()
+        self._queued_tag_count = 0
+        self._is_due = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
+        self._batch: list[PendingClaim] = []  # The latest one.
+        self._batch_time = -math.inf
+
+    def submit_claim(self, member_number: int, request: ClaimTags) -> asyncio.Future[ClaimResult]:
+        reply: asyncio.Future[ClaimResult] = self._loop.create_future()
+        self._queue.append(PendingClaim(member_number, request, reply))
+        self._queued_tag_count += len(request.tags) // TAG_BYTES
+        settings = self._settings
+        if (
+            len(self._queue) >= settings.batch_claim_count
+            or self._queued_tag_count >= settings.batch_tag_count
+        ):
+            self._is_due.set()
+        elif self._timer is None:
+            is_concurrent = len(self._batch) > 1 or not all(claim.reply.done() for claim in self._batch)
+            delay_seconds = self._batch_time + settings.batch_interval_seconds - self._loop.time()
+            if is_concurrent and delay_seconds > 0:
+                self._timer = self._loop.call_later(delay_seconds, self._is_due.set)
+            else:
+                self._is_due.set()
+        return reply
+
+    async def run(self, evaluate_batch: Callable[[list[PendingClaim]], Awaitable[None]]) -> None:
+        """Pass on batches, one at a time, until cancelled."""
+        while True:
+            await self._is_due.wait()
+            self._take_batch()
+            await evaluate_batch(self._batch)
+            if self._queue:
+                await asyncio.sleep(0)
+
+    def close(self) -> None:
+        for claim in (*self._batch, *self._queue):
+            fail_claim(claim, OutcomeUnknownError("the shard's leader has changed"))
+
+    def _take_batch(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        self._batch, self._batch_time = [], self._loop.time()
+        tag_count = 0
+        while self._queue and tag_count < self._settings.batch_tag_count:
+            self._batch.append(self._queue.popleft())
+            tag_count += len(self._batch[-1].request.tags) // TAG_BYTES
+        self._queued_tag_count -= tag_count
+        if not self._queue:
+            self._is_due.clear()
+
+
+def fail_claim(claim: PendingClaim, error: BaseException) -> None:
+    if not claim.reply.done():
+        claim.reply.set_exception(error)
