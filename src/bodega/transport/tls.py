@@ -20,6 +20,7 @@ from bodega.runtime.network import Listener, ProtocolFactory
 RUNTIME_HOOK_VARIABLE = "BODEGA_RUNTIME_HOOK"
 
 _LISTEN_BACKLOG = 4096
+_TLS_RECORD_BYTES = 16_384
 
 
 def create_runtime(identity: TlsIdentity) -> Runtime:
@@ -36,6 +37,34 @@ def create_network_runtime(network: "TlsNetwork") -> Runtime:
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)
+
+
+class _BufferedReceiver(asyncio.BufferedProtocol):
+    """Gives TLS a buffer of the right size. For a plain protocol it allocates 256 KiB per record."""
+
+    def __init__(self, protocol: asyncio.Protocol) -> None:
+        self._protocol = protocol
+        self._buffer = memoryview(b"")
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        self._buffer = memoryview(bytearray(sizehint + _TLS_RECORD_BYTES))  # The hint omits a begun record.
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        data, self._buffer = self._buffer[:nbytes].tobytes(), memoryview(b"")
+        self._protocol.data_received(data)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._protocol.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
 
 
 class TlsNetwork:
@@ -67,7 +96,11 @@ class TlsNetwork:
         host, port = split_address(process.address)
         try:
             await asyncio.get_running_loop().create_connection(
-                protocol_factory, host, port, ssl=self._client_context, server_hostname=process.node
+                lambda: _BufferedReceiver(protocol_factory()),
+                host,
+                port,
+                ssl=self._client_context,
+                server_hostname=process.node,
             )
         except ssl.SSLCertVerificationError as error:
             raise AccessDeniedError(
@@ -79,7 +112,7 @@ class TlsNetwork:
         host, port = split_address(address)
         try:
             return await asyncio.get_running_loop().create_server(
-                protocol_factory,
+                lambda: _BufferedReceiver(protocol_factory()),
                 host,
                 port,
                 ssl=self._server_context,
