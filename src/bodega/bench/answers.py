@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.bench.workload import FIRST_UNIQUE_ID, IdArray
+from bodega.bench.workload import FIRST_PRELOADED_ID, FIRST_UNIQUE_ID, IdArray
 from bodega.protocol.shard_messages import TagState
 
 
@@ -37,6 +37,9 @@ class AnswerLog(msgspec.Struct):
     def record_claim(
         self, record_ids: IdArray, states: npt.NDArray[np.uint8], send_time: float, reply_time: float
     ) -> None:
+        if (is_preloaded := record_ids >= FIRST_PRELOADED_ID).any():
+            self.add_violations("done_reverted", int((states[is_preloaded] != TagState.DONE.value).sum()))
+            record_ids, states = record_ids[~is_preloaded], states[~is_preloaded]
         is_shared = record_ids < FIRST_UNIQUE_ID
         shared_ids, shared_states = record_ids[is_shared].astype(np.uint32), states[is_shared]
         won_ids, contested_ids, done_ids = (
@@ -55,6 +58,7 @@ class AnswerLog(msgspec.Struct):
 
     def record_done(self, record_ids: IdArray, reply_time: float) -> None:
         """Record DONE answers of a registration, which precedes the claim."""
+        record_ids = record_ids[record_ids < FIRST_PRELOADED_ID]
         shared_ids = record_ids[record_ids < FIRST_UNIQUE_ID]
         _append_ids(self.done, reply_time, shared_ids.astype(np.uint32))
         self.add_violations("done_before_accepted", len(record_ids) - len(shared_ids))

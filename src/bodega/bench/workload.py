@@ -1,7 +1,8 @@
 """The benchmark's records, as integer ids and tags. Other systems can be given the same load.
 
 A record's id modulo the shard count is its shard. Ids below `FIRST_UNIQUE_ID` are shared records, which
-every stream draws with Zipf popularity. Each higher id occurs once, in one stream.
+every stream draws with Zipf popularity. Each higher id occurs once, in one stream, except that ids from
+`FIRST_PRELOADED_ID` are done before the run and drawn uniformly.
 """
 
 import math
@@ -13,6 +14,7 @@ IdArray = npt.NDArray[np.uint64]
 
 SHARED_RECORD_COUNT = 10_000_000
 FIRST_UNIQUE_ID = 2**32
+FIRST_PRELOADED_ID = 2**62
 
 # A shard's record of rank r has weight 1 / (r + offset). The offset flattens the head, because a client
 # removes its own duplicates and so asks for even the most popular record only once per claim.
@@ -32,6 +34,10 @@ def compute_tags(record_ids: IdArray, shard_count: int) -> npt.NDArray[np.uint64
         shard_width
     )
     return tags
+
+
+def compute_preloaded_ids(rows: npt.NDArray[np.int64], shard: int, shard_count: int) -> IdArray:
+    return ((rows + (FIRST_PRELOADED_ID // shard_count + 1)) * shard_count + shard).view(np.uint64)
 
 
 def _mix_words(words: IdArray) -> IdArray:
@@ -67,3 +73,7 @@ class RecordStream:
         rows[unique_count:] = _ZIPF_RANK_OFFSET * np.expm1(quantiles * self._log_rank_range) + positions
         self._generator.shuffle(rows)
         return rows * np.uint64(self._shard_count) + np.uint64(shard)
+
+    def draw_preloaded_ids(self, shard: int, record_count: int, preload_count: int) -> IdArray:
+        rows = self._generator.integers(preload_count // self._shard_count, size=record_count)
+        return compute_preloaded_ids(rows, shard, self._shard_count)

@@ -1,0 +1,96 @@
+"""Writes index runs directly into a cluster that has not started. Replicas share them as hard links.
+
+The tags are in no update, so they are missing from `done_tag_count` and an audit would report them.
+"""
+
+import asyncio
+import logging
+import os
+import shutil
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from bodega.bench.options import BenchOptions
+from bodega.bench.workload import compute_preloaded_ids, compute_tags
+from bodega.cluster.directory import ClusterDirectory
+from bodega.index.manifest import IndexSettings
+from bodega.node import layout
+from bodega.protocol.errors import InputError
+from bodega.protocol.limits import MAX_MEMBER_NUMBER
+from bodega.protocol.tags import TagArray
+from bodega.protocol.topology import format_shard_group
+from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.disk import Disk
+from bodega.shard.settings import ShardSettings
+from bodega.shard.storage import ShardStorage
+
+logger = logging.getLogger(__name__)
+
+_RUN_TAG_COUNT = IndexSettings().large_run_entry_count
+_UPDATE_NUMBER = 2**23  # Three bytes per value, as after 80 billion records.
+_MEMORY_BYTES_PER_TAG = 40  # While a run is written.
+_DISK_BYTES_PER_TAG = {False: 20, True: 30}  # Without and with `holders`.
+_CHUNK_TAG_COUNT = 2**16
+
+
+async def preload_cluster(cluster: ClusterDirectory, options: BenchOptions) -> None:
+    topology = cluster.read_topology()
+    shard_count = len(topology.replicas) - 1
+    parent = Path(options.preload_directory or cluster.path)
+    directory = parent / f"preload-{options.preload_count}-{shard_count}-{int(options.register)}"
+    if not directory.exists():
+        partial_directory = directory.with_suffix(".partial")
+        shutil.rmtree(partial_directory, ignore_errors=True)
+        await _write_shards(partial_directory, options, shard_count)
+        partial_directory.rename(directory)
+    for shard in range(shard_count):
+        group = format_shard_group(shard)
+        for name in topology.replicas[group]:
+            node_directory = cluster.get_node_directory(topology.processes[name].node)
+            replica = ReplicaDirectory(Disk(), layout.get_group_directory(node_directory, name, group))
+            shutil.copytree(directory / group, replica.state_path, copy_function=os.link, dirs_exist_ok=True)
+
+
+async def _write_shards(directory: Path, options: BenchOptions, shard_count: int) -> None:
+    required_bytes = options.preload_count * _DISK_BYTES_PER_TAG[options.register]
+    if (free_bytes := Disk().get_free_bytes(directory.parent)) < required_bytes:
+        raise InputError(
+            f"--preload {options.preload_count} needs {required_bytes} bytes in {directory.parent}, "
+            f"but {free_bytes} are free"
+        )
+    logger.info("preloading %d tags", options.preload_count)
+    row_count = options.preload_count // shard_count
+    run_memory_bytes = _MEMORY_BYTES_PER_TAG * max(1, min(row_count, _RUN_TAG_COUNT))
+    writer_slots = asyncio.Semaphore(max(1, psutil.virtual_memory().available // 2 // run_memory_bytes))
+
+    async def write_shard(shard: int) -> None:
+        async with writer_slots:
+            storage = await ShardStorage.open(
+                directory / format_shard_group(shard),
+                Disk(),
+                ShardSettings(),
+                IndexSettings(step_pause_ratio=0.0),
+                options.seed % 2**64,
+            )
+            for start in range(0, row_count, _RUN_TAG_COUNT):
+                rows = range(row_count)[start : start + _RUN_TAG_COUNT]
+                tags = await asyncio.to_thread(_compute_run_tags, rows, shard, shard_count)
+                await storage.done.preload_tags(tags, _UPDATE_NUMBER)
+                if options.register:
+                    await storage.holders.preload_tags(tags, MAX_MEMBER_NUMBER)
+                del tags
+            await storage.save_checkpoint()
+            await storage.close()
+
+    await asyncio.gather(*map(write_shard, range(shard_count)))
+
+
+def _compute_run_tags(rows: range, shard: int, shard_count: int) -> TagArray:
+    tags = np.empty((len(rows), 2), np.uint64)
+    for start in range(0, len(rows), _CHUNK_TAG_COUNT):
+        chunk = rows[start : start + _CHUNK_TAG_COUNT]
+        record_ids = compute_preloaded_ids(np.arange(chunk.start, chunk.stop), shard, shard_count)
+        tags[start : start + len(chunk)] = compute_tags(record_ids, shard_count)
+    return tags
