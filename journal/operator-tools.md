@@ -28,7 +28,7 @@ there for one event loop iteration, which is enough to capture its immutable run
 The catch is that servers repair what they read, so a naive audit passes on a damaged directory. Replicas and stores now
 count the damage that they find, and the audit reports any increase, as well as a replica directory that was missing.
 
-Planting six kinds of damage found one gap: a store skipped a record with a bad checksum at its start, as it does a torn
+Planting five kinds of damage found one gap: a store skipped a record with a bad checksum at its start, as it does a torn
 one, and refetched it without counting. A record of full length with a wrong checksum now counts as damage.
 
 Not covered: a Raft log segment of a running replica is verified only when it is read, and the bytes of an update that
