@@ -12,7 +12,7 @@ from bodega.aggregation.collector import Collector
 from bodega.aggregation.settings import StoreSettings
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobKey, FindBlobs
+from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 from bodega.transport.blobs import BlobReader
 from bodega.transport.service import ServiceContext
@@ -31,8 +31,6 @@ class Repairer:
     ) -> None:
         self.missing_blob_count = 0
         self.repaired_blob_count = 0
-        # Only on a retiring store: its needed blobs that one of their new stores has not confirmed.
-        self.uncopied_blob_count: int | None = None
         self._name = context.process_name
         self._router = context.router
         self._storage = storage
@@ -51,13 +49,10 @@ class Repairer:
         previous_keys: frozenset[BlobKey] | None = None
         while True:
             await self._wait_for_pass(self._collector.pass_count + 1 if previous_keys is not None else 1)
-            topology = self._collector.topology or self._router.topology
             keys = self._find_missing_keys()
             await self._repair_blobs([key for key in keys if previous_keys is None or key in previous_keys])
             previous_keys = frozenset(keys)
             self.missing_blob_count = sum(map(self._is_missing, keys))
-            is_retiring = self._name in topology.retiring_stores
-            self.uncopied_blob_count = await self._count_uncopied_blobs(topology) if is_retiring else None
 
     async def _wait_for_pass(self, pass_count: int) -> None:
         await self._collector.pass_finished.wait_until(lambda: self._collector.pass_count >= pass_count)
@@ -135,20 +130,3 @@ class Repairer:
         session_id, member_number = (update.session_id, update.member_number) if update else (None, 0)
         info = BlobInfo(*key, byte_count, session_id, member_number, self._collector.collected_update_number)
         return await self._storage.write_chunk(info, offset, data, self._settings.min_free_bytes // 4)
-
-    async def _count_uncopied_blobs(self, topology: Topology) -> int:
-        store_keys: dict[str, list[BlobKey]] = {}
-        for key in self._list_needed_keys():
-            if key in self._storage.index.blobs:
-                for store in topology.get_blob_stores(key[0]):
-                    store_keys.setdefault(store, []).append(key)
-        uncopied_keys: set[BlobKey] = set()
-        for store, keys in store_keys.items():
-            confirmed_keys: set[BlobKey] = set()
-            with contextlib.suppress(BodegaError):
-                for start in range(0, len(keys), MAX_BATCH_BLOBS):
-                    batch = keys[start : start + MAX_BATCH_BLOBS]
-                    answers = await self._router.call_process(store, FindBlobs(batch))
-                    confirmed_keys.update(key for key, is_held in zip(batch, answers, strict=True) if is_held)
-            uncopied_keys.update(key for key in keys if key not in confirmed_keys)
-        return len(uncopied_keys)

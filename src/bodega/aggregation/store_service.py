@@ -64,7 +64,6 @@ class StoreService:
         }
 
     def get_metrics(self) -> dict[str, float]:
-        uncopied_blob_count = self._repairer.uncopied_blob_count
         return {
             "is_synchronized": float(self._collector.pass_count > 0),  # Until then, nothing is known missing.
             "blob_count": len(self._index.blobs),
@@ -72,8 +71,6 @@ class StoreService:
             "partial_upload_count": len(self._storage.partial_uploads),
             "pending_update_count": len(self._collector.pending_updates),
             "missing_blob_count": self._repairer.missing_blob_count,
-            "uncopied_blob_count": uncopied_blob_count or 0,
-            "is_drained": float(uncopied_blob_count == 0),  # A retiring store can be removed.
             "receipts_total": self._receipt_count,
             "refused_uploads_total": self._refusal_count,
             "log_commits_total": self._storage.log.commit_count,

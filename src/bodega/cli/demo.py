@@ -39,7 +39,10 @@ def run_demo(files: tuple[Path, ...], text_field: str, as_json: bool) -> None:
     console.print(f"Starting 3 servers, a key service and {len(client_texts)} clients.", highlight=False)
     if not console.is_terminal:
         enable_progress_log()
-    with tempfile.TemporaryDirectory(prefix="bodega-demo-") as name, Live(view, console=console, transient=True):
+    with (
+        tempfile.TemporaryDirectory(prefix="bodega-demo-") as name,
+        Live(view, console=console, transient=True),
+    ):
         write_demo_workload(Path(name), client_texts)
         summary = asyncio.run(
             simulate_workload(Path(name), Path(name) / "output", ClusterOptions(), view.set_runner)
