@@ -40,6 +40,7 @@ class LoadPhase(msgspec.Struct):
     start_time: float  # CLOCK_MONOTONIC.
     duration_seconds: float
     claims_per_second: float | None = None  # Of this worker, in Poisson arrivals. None is a closed loop.
+    max_session_count: int | None = None  # Of this worker. The other sessions only renew their leases.
 
 
 class PhaseResult(msgspec.Struct):
@@ -92,7 +93,12 @@ class _LoadSession:
         self._options = options
         self._log = log
         self._shard_count = credentials.manifest.shard_count
-        self._stream = RecordStream(stream_number, self._shard_count, options.shared_fraction, options.seed)
+        hit_fraction = options.preload_hit_fraction if options.preload_count >= self._shard_count else 0.0
+        self._hit_count = int(hit_fraction * options.claim_size)  # Preloaded records per claim.
+        other_count = options.claim_size - self._hit_count
+        shared_count = max(0.0, options.shared_fraction * options.claim_size - self._hit_count)
+        shared_fraction = shared_count / max(other_count, 1)
+        self._stream = RecordStream(stream_number, self._shard_count, shared_fraction, options.seed)
         self._drawn_count = stream_number * _RECORDS_PER_SHARD_VISIT
         self._current_shard = -1
         self._next_offsets = [0] * self._shard_count
@@ -105,6 +111,8 @@ class _LoadSession:
 
     async def run_phase(self, schedule: _Schedule, result: PhaseResult) -> None:
         """Claim until the schedule ends, then settle every record that was asked about."""
+        # A smaller first update keeps thousands of sessions from submitting at the same time.
+        min_record_count = self.router.runtime.random.randint(1, self._options.update_size)
         async with asyncio.TaskGroup() as submissions:
             while True:
                 if not self._batches:
@@ -114,7 +122,9 @@ class _LoadSession:
                 await self._claim_records(*self._batches.popleft(), result)
                 result.claim_start_times.append(start_time)
                 result.claim_latencies.append(time.monotonic() - start_time)
-                await self._start_submissions(self._options.update_size, submissions, result)
+                if self._granted_count >= min_record_count:
+                    await self._start_submissions(min_record_count, submissions, result)
+                    min_record_count = self._options.update_size
             await self._start_submissions(1, submissions, result)
             while self._contested_ids:
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
@@ -130,9 +140,7 @@ class _LoadSession:
             if shard in self._contested_ids:  # Since the previous visit.
                 await self._retry_contested_records(shard, result)
         batch_count = MAX_REGISTER_TAGS // claim_size if self._options.register else 1
-        record_ids = np.concatenate(
-            [self._stream.draw_record_ids(shard, claim_size) for _ in range(batch_count)]
-        )
+        record_ids = np.concatenate([self._draw_claim_ids(shard) for _ in range(batch_count)])
         tags = compute_tags(record_ids, self._shard_count)
         self._drawn_count += len(record_ids)
         if self._options.register:
@@ -143,6 +151,13 @@ class _LoadSession:
             self._batches.append(
                 (shard, record_ids[start : start + claim_size], tags[start : start + claim_size])
             )
+
+    def _draw_claim_ids(self, shard: int) -> IdArray:
+        record_ids = self._stream.draw_record_ids(shard, self._options.claim_size - self._hit_count)
+        if not self._hit_count:
+            return record_ids
+        preloaded_ids = self._stream.draw_preloaded_ids(shard, self._hit_count, self._options.preload_count)
+        return np.concatenate([record_ids, preloaded_ids])
 
     async def _retry_contested_records(self, shard: int, result: PhaseResult) -> None:
         contested_ids = np.concatenate(self._contested_ids.pop(shard))
@@ -239,7 +254,7 @@ class SteadyLoad:
         result = PhaseResult()
         start_cpu_seconds = time.process_time()
         async with asyncio.TaskGroup() as tasks:
-            for load in self._sessions:
+            for load in self._sessions[: phase.max_session_count]:
                 tasks.create_task(load.run_phase(schedule, result))
         result.end_time = time.monotonic()
         result.cpu_seconds = time.process_time() - start_cpu_seconds

@@ -4,6 +4,7 @@ import os
 
 import msgspec
 
+from bodega.client.settings import ClientSettings
 from bodega.protocol.errors import InputError
 
 _MAX_WORKER_COUNT = 6
@@ -21,7 +22,12 @@ class BenchOptions(msgspec.Struct, frozen=True):
     shard_count: int | None = None  # Default: one per registry process.
     directory: str | None = None  # Where to create the cluster. Default: the temporary directory.
     settings: dict[str, dict[str, object]] = {}  # Overrides of the servers' settings.
+    client: ClientSettings = ClientSettings()  # Of the clients that race, take over or join.
+    lease_seconds: float = 30.0
     seed: int = 0
+    preload_count: int = 0  # Tags that are done before the cluster starts.
+    preload_hit_fraction: float = 0.25  # Of the occurrences; they replace those of shared records.
+    preload_directory: str | None = None  # Keeps the preloaded runs for later clusters on its file system.
 
     def choose_client_cpus(self) -> list[int] | None:
         if self.client_cpus is not None or self.server_cpus is None:

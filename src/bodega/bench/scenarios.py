@@ -1,12 +1,32 @@
 """The table of scenarios."""
 
-from collections.abc import Callable, Coroutine
+import functools
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
+from bodega.bench.failover import measure_failover
+from bodega.bench.hot_tags import measure_hot_tags
+from bodega.bench.join_storm import measure_join_storm
 from bodega.bench.options import BenchOptions
 from bodega.bench.steady import run_steady
+from bodega.bench.stranded import measure_stranded
+from bodega.bench.testbed import Testbed, start_testbed
+
+Figures = dict[str, object]
+
+
+async def _run_on_testbed(
+    measure_scenario: Callable[[Testbed, BenchOptions], Awaitable[Figures]], options: BenchOptions
+) -> Figures:
+    async with start_testbed(options) as testbed:
+        return await measure_scenario(testbed, options)
+
 
 # Each returns its figures by name, with at least `violation_count`.
-SCENARIOS: dict[str, Callable[[BenchOptions], Coroutine[Any, Any, dict[str, object]]]] = {
+SCENARIOS: dict[str, Callable[[BenchOptions], Coroutine[Any, Any, Figures]]] = {
     "steady": run_steady,
+    "hot-tags": functools.partial(_run_on_testbed, measure_hot_tags),
+    "stranded": functools.partial(_run_on_testbed, measure_stranded),
+    "join-storm": functools.partial(_run_on_testbed, measure_join_storm),
+    "failover": functools.partial(_run_on_testbed, measure_failover),
 }

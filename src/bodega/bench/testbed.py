@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 
 from bodega.bench.options import BenchOptions
+from bodega.bench.preload import preload_cluster
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
@@ -101,7 +102,7 @@ class Testbed:
 
 
 @contextlib.asynccontextmanager
-async def start_testbed(options: BenchOptions, lease_seconds: float = 30.0) -> AsyncIterator[Testbed]:
+async def start_testbed(options: BenchOptions) -> AsyncIterator[Testbed]:
     """Yield a serving cluster; afterwards stop it and delete its files."""
     shard_settings = {
         "idle_checkpoint_seconds": _IDLE_CHECKPOINT_SECONDS,
@@ -114,11 +115,13 @@ async def start_testbed(options: BenchOptions, lease_seconds: float = 30.0) -> A
         if options.server_cpus
         else None,
         key_process_count=1,
-        lease_seconds=lease_seconds,
+        lease_seconds=options.lease_seconds,
         settings={**options.settings, "shard": shard_settings},
     )
     with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:
         cluster = initialize_cluster(Path(directory), cluster_options)
+        if options.preload_count:
+            await preload_cluster(cluster, options)
         try:
             logger.info("starting a cluster in %s", directory)
             pids = launcher.start_cluster(cluster, cpus=options.server_cpus)

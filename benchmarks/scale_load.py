@@ -1,0 +1,210 @@
+"""Loads a cluster that runs on other machines, from several load machines at once.
+
+Each load machine runs `run` with a copy of the cluster directory, its own --machine-index and the same
+--start-time. `summarize` adds up their result files and compares them with the shards and the model.
+`scenario` runs a scenario of `bodega bench` against the cluster from one load machine.
+"""
+
+import argparse
+import asyncio
+import json
+import logging
+import os
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from bodega.bench.answers import check_answers
+from bodega.bench.failover import start_stall_probe, wait_until_balanced
+from bodega.bench.hot_tags import measure_hot_tags
+from bodega.bench.join_storm import measure_join_storm
+from bodega.bench.load import LoadConfig, SteadyLoad
+from bodega.bench.options import BenchOptions
+from bodega.bench.population import BackgroundLoad
+from bodega.bench.steady import run_phase
+from bodega.bench.stranded import measure_stranded
+from bodega.bench.testbed import Testbed
+from bodega.bench.workers import start_workers
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.model import fetch_model
+from bodega.cluster.status import survey_cluster
+from bodega.protocol.ledger_messages import GetLedgerSummary
+
+SCENARIOS = {"hot-tags": measure_hot_tags, "stranded": measure_stranded, "join-storm": measure_join_storm}
+LATENCY_BOUNDS_SECONDS = np.geomspace(1e-4, 100, 600)
+SETTLE_SECONDS = 15.0  # Between the end of one phase and the start of the next.
+
+
+async def sleep_until(wall_clock_time):
+    await asyncio.sleep(wall_clock_time - time.time())
+
+
+async def measure_server_cpu(testbed, start_time, end_time):
+    """Return the cores used by the ledger's leader and by each role, as mean and maximum."""
+    surveys = []
+    for sample_time in (start_time, end_time):
+        await sleep_until(sample_time)
+        surveys.append(await survey_cluster(testbed.router))
+    first, last = surveys
+    cores = {
+        name: round((status.cpu_seconds - first.statuses[name].cpu_seconds) / (end_time - start_time), 2)
+        for name, status in last.statuses.items()
+        if name in first.statuses
+    }
+    roles = {}
+    for name, value in cores.items():
+        roles.setdefault(testbed.router.topology.processes[name].role.value, []).append(value)
+    ledger_leader = last.find_leader("ledger")
+    return {
+        **{role: [round(float(np.mean(values)), 2), max(values)] for role, values in roles.items()},
+        "ledger_leader": ledger_leader and cores.get(ledger_leader.process_name),
+        "election_count": sum(
+            max((replica.status.term for replica in survey.get_replicas(group)), default=0) * sign
+            for group in testbed.router.topology.replicas
+            for survey, sign in ((first, -1), (last, 1))
+        ),
+    }
+
+
+async def measure_stalls(testbed, start_time, end_time):
+    await sleep_until(start_time)
+    async with start_stall_probe(testbed) as probe:
+        await sleep_until(end_time)
+        return probe.compute_stall_seconds(0.0)
+
+
+async def run_load(testbed, arguments):
+    options = BenchOptions(update_size=arguments.update_size)
+    members = testbed.create_members(arguments.sessions)
+    worker_count = arguments.machine_count * arguments.workers
+    bounds = [arguments.sessions * index // worker_count for index in range(worker_count + 1)]
+    first_worker = arguments.machine_index * arguments.workers
+    configs = [
+        LoadConfig(options, members[bounds[index] : bounds[index + 1]], bounds[index])
+        for index in range(first_worker, first_worker + arguments.workers)
+    ]
+    phases, is_first_machine = [], arguments.machine_index == 0
+    await wait_until_balanced(testbed)
+    async with start_workers(BackgroundLoad, configs, None) as workers:
+        start_time = arguments.start_time
+        for rate in arguments.rates:
+            logging.info("%.1f s before the next phase", start_time - time.time())
+            observers, end_time = {}, start_time + arguments.duration
+            if is_first_machine:
+                observers["server_cores"] = measure_server_cpu(testbed, start_time + 2, end_time)
+                if arguments.probe:
+                    observers["stall_max_seconds"] = measure_stalls(testbed, start_time, end_time)
+            observations = asyncio.gather(*observers.values())
+            await sleep_until(start_time)
+            claim_rate = rate * 1e6 / options.claim_size / arguments.machine_count
+            totals = await run_phase(workers, end_time - time.time(), claim_rate or None)
+            latencies = np.concatenate([result.claim_latencies for result in totals.results])
+            phases.append(
+                {
+                    "elapsed_seconds": time.time() - start_time,
+                    "latency_counts": np.histogram(latencies, LATENCY_BOUNDS_SECONDS)[0].tolist(),
+                    "load_cores": totals.sum_field("cpu_seconds") / totals.elapsed_seconds / len(workers),
+                    "counts": {
+                        name: totals.sum_field(f"{name}_count")
+                        for name in ("settled_record", "newly_done", "update")
+                    },
+                    "observations": dict(zip(observers, await observations, strict=True)),
+                }
+            )
+            start_time = end_time + SETTLE_SECONDS
+        logs = await asyncio.gather(*(worker.call_method(SteadyLoad.get_answer_log) for worker in workers))
+    result = check_answers(logs)
+    # A shared record may have been accepted from another machine. `summarize` checks the totals.
+    result.violations.pop("done_before_accepted", None)
+    result.violations.pop("never_accepted", None)
+    figures = {"phases": phases, **msgspec.to_builtins(result)}
+    if is_first_machine:
+        await sleep_until(start_time)
+        survey = await survey_cluster(testbed.router)
+        counts = [survey.get_highest_metric(group, "done_tag_count") for group in testbed.shard_groups]
+        figures["done_tag_count"] = sum(counts)
+        figures["model"] = (await fetch_model(testbed.cluster))[FAKE_TENSOR_NAME].view(np.uint64)[:2].tolist()
+        summary = await testbed.router.call_leader(GetLedgerSummary())
+        figures["timed_out_session_count"] = summary.timed_out_session_count
+    arguments.output.write_text(json.dumps(figures))
+
+
+def summarize_results(paths):
+    results = [json.loads(path.read_text()) for path in paths]
+    for phases in zip(*(result["phases"] for result in results), strict=True):
+        elapsed_seconds = max(phase["elapsed_seconds"] for phase in phases)
+        figures = {"elapsed_seconds": round(elapsed_seconds, 1)}
+        for name in phases[0]["counts"]:
+            figures[f"{name}_per_second"] = round(sum(p["counts"][name] for p in phases) / elapsed_seconds)
+        counts = np.sum([phase["latency_counts"] for phase in phases], axis=0).cumsum()
+        for percentile in (50, 99, 100):
+            bound = LATENCY_BOUNDS_SECONDS[1 + counts.searchsorted(counts[-1] * percentile / 100)]
+            figures[f"claim_p{percentile}_ms"] = round(1000 * float(bound), 1)
+        figures["max_load_cores"] = round(max(phase["load_cores"] for phase in phases), 2)
+        for phase in phases:
+            figures |= phase["observations"]
+        print(json.dumps(figures))
+    (first,) = (result for result in results if "model" in result)
+    accepted_count = sum(result["distinct_record_count"] for result in results)
+    id_sum = sum(result["accepted_id_sum"] for result in results) % 2**64
+    checks = {
+        # A record in two accepted updates would make the done count the lower one.
+        "done tags equal accepted records": first["done_tag_count"] == accepted_count,
+        "the model is exact": first["model"] == [accepted_count, id_sum],
+        "no answer is wrong": not any(result["violations"] for result in results),
+        "no lease expired": not first["timed_out_session_count"],
+    }
+    print(f"{accepted_count} records accepted: {checks}")
+    raise SystemExit(not all(checks.values()))
+
+
+async def run_command(arguments):
+    cluster = ClusterDirectory(arguments.cluster_directory)
+    async with cluster.connect_as_operator() as router:
+        testbed = Testbed(cluster, router, {})
+        if arguments.command == "run":
+            await run_load(testbed, arguments)
+        else:
+            await wait_until_balanced(testbed)
+            options = BenchOptions(
+                client_cpus=sorted(os.sched_getaffinity(0)),
+                lease_seconds=cluster.read_config().plan.manifest.lease_seconds,
+                client=msgspec.json.decode(arguments.client_settings, type=type(BenchOptions().client)),
+            )
+            print(json.dumps(await SCENARIOS[arguments.name](testbed, options)))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run")
+    run.add_argument("cluster_directory", type=Path)
+    run.add_argument("--machine-index", type=int, required=True)
+    run.add_argument("--machine-count", type=int, required=True)
+    run.add_argument("--start-time", type=float, required=True, help="Unix time, after all have connected")
+    run.add_argument("--output", type=Path, required=True)
+    run.add_argument("--sessions", type=int, default=4000, help="of all machines")
+    run.add_argument("--workers", type=int, default=6, help="load processes per machine")
+    run.add_argument("--update-size", type=int, default=10_000)
+    run.add_argument("--duration", type=float, default=25.0, help="seconds per phase")
+    run.add_argument(
+        "--rates", type=float, nargs="+", default=[0], help="million records/s per phase; 0 is a closed loop"
+    )
+    run.add_argument("--probe", action="store_true", help="measure stalls, for faults injected meanwhile")
+    scenario = commands.add_parser("scenario")
+    scenario.add_argument("cluster_directory", type=Path)
+    scenario.add_argument("name", choices=SCENARIOS)
+    scenario.add_argument("--client-settings", default="{}", help="JSON")
+    commands.add_parser("summarize").add_argument("results", type=Path, nargs="+")
+    arguments = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    if arguments.command == "summarize":
+        summarize_results(arguments.results)
+    asyncio.run(run_command(arguments))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,178 @@
+"""Measures how long real clients with the fake trainer wait for a cluster on other machines.
+
+Each load process runs `run` with its own --process-index and the same --start-time; the operator sets the
+network's delay and loss, and stops a machine. Afterwards `finish` records the ledger's list of updates,
+and `check` reads all output directories and checks the history. The machines' clocks must agree to well
+within the one-way delay.
+"""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import resource
+import time
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from bodega import AsyncClient, ClientSettings
+from bodega.bench.testbed import Testbed
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+from bodega.client.fake_training import TrainingHooks, run_fake_training
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.model import fetch_model
+from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.ledger_messages import ListUpdates
+from bodega.simulation.deterministic.processes import MemoryCorpus
+from bodega.simulation.history.calls import CallRecorder, merge_recordings
+from bodega.simulation.history.checker import check_history, check_training
+from bodega.simulation.history.sessions import get_listed_updates
+from bodega.transport.tls import create_runtime
+
+UPDATE_SECONDS = 30.0
+# A real client has 10,000 records per update and claims 1,000 at a time. Both are scaled down alike, which
+# keeps the rate of calls and the seconds of work in the hot queue, and makes the history small enough.
+RECORDS_PER_UPDATE = 100
+CLAIM_TAG_COUNT = 10
+BATCH_SIZE = 5
+UNIQUE_RECORD_COUNT = 400
+SHARED_RECORD_COUNT = 200
+SHARED_RECORDS_PER_CLIENT = 20  # The size of the shared pool, per client.
+JOIN_SPREAD_SECONDS = UPDATE_SECONDS
+BATCH_SECONDS = UPDATE_SECONDS * BATCH_SIZE / RECORDS_PER_UPDATE
+# Idle time counts until a client has trained this many. After that it waits for other clients.
+MEASURED_RECORD_COUNT = UNIQUE_RECORD_COUNT
+
+
+def create_texts(client, client_count):
+    pool_size = max(SHARED_RECORDS_PER_CLIENT * client_count, SHARED_RECORD_COUNT)
+    shared = np.random.default_rng(client).choice(pool_size, SHARED_RECORD_COUNT, replace=False)
+    return [f"{client}.{index}" for index in range(UNIQUE_RECORD_COUNT)] + [f"s{index}" for index in shared]
+
+
+@dataclasses.dataclass
+class ClientRecord:
+    client: int
+    join_time: float
+    has_left: bool = False
+    batch_times: list = dataclasses.field(default_factory=list)  # End time and record count.
+    trained_texts: dict = dataclasses.field(default_factory=dict)  # By update id.
+
+
+async def run_client(arguments, number, credentials):
+    generator = np.random.default_rng([1, number])
+    await asyncio.sleep(arguments.start_time + generator.uniform(0, JOIN_SPREAD_SECONDS) - time.time())
+    record = ClientRecord(number, time.time())
+
+    def record_batch(task, batch):
+        record.batch_times.append((time.time(), len(batch)))
+        record.trained_texts.setdefault(task.update_id, []).extend(batch.texts)
+
+    runtime = create_runtime(credentials.tls)
+    runtime.observe_call = CallRecorder(
+        arguments.output_directory / f"{number}.calls", str(number), time.time
+    )
+    corpus = MemoryCorpus(create_texts(number, arguments.clients))
+    settings = ClientSettings(claim_tag_count=CLAIM_TAG_COUNT)
+    lifetime_seconds = generator.exponential(3600 / arguments.departures_per_hour)
+    async with AsyncClient.from_parts(credentials, corpus, runtime, settings=settings) as client:
+        try:
+            async with asyncio.timeout(lifetime_seconds):
+                await run_fake_training(
+                    client,
+                    records_per_update=RECORDS_PER_UPDATE,
+                    batch_size=BATCH_SIZE,
+                    delay_seconds_per_record=BATCH_SECONDS / BATCH_SIZE,
+                    hooks=TrainingHooks(on_batch=record_batch),
+                )
+        except TimeoutError:
+            record.has_left = True
+            runtime.observe_call = refuse_call
+    return record
+
+
+def refuse_call(request):
+    """Keep a departing client from closing its session, so that its claims are stranded."""
+    raise RequestRefusedError(f"the client has left before {type(request).__name__}")
+
+
+async def run_clients(arguments, testbed):
+    members = list(enumerate(testbed.create_members(arguments.clients)))
+    own_members = members[arguments.process_index :: arguments.process_count]
+    records = await asyncio.gather(*(run_client(arguments, *member) for member in own_members))
+    path = arguments.output_directory / f"{arguments.process_index}.clients"
+    path.write_text(json.dumps([dataclasses.asdict(record) for record in records]))
+
+
+async def record_final_state(arguments, testbed):
+    router, update_count = testbed.router, 0
+    router.runtime.observe_call = CallRecorder(
+        arguments.output_directory / "ledger.calls", "ledger", time.time
+    )
+    while updates := await router.call_leader(ListUpdates(update_count)):
+        update_count += len(updates)
+    model = await fetch_model(testbed.cluster)
+    np.save(arguments.output_directory / "model.npy", model[FAKE_TENSOR_NAME])
+
+
+def check_run(cluster, directory):
+    records = [
+        ClientRecord(**r) for path in directory.rglob("*.clients") for r in json.loads(path.read_text())
+    ]
+    idle_seconds, total_seconds, gaps = [], [], []
+    for record in records:
+        times, counts = np.array(record.batch_times).reshape(-1, 2).T
+        count = int(np.searchsorted(counts.cumsum(), MEASURED_RECORD_COUNT, side="right"))
+        if count > 1:
+            gaps.append(np.diff(times[:count]) - counts[1:count] * BATCH_SECONDS / BATCH_SIZE)
+            idle_seconds.append(gaps[-1].sum())
+            total_seconds.append(times[count - 1] - times[0])
+    starts = [r.batch_times[0][0] - BATCH_SECONDS - r.join_time for r in records if r.batch_times]
+    print(f"{len(records)} clients, of which {sum(record.has_left for record in records)} left")
+    print(f"idle: {sum(idle_seconds) / sum(total_seconds):.2%}, longest wait {max(map(max, gaps)):.2f} s")
+    print("idle per client, p50 p99:", np.percentile(np.divide(idle_seconds, total_seconds), [50, 99]))
+    print("seconds to the first batch, p50 p99:", np.percentile(starts, [50, 99]))
+
+    history = merge_recordings(directory.rglob("*.calls"))
+    report = check_history(history)
+    check_training(
+        report,
+        get_listed_updates(history),
+        {update_id: texts for record in records for update_id, texts in record.trained_texts.items()},
+        {text for r in records if not r.has_left for text in create_texts(r.client, len(records))},
+        {FAKE_TENSOR_NAME: np.load(next(directory.rglob("model.npy")))},
+        cluster.read_config().plan.fake_trainer_seed,
+    )
+    print(f"{len(history)} calls: {report}")
+    raise SystemExit(bool(report.violation_count))
+
+
+async def run_command(arguments, cluster):
+    async with cluster.connect_as_operator() as router:
+        command = run_clients if arguments.command == "run" else record_final_state
+        await command(arguments, Testbed(cluster, router, {}))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("command", choices=["run", "finish", "check"])
+    parser.add_argument("cluster_directory", type=Path)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--clients", type=int, default=4000, help="of all processes")
+    parser.add_argument("--process-index", type=int, default=0)
+    parser.add_argument("--process-count", type=int, default=1)
+    parser.add_argument("--start-time", type=float, default=time.time(), help="Unix time")
+    parser.add_argument("--departures-per-hour", type=float, default=0.1, help="per client")
+    arguments = parser.parse_args()
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    cluster = ClusterDirectory(arguments.cluster_directory)
+    if arguments.command == "check":
+        check_run(cluster, arguments.output_directory)
+    uvloop.run(run_command(arguments, cluster))
+
+
+if __name__ == "__main__":
+    main()

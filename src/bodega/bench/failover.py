@@ -1,0 +1,196 @@
+"""The failover scenario: nodes are killed, paused and cut off at peak load, then all clients reconnect."""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import os
+import signal
+import time
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import numpy as np
+
+from bodega.bench.contention import compute_contended_tags
+from bodega.bench.options import BenchOptions
+from bodega.bench.population import BackgroundLoad, get_session_count, start_population
+from bodega.bench.testbed import Testbed
+from bodega.client.session import Session
+from bodega.cluster import launcher
+from bodega.cluster.status import survey_cluster
+from bodega.protocol.ledger_messages import GetLedgerSummary
+from bodega.protocol.shard_messages import TagState
+from bodega.protocol.tags import compute_shards
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.simulation.processes.fault_table import FaultTable
+from bodega.simulation.processes.hook import Participant
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+_FAULT_DURATION_FRACTION = 0.35  # 4.2 s by default: a stall that lasts until the repair exceeds 3 s.
+_PEAK_LEAD_DURATION_FRACTION = 0.2
+_REBALANCE_TIMEOUT_SECONDS = 60.0
+_POLL_SECONDS = 0.25
+_PROBE_INTERVAL_SECONDS = 0.05
+_PROBE_TAG_COUNT = 10
+_PROBE_BLOCK_RECORD_COUNT = 1000
+
+
+class _Probe(NamedTuple):
+    send_time: float
+    latency_seconds: float
+    is_won: bool
+
+
+class StallProbe:
+    """Claims new tags on every shard, one call at a time, in a process that the load does not occupy."""
+
+    def __init__(self, session: Session, shard_count: int) -> None:
+        self.probes: list[_Probe] = []
+        self._session = session
+        self._shard_count = shard_count
+        self._send_times = [math.inf] * shard_count  # Of the calls in flight.
+
+    def compute_stall_seconds(self, start_time: float) -> float:
+        """Return the longest wait of a claim that was unanswered at `start_time` or sent later."""
+        latencies = [p.latency_seconds for p in self.probes if p.send_time + p.latency_seconds >= start_time]
+        return max(0.0, time.monotonic() - min(self._send_times), *latencies)
+
+    async def run(self, shard: int) -> None:
+        cycle_count = _PROBE_BLOCK_RECORD_COUNT * self._shard_count
+        for first_index in itertools.count(0, cycle_count):
+            tags = compute_contended_tags(first_index, cycle_count, self._shard_count)
+            tags = tags[compute_shards(tags, self._shard_count) == shard]
+            for batch in np.split(tags, len(tags) // _PROBE_TAG_COUNT):
+                self._send_times[shard] = send_time = time.monotonic()
+                is_won = bool(((await self._session.claim(shard, batch)).states == TagState.WON).all())
+                self.probes.append(_Probe(send_time, time.monotonic() - send_time, is_won))
+                self._send_times[shard] = math.inf
+                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+
+
+@contextlib.asynccontextmanager
+async def start_stall_probe(testbed: Testbed) -> AsyncIterator[StallProbe]:
+    (credentials,) = testbed.create_members(1)
+    router = Router(create_runtime(credentials.tls), credentials.topology)
+    session = Session(router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(router.close)
+        await stack.enter_async_context(session)
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
+        probe = StallProbe(session, len(testbed.shard_groups))
+        probe_tasks = [tasks.create_task(probe.run(shard)) for shard in range(len(testbed.shard_groups))]
+        yield probe
+        for task in probe_tasks:
+            task.cancel()
+
+
+class _Nodes:
+    """Injects faults into whole server nodes."""
+
+    def __init__(self, testbed: Testbed, options: BenchOptions) -> None:
+        self._testbed = testbed
+        self._cpus = options.server_cpus
+        self._processes = testbed.router.topology.processes
+        self._directory = testbed.cluster.path / "faults"
+        self._directory.mkdir()
+        nodes = list(dict.fromkeys(process.node for process in self._processes.values()))
+        members = [f"member-{number}" for number in range(1, get_session_count(options) + 2)]
+        self._table = FaultTable.create(self._directory, nodes + members)
+
+    async def restart_with_fault_hook(self) -> None:
+        cluster = self._testbed.cluster
+        launcher.stop_cluster(cluster)
+        for node in dict.fromkeys(process.node for process in self._processes.values()):
+            self._start_node(node)
+        await launcher.wait_until_serving(cluster, process_names=list(self._processes))
+
+    async def inject_fault(self, fault: str, node: str, duration_seconds: float) -> None:
+        try:
+            if fault == "partition":
+                self._table.set_isolated(node, True)
+            else:
+                self._signal_node(node, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+            await asyncio.sleep(duration_seconds)
+        finally:
+            self._table.set_isolated(node, False)
+            if fault == "pause":
+                self._signal_node(node, signal.SIGCONT)
+        if fault == "kill":
+            for pid in self._list_pids(node):
+                await asyncio.to_thread(os.waitpid, pid, 0)
+            self._start_node(node)
+
+    def _start_node(self, node: str) -> None:
+        environment = Participant(str(self._directory), node).build_environment()
+        for name, process in self._processes.items():
+            if process.node == node:
+                self._testbed.pids[name] = launcher.start_process(
+                    self._testbed.cluster, name, environment, self._cpus
+                )
+
+    def _list_pids(self, node: str) -> list[int]:
+        return [pid for name, pid in self._testbed.pids.items() if self._processes[name].node == node]
+
+    def _signal_node(self, node: str, signal_number: int) -> None:
+        for pid in self._list_pids(node):
+            os.kill(pid, signal_number)
+
+
+async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str, object]:
+    nodes = _Nodes(testbed, options)
+    await nodes.restart_with_fault_hook()
+    topology = testbed.router.topology
+    ledger_node = topology.processes[topology.replicas[LEDGER_GROUP][0]].node
+    leader_nodes = [topology.processes[topology.replicas[group][0]].node for group in testbed.shard_groups]
+    shard_node = next((node for node in leader_nodes if node != ledger_node), ledger_node)
+    stalls, rebalance_seconds = {}, [await wait_until_balanced(testbed)]
+    async with start_population(testbed, options, 1) as population:
+        await population.start_load()
+        async with start_stall_probe(testbed) as probe:
+            targets = (("shard", shard_node), ("ledger", ledger_node))
+            for fault, (role, node) in itertools.product(("kill", "pause", "partition"), targets):
+                await population.set_load(1.0)
+                await asyncio.sleep(options.duration_seconds * _PEAK_LEAD_DURATION_FRACTION)
+                start_time = time.monotonic()
+                with population.measure_interval(f"{fault}_{role}"):
+                    await nodes.inject_fault(fault, node, options.duration_seconds * _FAULT_DURATION_FRACTION)
+                    await population.set_load(0.5)
+                    rebalance_seconds.append(await wait_until_balanced(testbed))
+                stalls[f"{fault}_{role}_stall_seconds"] = probe.compute_stall_seconds(start_time)
+            start_time = time.monotonic()
+            with population.measure_interval("reconnect"):
+                await asyncio.gather(
+                    *(worker.call_method(BackgroundLoad.reconnect_sessions) for worker in population.workers)
+                )
+            rebalance_seconds.append(await wait_until_balanced(testbed))
+            stalls["reconnect_stall_seconds"] = probe.compute_stall_seconds(start_time)
+        summary = await testbed.router.call_leader(GetLedgerSummary())
+        mismatches = {
+            "healthy_session_expired": summary.timed_out_session_count,
+            "probe_not_won": sum(not sample.is_won for sample in probe.probes),
+            "leaders_not_rebalanced": sum(s >= _REBALANCE_TIMEOUT_SECONDS for s in rebalance_seconds),
+        }
+        figures = await population.finish_load([], {kind: n for kind, n in mismatches.items() if n})
+    return figures | {
+        "stall_max_seconds": max(stalls.values()),
+        "rebalance_max_seconds": max(rebalance_seconds),
+        **stalls,
+    }
+
+
+async def wait_until_balanced(testbed: Testbed) -> float:
+    """Return how long it took until every replica votes and every group has its preferred leader."""
+    start_time = time.monotonic()
+    while time.monotonic() - start_time < _REBALANCE_TIMEOUT_SECONDS:
+        survey = await survey_cluster(testbed.router)
+        if not survey.errors and all(
+            (leader := survey.find_leader(group))
+            and leader.process_name == voters[0]
+            and all(survey.is_caught_up(group, voter) for voter in voters)
+            for group, voters in testbed.router.topology.replicas.items()
+        ):
+            break
+        await asyncio.sleep(_POLL_SECONDS)
+    return time.monotonic() - start_time

@@ -1,0 +1,81 @@
+"""The hot-tags scenario: half of the clients race for the same records, and their winners die, twice."""
+
+import asyncio
+import time
+from collections.abc import Iterable
+
+from bodega.bench.contenders import Action, ContenderPool, Operation, start_contenders
+from bodega.bench.contention import check_contention
+from bodega.bench.options import BenchOptions
+from bodega.bench.population import get_session_count, split_client_cpus, start_population
+from bodega.bench.testbed import Testbed
+from bodega.cluster.status import survey_cluster
+
+_HOT_RECORDS = range(10_000)
+_HELD_RECORDS = range(10_000, 20_000)  # Held by one client before the others ask.
+_MIRRORED_RECORDS = range(20_000, 220_000)
+_RACERS_PER_MIRROR = 20
+_MIN_RACER_COUNT = 24  # More than two generations of winners.
+_WAKE_SPREAD_SECONDS = 1.0
+
+
+async def measure_hot_tags(testbed: Testbed, options: BenchOptions) -> dict[str, object]:
+    racer_count = max(_MIN_RACER_COUNT, get_session_count(options) // 2)
+    racers = set(range(racer_count))
+    bystander_options, racer_options = split_client_cpus(options)
+    async with (
+        start_contenders(testbed, racer_options, racer_count) as pool,
+        start_population(testbed, bystander_options, racer_count) as population,
+    ):
+        loser_entry_count = await _count_loser_log_entries(testbed, pool, racers)
+        await population.start_load()
+        with population.measure_interval("race"):
+            await pool.run_actions(_create_actions(racers, Operation.CLAIM, _HOT_RECORDS))
+            await asyncio.sleep(_WAKE_SPREAD_SECONDS)
+        for name in ("first_takeover", "second_takeover"):
+            winners = {client for client, s in (await pool.fetch_states()).items() if s.held_record_count}
+            racers -= winners
+            await asyncio.sleep(await pool.kill_clients(winners) - time.monotonic())
+            with population.measure_interval(name):
+                await pool.wait_until_held(len(_HOT_RECORDS))
+                await asyncio.sleep(_WAKE_SPREAD_SECONDS)
+        with population.measure_interval("settlement"):
+            await pool.run_actions(_create_actions(racers, Operation.TRAIN, range(0)))
+        mirrors = sorted(racers)[: max(2, racer_count // _RACERS_PER_MIRROR)]
+        with population.measure_interval("mirrors"):
+            await pool.run_actions(_create_actions(mirrors, Operation.TRAIN, _MIRRORED_RECORDS))
+
+        result = await asyncio.to_thread(check_contention, await pool.fetch_logs())
+        mismatches = {
+            "losers_wrote_to_log": loser_entry_count,
+            "not_taken_over": abs(2 * len(_HOT_RECORDS) - result.count_takeovers(_HOT_RECORDS)),
+            "not_accepted": abs(_MIRRORED_RECORDS.stop - result.totals.unique_accepted_count),
+        }
+        violations = result.violations | {kind: count for kind, count in mismatches.items() if count}
+        return await population.finish_load([result.totals], violations) | {
+            "takeover_max_seconds": result.compute_takeover_seconds(100, _HOT_RECORDS),
+            "loser_log_entry_count": loser_entry_count,
+            "racer_count": racer_count,
+            "mirror_count": len(mirrors),
+        }
+
+
+def _create_actions(clients: Iterable[int], operation: Operation, records: range) -> list[Action]:
+    return [Action(client, operation, records.start, len(records)) for client in clients]
+
+
+async def _count_loser_log_entries(testbed: Testbed, pool: ContenderPool, racers: set[int]) -> int:
+    """With no other load, let everyone ask for records that one client holds."""
+
+    async def count_log_entries() -> int:
+        survey = await survey_cluster(testbed.router)
+        statuses = [[replica.status for replica in survey.get_replicas(g)] for g in testbed.shard_groups]
+        # Each term starts with an entry of its own.
+        return sum(max(s.last_index for s in group) - max(s.term for s in group) for group in statuses)
+
+    await pool.run_actions(_create_actions([0], Operation.CLAIM, _HELD_RECORDS))
+    start_count = await count_log_entries()
+    await pool.run_actions(_create_actions(racers - {0}, Operation.CLAIM, _HELD_RECORDS))
+    entry_count = max(0, await count_log_entries() - start_count)
+    await pool.run_actions(_create_actions(racers, Operation.TRAIN, range(0)))
+    return entry_count

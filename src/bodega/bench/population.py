@@ -1,0 +1,209 @@
+"""What the scale scenarios share: thousands of connected sessions, and their load in the background."""
+
+import asyncio
+import contextlib
+import gc
+import itertools
+import logging
+import math
+import resource
+import time
+from collections.abc import AsyncIterator, Iterable, Iterator
+from typing import NamedTuple, Self
+
+import msgspec
+import numpy as np
+
+from bodega.bench import steady
+from bodega.bench.answers import AnswerLog
+from bodega.bench.load import LoadConfig, LoadPhase, PhaseResult, SteadyLoad
+from bodega.bench.options import BenchOptions
+from bodega.bench.testbed import Testbed
+from bodega.bench.workers import Worker, start_workers
+from bodega.client.session import Session
+from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.shard_messages import WaitUntilSaved
+from bodega.protocol.topology import ProcessRole
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+DEFAULT_SESSION_COUNT = 4000
+
+_CONNECT_TIMEOUT_SECONDS = 60.0
+_CONNECT_CONCURRENCY = 12
+_PEAK_DURATION_FRACTION = 0.4
+_QUIET_DURATION_FRACTION = 0.7
+_RAMP_DURATION_FRACTION = 0.2
+
+
+class Interval(NamedTuple):
+    start_time: float  # CLOCK_MONOTONIC.
+    end_time: float
+
+
+async def connect_shards(router: Router) -> None:
+    """Find each shard's leader, as a client does when it registers its records."""
+    shard_count = len(router.topology.replicas) - 1
+    await asyncio.gather(*(router.call_leader(WaitUntilSaved(s, 0, 0.0)) for s in range(shard_count)))
+
+
+async def open_sessions(sessions: Iterable[tuple[Session, Router]], process_names: list[str]) -> None:
+    """Open a few sessions at a time, and connect each to every shard's leader and to `process_names`."""
+    remaining_sessions = iter(sessions)
+
+    async def open_remaining_sessions() -> None:
+        for session, router in remaining_sessions:
+            await session.open()
+            await asyncio.gather(
+                connect_shards(router),
+                *(router.call_process(n, GetTopology(), _CONNECT_TIMEOUT_SECONDS) for n in process_names),
+            )
+
+    await asyncio.gather(*(open_remaining_sessions() for _ in range(_CONNECT_CONCURRENCY)))
+    # A real client's heap holds one session. Scanning thousands would add pauses that no client has.
+    gc.freeze()
+    gc.set_threshold(50_000)
+
+
+class BackgroundLoad(SteadyLoad):
+    """A worker class: the steady load, in a phase that lasts until it is stopped."""
+
+    async def __aenter__(self) -> Self:
+        stores = self._sessions[0].router.topology.get_process_names(ProcessRole.STORE)
+        await open_sessions([(load.session, load.router) for load in self._sessions], stores)
+        return self
+
+    async def reconnect_sessions(self) -> None:
+        for load in self._sessions:
+            for name in load.router.topology.processes:
+                load.router.reset_connection(name)
+        await asyncio.gather(*(connect_shards(load.router) for load in self._sessions))
+
+    async def start_phase(self, claims_per_second: float) -> None:
+        self._phase = LoadPhase(time.monotonic(), math.inf, claims_per_second)
+        self._phase_task = asyncio.create_task(self.run_phase(self._phase))
+
+    async def set_claim_rate(self, claims_per_second: float) -> None:
+        self._phase.claims_per_second = claims_per_second
+
+    async def stop_phase(self) -> PhaseResult:
+        self._phase.duration_seconds = 0.0
+        return await self._phase_task
+
+
+class Population:
+    """The bystanders of a scenario. Their claims arrive in an open loop."""
+
+    def __init__(self, testbed: Testbed, options: BenchOptions, workers: list[Worker]) -> None:
+        self.workers = workers
+        self._testbed = testbed
+        self._options = options
+        self._intervals: dict[str, Interval] = {}
+        self._peak_rate = 0.0  # Records per second.
+        self._peak_cost = 0.0  # Server CPU seconds per million records.
+
+    async def start_load(self) -> None:
+        """Measure the peak rate as the steady scenario does, start half of it and measure its latency."""
+        duration_seconds = self._options.duration_seconds
+        active_count = math.ceil(steady.DEFAULT_SESSION_COUNT / len(self.workers))
+        start_cpu_seconds = self._testbed.read_cpu_seconds()
+        phase = LoadPhase(
+            time.monotonic(), duration_seconds * _PEAK_DURATION_FRACTION, max_session_count=active_count
+        )
+        results = await asyncio.gather(*(w.call_method(SteadyLoad.run_phase, phase) for w in self.workers))
+        record_count = sum(result.settled_record_count for result in results)
+        self._peak_rate = record_count / (time.monotonic() - phase.start_time)
+        cpu_seconds = self._testbed.read_cpu_seconds()
+        roles = (ProcessRole.REGISTRY, ProcessRole.STORE)
+        self._peak_cost = sum(cpu_seconds[r] - start_cpu_seconds[r] for r in roles) / record_count * 1e6
+
+        logger.info("background load at half of %.0f records/s", self._peak_rate)
+        rate = self._compute_worker_rate(0.5)
+        await asyncio.gather(*(w.call_method(BackgroundLoad.start_phase, rate) for w in self.workers))
+        await asyncio.sleep(duration_seconds * _RAMP_DURATION_FRACTION)
+        with self.measure_interval("quiet"):
+            await asyncio.sleep(duration_seconds * _QUIET_DURATION_FRACTION)
+
+    async def set_load(self, peak_fraction: float) -> None:
+        rate = self._compute_worker_rate(peak_fraction)
+        await asyncio.gather(*(w.call_method(BackgroundLoad.set_claim_rate, rate) for w in self.workers))
+
+    @contextlib.contextmanager
+    def measure_interval(self, name: str) -> Iterator[None]:
+        """Report the latency of the claims that are due inside the block as `<name>_claim_p99_ms`."""
+        logger.info("phase %s", name)
+        start_time = time.monotonic()
+        yield
+        self._intervals[name] = Interval(start_time, time.monotonic())
+
+    async def finish_load(self, other_logs: list[AnswerLog], violations: dict[str, int]) -> dict[str, object]:
+        """Settle the load, check every answer and return the figures that all scenarios have."""
+        logger.info("settling the load and checking the answers")
+        results = await asyncio.gather(*(w.call_method(BackgroundLoad.stop_phase) for w in self.workers))
+        logs = await asyncio.gather(*(w.call_method(SteadyLoad.get_answer_log) for w in self.workers))
+        violations = violations | await steady.find_violations(self._testbed, [*logs, *other_logs])
+        start_times = np.concatenate([result.claim_start_times for result in results])
+        latencies_ms = 1000 * np.concatenate([result.claim_latencies for result in results])
+        figures: dict[str, float] = {}
+        for name, (start_time, end_time) in self._intervals.items():
+            samples = latencies_ms[(start_time <= start_times) & (start_times < end_time)]
+            p50, p99 = np.percentile(samples if len(samples) else [0.0], [50, 99]).tolist()
+            figures |= {
+                f"{name}_claim_p99_ms": p99,
+                f"{name}_claim_p50_ms": p50,
+                f"{name}_seconds": end_time - start_time,
+            }
+        return {
+            "records_per_second": self._peak_rate,
+            "server_cpu_seconds_per_million": self._peak_cost,
+            "claim_p99_ms": max(figures[f"{n}_claim_p99_ms"] for n in self._intervals if n != "quiet"),
+            "violation_count": sum(violations.values()),
+            "violations": violations,
+            "session_count": get_session_count(self._options),
+            **figures,
+        }
+
+    def _compute_worker_rate(self, peak_fraction: float) -> float:
+        return peak_fraction * self._peak_rate / self._options.claim_size / len(self.workers)
+
+
+def get_session_count(options: BenchOptions) -> int:
+    return options.session_count or DEFAULT_SESSION_COUNT
+
+
+def split_client_cpus(options: BenchOptions) -> tuple[BenchOptions, BenchOptions]:
+    """Return options for the bystanders and for the other clients, which must not delay them."""
+    cpus = options.choose_client_cpus()
+    if cpus is None or len(cpus) < 2:
+        return options, options
+    count = options.choose_worker_count()
+    return (
+        msgspec.structs.replace(options, client_cpus=cpus[: len(cpus) // 2][:count]),
+        msgspec.structs.replace(options, client_cpus=cpus[len(cpus) // 2 :][:count]),
+    )
+
+
+def count_workers(testbed: Testbed, options: BenchOptions, session_count: int) -> int:
+    """Use more processes than CPUs if their connections would exceed the limit of open files."""
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    connection_count = session_count * len(testbed.router.topology.processes)
+    min_count = math.ceil(connection_count / max_open_files) if max_open_files > 0 else 1
+    return min(max(options.choose_worker_count(), min_count), session_count)
+
+
+@contextlib.asynccontextmanager
+async def start_population(
+    testbed: Testbed, options: BenchOptions, other_session_count: int
+) -> AsyncIterator[Population]:
+    """Connect the sessions that the scenario's `other_session_count` leaves."""
+    session_count = max(1, get_session_count(options) - other_session_count)
+    worker_count = count_workers(testbed, options, session_count)
+    bounds = [session_count * index // worker_count for index in range(worker_count + 1)]
+    configs = [
+        LoadConfig(options, testbed.create_members(stop - start), start)
+        for start, stop in itertools.pairwise(bounds)
+    ]
+    logger.info("connecting %d bystanders", session_count)
+    async with start_workers(BackgroundLoad, configs, options.choose_client_cpus()) as workers:
+        yield Population(testbed, options, workers)
