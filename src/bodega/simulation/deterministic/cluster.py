@@ -188,6 +188,7 @@ class SimulatedCluster:
         await self.router.call_leader(
             GetModelVersion(len(updates), wait_seconds=30.0), SETTLE_TIMEOUT_SECONDS
         )
+        await self.router.refresh_topology()
         _, model_data = await download_newest_model(self.router, SETTLE_TIMEOUT_SECONDS)
         required_texts = {text for client in live_clients for text in client.profile.texts}
         model = decode_tensors(model_data)
@@ -217,6 +218,7 @@ class SimulatedCluster:
     async def _check_replicas_agree(self, group: str) -> None:
         deadline = self.scheduler.now + SETTLE_TIMEOUT_SECONDS
         while self.scheduler.now < deadline:
+            await self.router.refresh_topology()
             with contextlib.suppress(BodegaError):
                 names = self.router.topology.replicas[group]
                 digests = [await self.router.call_process(name, GetStateDigest(group)) for name in names]

@@ -6,6 +6,8 @@ import logging
 import random
 import shutil
 
+import msgspec
+
 from bodega.client.settings import ClientSettings
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
@@ -19,12 +21,17 @@ _FAULT_PHASE_SECONDS = 30.0
 
 def choose_shape(seed: int) -> ClusterShape:
     generator = random.Random(f"shape {seed}")
-    return ClusterShape(
+    shape = ClusterShape(
         node_count=generator.choice((3, 3, 3, 4, 5)),
         shard_count=generator.choice((1, 2, 2, 3)),
         aggregator_count=generator.choice((1, 2)),
         lease_seconds=generator.choice((2.0, 4.0, 8.0)),
     )
+    if generator.random() < 0.5:
+        return shape
+    # With a spare node, each longer fault now moves replicas and blobs, in the midst of other faults.
+    healing = {"failure_timeout_seconds": 2.0, "activation_delay_seconds": 1.0, "idle_poll_seconds": 1.0}
+    return msgspec.structs.replace(shape, settings=shape.settings | {"healing": healing})
 
 
 async def run_random_scenario(cluster: SimulatedCluster) -> None:
