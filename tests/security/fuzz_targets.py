@@ -131,7 +131,7 @@ def create_directory(name):
 
 def open_log():
     directory = Path(create_directory("log").name)
-    return contextlib.closing(SegmentStore(UnsyncedDisk(), directory, RaftSettings(uses_direct_io=False)))
+    return contextlib.closing(SegmentStore(UnsyncedDisk(), directory, RaftSettings()))
 
 
 @functools.cache

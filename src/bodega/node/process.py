@@ -9,6 +9,7 @@ import pkgutil
 import resource
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import uvloop
@@ -26,6 +27,7 @@ from bodega.transport.tls import TlsNetwork, create_network_runtime
 logger = logging.getLogger("bodega.node.process")
 
 _HANDOVER_TIMEOUT_SECONDS = 1.0
+_MAX_THREAD_COUNT = 256  # Started on demand. A log sync must never queue behind merges and disk reads.
 _YOUNG_GENERATION_THRESHOLD = 50_000  # Servers allocate few cycles; frequent collections only add latency.
 
 
@@ -44,6 +46,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
             logger.info("reloaded %s", config_path)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_MAX_THREAD_COUNT))
     config = read_config_file(config_path, NodeConfig)
     network = TlsNetwork(config.tls)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))

@@ -8,7 +8,8 @@ Frame layout: the log's random marker, frame number, body length, XXH3-64 of the
 frame number (all little-endian), then the MessagePack body. A segment is named after its first frame.
 """
 
-import errno
+import contextlib
+import fcntl
 import mmap
 import os
 import secrets
@@ -21,7 +22,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from bodega.protocol.errors import CorruptionError, InputError
+from bodega.protocol.errors import CorruptionError
 from bodega.raft.log import Log
 from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
@@ -175,14 +176,11 @@ class SegmentStore:
             self._spare_paths.popleft().replace(path)
         path.touch(0o600)
         self._disk.sync_directory(self._directory)
-        try:
-            return os.open(path, os.O_WRONLY | (os.O_DIRECT if self._settings.uses_direct_io else 0))
-        except OSError as error:
-            if error.errno == errno.EINVAL:
-                raise InputError(
-                    f"the file system of {path} refuses O_DIRECT; set raft.uses_direct_io to false"
-                ) from error
-            raise
+        descriptor = os.open(path, os.O_WRONLY)
+        # Direct I/O only saves CPU time, so a file system that refuses it, as older tmpfs does, is fine.
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        return descriptor
 
     def record_frame(self, location: FrameLocation) -> None:
         self._next_number, self._offset = location.number + 1, location.offset + location.byte_count

@@ -40,8 +40,6 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     min_retained_entry_count: int = 16384
     # Compacted segments kept for reuse: overwriting needs no allocation, so a sync costs less.
     spare_segment_count: int = 4
-    # Write the log with O_DIRECT. Turn it off on a file system that refuses that flag.
-    uses_direct_io: bool = True
     # Log kept although a checkpoint covers it: always, and for a follower that is catching up.
     min_retained_log_bytes: int = 64 * MIB
     max_retained_log_bytes: int = 16384 * MIB

@@ -27,7 +27,7 @@ def bootstrap_replica(disk: Disk, directory: Path, voters: Sequence[str]) -> Non
     validate_voters(voters)
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"cannot bootstrap a replica in {directory}: the directory is not empty")
-    store = ReplicaDirectory(disk, directory).open_store(RaftSettings(uses_direct_io=False))
+    store = ReplicaDirectory(disk, directory).open_store(RaftSettings())
     try:
         store.stage_batch(WriteBatch(1, 1, [Entry(1, None, Membership(tuple(voters)))]))
         store.write_frame()
