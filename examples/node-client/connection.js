@@ -1,0 +1,93 @@
+// One TLS connection to a server process: framing and concurrent calls.
+
+import tls from "node:tls";
+import { decode, encode } from "@msgpack/msgpack";
+
+const HEADER_BYTES = 10;
+const PROTOCOL_VERSION = 1;
+const FrameKind = { request: 0, response: 1, error: 2 };
+// Without this option, integers above 2^53 would lose their low bits.
+const CODEC_OPTIONS = { useBigInt64: true };
+
+/** An error frame, or `outcome_unknown` for a timeout or a lost connection. */
+export class CallError extends Error {
+  constructor({ code, message, retry_after_seconds, leader }) {
+    super(`${code}: ${message}`);
+    Object.assign(this, { code, retryAfterSeconds: retry_after_seconds, leader });
+  }
+}
+
+export class Connection {
+  #socket;
+  #input = Buffer.alloc(0);
+  #pendingCalls = new Map();
+  #lastCallId = 0;
+
+  constructor({ address, node }, credentials) {
+    const separatorIndex = address.lastIndexOf(":");
+    this.#socket = tls.connect({
+      host: address.slice(0, separatorIndex).replace(/^\[|\]$/g, ""),
+      port: Number(address.slice(separatorIndex + 1)),
+      servername: node,
+      minVersion: "TLSv1.3",
+      ca: credentials.ca_certificate,
+      cert: credentials.certificate,
+      key: credentials.private_key,
+    });
+    this.#socket.setNoDelay(true);
+    this.#socket.on("data", (data) => this.#receiveData(data));
+    this.#socket.on("error", (error) => this.close(`${address}: ${error.message}`));
+    this.#socket.on("close", () => this.close(`${address} closed the connection`));
+  }
+
+  get isClosed() {
+    return this.#socket.destroyed;
+  }
+
+  async sendRequest(request, timeoutSeconds) {
+    const callId = ++this.#lastCallId;
+    const body = encode(request, CODEC_OPTIONS);
+    const header = Buffer.alloc(HEADER_BYTES);
+    header.writeUInt32LE(body.length, 0);
+    header[4] = PROTOCOL_VERSION;
+    header[5] = FrameKind.request;
+    header.writeUInt32LE(callId, 6);
+    const timer = setTimeout(() => this.close(`${request.type} timed out`), timeoutSeconds * 1000);
+    try {
+      return await new Promise((resolve, reject) => {
+        this.#pendingCalls.set(callId, { resolve, reject });
+        this.#socket.write(Buffer.concat([header, body]));
+      });
+    } finally {
+      clearTimeout(timer);
+      this.#pendingCalls.delete(callId);
+    }
+  }
+
+  close(message, error = new CallError({ code: "outcome_unknown", message })) {
+    for (const call of this.#pendingCalls.values()) call.reject(error);
+    this.#socket.destroy();
+  }
+
+  #receiveData(data) {
+    this.#input = Buffer.concat([this.#input, data]);
+    while (this.#input.length >= HEADER_BYTES) {
+      const frameBytes = HEADER_BYTES + this.#input.readUInt32LE(0);
+      if (this.#input.length < frameBytes) return;
+      this.#handleFrame(this.#input.subarray(0, frameBytes));
+      this.#input = this.#input.subarray(frameBytes);
+    }
+  }
+
+  #handleFrame(frame) {
+    if (frame[4] !== PROTOCOL_VERSION) {
+      const message = `the server's protocol version is ${frame[4]}, expected ${PROTOCOL_VERSION}`;
+      return this.close(message, new CallError({ code: "format_version", message }));
+    }
+    const callId = frame.readUInt32LE(6);
+    const value = decode(frame.subarray(HEADER_BYTES), CODEC_OPTIONS);
+    if (callId === 0) this.close(value.message, new CallError(value));
+    else if (frame[5] === FrameKind.error) this.#pendingCalls.get(callId)?.reject(new CallError(value));
+    else this.#pendingCalls.get(callId)?.resolve(value);
+  }
+}

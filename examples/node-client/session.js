@@ -1,0 +1,101 @@
+// A session: its lease, its claims and its updates.
+
+import { randomUUID } from "node:crypto";
+import { computeDigest, uploadBlob } from "./blobs.js";
+import { CallError } from "./connection.js";
+
+const TagState = { won: 1, contested: 2 };
+const RENEWALS_PER_LEASE = 5;
+const WAIT_SECONDS = 5;
+
+export class Session {
+  #router;
+  #id;
+  #renewalTimer;
+  #progress = 0;
+  /** The `performance.now()` value up to which the lease is certain. */
+  #leaseDeadline = 0;
+
+  static async open(router, manifest) {
+    const request = { type: "OpenSession", test_tag: Buffer.from(manifest.tags.test_tag, "base64") };
+    const response = await router.callGroup("ledger", request);
+    return new Session(router, response.session_id, response.lease_seconds);
+  }
+
+  constructor(router, id, leaseSeconds) {
+    this.#router = router;
+    this.#id = id;
+    // A failed renewal only leaves #leaseDeadline unchanged; checkLease then repeats it and throws its error.
+    const renewInBackground = () => this.#renewLease().catch(() => {});
+    this.#renewalTimer = setInterval(renewInBackground, (leaseSeconds * 1000) / RENEWALS_PER_LEASE);
+  }
+
+  /** Call this before each training batch. It throws `session_expired` if the lease is lost. */
+  async checkLease() {
+    while (performance.now() >= this.#leaseDeadline) await this.#renewLease();
+  }
+
+  /** Claim records of one shard. Those that are neither won nor contested are done. */
+  async claimRecords(shard, records) {
+    const tags = Buffer.concat(records.map(({ tag }) => tag));
+    const response = await this.#callShard(shard, { type: "ClaimTags", session_id: this.#id, tags });
+    const selectRecords = (state) => records.filter((_, index) => response.states[index] === state);
+    this.#progress++;
+    return {
+      shard,
+      won: selectRecords(TagState.won),
+      contested: selectRecords(TagState.contested),
+      // Uint8Array.from copies, which aligns the values. Typed arrays are little-endian on x86-64 and Arm.
+      offsets: new Uint32Array(Uint8Array.from(response.offsets).buffer),
+      claimIds: new BigUint64Array(Uint8Array.from(response.claim_ids).buffer),
+      receipt: response.receipt,
+    };
+  }
+
+  /** Return when one of `claimIds` has ended, or after WAIT_SECONDS. */
+  async waitForClaims(shard, claimIds) {
+    const ascendingIds = new Uint8Array(BigUint64Array.from(new Set(claimIds)).sort().buffer);
+    const request = { type: "WatchClaims", claim_ids: ascendingIds, wake_on_done: true, wait_seconds: WAIT_SECONDS };
+    await this.#callShard(shard, request);
+  }
+
+  /** Submit `data` as the update of all won records of `claim`, and wait until their tags are done. */
+  async submitUpdate({ shard, offsets, receipt }, baseVersion, data) {
+    const updateId = randomUUID();
+    const ranges = Uint32Array.from([...offsets.toSorted()].flatMap((offset) => [offset, offset + 1]));
+    const verdict = await this.#router.retryCall(
+      async (attempt) => {
+        if (attempt > 0) await this.#router.refreshTopology();
+        return this.#router.callGroup("ledger", {
+          type: "AcceptUpdate",
+          session_id: this.#id,
+          update_id: updateId,
+          base_version: baseVersion,
+          digest: computeDigest(data),
+          blob_receipts: await uploadBlob(this.#router, `update.${this.#id}.${updateId}`, data),
+          claims: [{ shard, receipt, ranges: new Uint8Array(ranges.buffer) }],
+        });
+      },
+      ["conflict"],
+    );
+    if (!verdict.accepted) throw new CallError({ code: verdict.rejection, message: `update ${updateId} was rejected` });
+    const request = { type: "WaitUntilSaved", ledger_position: verdict.ledger_position, wait_seconds: WAIT_SECONDS };
+    while ((await this.#callShard(shard, request)).ledger_position < verdict.ledger_position);
+  }
+
+  async close() {
+    clearInterval(this.#renewalTimer);
+    await this.#router.callGroup("ledger", { type: "CloseSession", session_id: this.#id });
+  }
+
+  #callShard(shard, request) {
+    return this.#router.callGroup(`shard-${shard}`, { ...request, shard });
+  }
+
+  async #renewLease() {
+    const sentAt = performance.now();
+    const request = { type: "RenewSession", session_id: this.#id, progress: this.#progress };
+    const response = await this.#router.callGroup("ledger", request);
+    this.#leaseDeadline = Math.max(this.#leaseDeadline, sentAt + response.lease_seconds * 1000);
+  }
+}

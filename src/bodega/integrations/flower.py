@@ -1,0 +1,231 @@
+"""Flower: a client mod and a strategy wrapper (journal/integrations-flower.md).
+
+The mod claims, trains and submits within one message, so no lease has to outlive the ClientApp process and
+the update is durable before it is accepted. Flower schedules the rounds; the cluster holds the model.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any, cast
+
+import numpy as np
+from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord, RecordDict
+from flwr.serverapp import Grid
+from flwr.serverapp.strategy import FedAvg, Result, Strategy
+
+from bodega.client.async_client import DEFAULT_MAX_RECORDS
+from bodega.client.blocking_client import Client
+from bodega.client.model_cache import ModelCache
+from bodega.client.opening import PathArgument, load_credentials
+from bodega.client.task import Task
+from bodega.client.task_state import Tensors
+from bodega.integrations.model_check import check_tensor_names
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import GetModelVersion
+from bodega.protocol.limits import MAX_WAIT_SECONDS
+from bodega.protocol.tensors import decode_tensors, encode_tensors
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+logger = logging.getLogger(__name__)
+
+# The key of the ConfigRecord that the strategy adds to an instruction, and the mod to its reply.
+RECORD_KEY = "bodega"
+
+
+def save_initial_arrays(arrays: ArrayRecord, path: str | os.PathLike[str]) -> None:
+    """Write `arrays` as the file for `bodega init --model`."""
+    Path(path).write_bytes(encode_tensors({name: array.numpy() for name, array in arrays.items()}))
+
+
+class BodegaMod:
+    """Runs each train message as one task. List it first, so that other mods see the arrays.
+
+    `create_client` returns an unopened Client for the node. The train function finds the newest model in
+    its message, reads its records from `get_task(context)`, and replies with the new arrays. It is not
+    called once every record of the node is done.
+    """
+
+    def __init__(
+        self, create_client: Callable[[Context], Client], max_records: int = DEFAULT_MAX_RECORDS
+    ) -> None:
+        self._create_client = create_client
+        self._max_records = max_records
+        self._tasks: dict[int, Task] = {}  # By node id, while its train function runs.
+
+    def get_task(self, context: Context) -> Task:
+        if context.node_id not in self._tasks:
+            raise InputError("get_task works only in a train function of a ClientApp that has this mod")
+        return self._tasks[context.node_id]
+
+    def __call__(
+        self, message: Message, context: Context, call_next: Callable[[Message, Context], Message]
+    ) -> Message:
+        if message.metadata.message_type.partition(".")[0] != MessageType.TRAIN:
+            return call_next(message, context)
+        instruction = message.content.config_records.get(RECORD_KEY)
+        if instruction is None:
+            raise InputError(
+                f"the message has no {RECORD_KEY!r} record; the ServerApp must use BodegaStrategy"
+            )
+        with contextlib.closing(self._create_client(context)) as client:
+            if (run_id := client.credentials.manifest.run_id) != instruction["run-id"]:
+                raise InputError(
+                    f"the node's credentials are for run {run_id}, "
+                    f"the ServerApp's for {instruction['run-id']!r}"
+                )
+            task = next(client.iter_tasks(self._max_records), None)
+            if task is None:
+                outcome = ConfigRecord({"accepted": False, "complete": client.get_statistics().is_complete})
+                return Message(RecordDict({RECORD_KEY: outcome}), reply_to=message)
+            names = cast(list[str], instruction["array-names"])
+            initial_tensors = task.load_model()
+            message.content[str(instruction["arrays-key"])] = _create_array_record(initial_tensors, names)
+            self._tasks[context.node_id] = task
+            try:
+                reply = call_next(message, context)
+            finally:
+                del self._tasks[context.node_id]
+            if not reply.has_error():
+                result = task.submit(_compute_delta(_pop_arrays(reply), initial_tensors))
+                reply.content[RECORD_KEY] = ConfigRecord(
+                    {
+                        "accepted": result.accepted,
+                        "complete": client.get_statistics().is_complete,
+                        "update-id": result.update_id,
+                        "update-number": result.update_number,
+                        "record-count": result.record_count,
+                    }
+                )
+            return reply
+
+
+class BodegaStrategy(Strategy):
+    """Samples, configures and evaluates as `strategy` does, and takes each round's arrays from the cluster.
+
+    `credentials` are those of any member. A ServerApp that restarts continues from the newest model version.
+    `completed_node_ids` has the nodes whose records are all done; they get no more train messages.
+    """
+
+    def __init__(
+        self, strategy: FedAvg, credentials: PathArgument | Credentials, model_timeout_seconds: float = 600.0
+    ) -> None:
+        if type(strategy).aggregate_train is not FedAvg.aggregate_train:
+            raise InputError(
+                f"{type(strategy).__name__} has its own aggregate_train, which would have no effect because "
+                "the cluster aggregates; use FedAvg or FedProx"
+            )
+        self.completed_node_ids: set[int] = set()
+        self._strategy = strategy
+        self._credentials = load_credentials(credentials)
+        self._model_timeout_seconds = model_timeout_seconds
+        self._array_names: list[str] = []
+
+    def start(self, grid: Grid, initial_arrays: ArrayRecord, *args: Any, **kwargs: Any) -> Result:
+        """Like `Strategy.start`. `initial_arrays` gives only the names and their order."""
+        self._array_names = list(initial_arrays)
+        return super().start(grid, self._fetch_arrays(min_update_number=0), *args, **kwargs)
+
+    def configure_train(
+        self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
+    ) -> Iterable[Message]:
+        instruction = ConfigRecord(
+            {
+                "run-id": self._credentials.manifest.run_id,
+                "arrays-key": self._strategy.arrayrecord_key,
+                "array-names": self._array_names,
+            }
+        )
+        # The mod downloads the model from the stores, so the messages carry no arrays.
+        messages = list(self._strategy.configure_train(server_round, ArrayRecord(), config, grid))
+        for message in messages:
+            message.content[RECORD_KEY] = instruction
+        return [
+            message for message in messages if message.metadata.dst_node_id not in self.completed_node_ids
+        ]
+
+    def aggregate_train(
+        self, server_round: int, replies: Iterable[Message]
+    ) -> tuple[ArrayRecord | None, MetricRecord | None]:
+        contents, last_update_number = [], 0
+        for reply in replies:
+            node_id = reply.metadata.src_node_id
+            if reply.has_error():
+                logger.warning("node %d failed in round %d: %s", node_id, server_round, reply.error.reason)
+                continue
+            outcome = reply.content.config_records.get(RECORD_KEY)
+            if outcome is None:
+                logger.warning("node %d does not use BodegaMod; its arrays are ignored", node_id)
+                continue
+            if outcome["complete"]:
+                self.completed_node_ids.add(node_id)
+            if outcome["accepted"]:
+                last_update_number = max(last_update_number, cast(int, outcome["update-number"]))
+                if reply.content.metric_records:
+                    contents.append(reply.content)
+        strategy = self._strategy
+        metrics = strategy.train_metrics_aggr_fn(contents, strategy.weighted_by_key) if contents else None
+        return self._fetch_arrays(last_update_number), metrics
+
+    def configure_evaluate(
+        self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
+    ) -> Iterable[Message]:
+        return self._strategy.configure_evaluate(server_round, arrays, config, grid)
+
+    def aggregate_evaluate(self, server_round: int, replies: Iterable[Message]) -> MetricRecord | None:
+        return self._strategy.aggregate_evaluate(server_round, replies)
+
+    def summary(self) -> None:
+        self._strategy.summary()
+
+    def _fetch_arrays(self, min_update_number: int) -> ArrayRecord:
+        return _create_array_record(asyncio.run(self._fetch_model(min_update_number)), self._array_names)
+
+    async def _fetch_model(self, min_update_number: int) -> Tensors:
+        router = Router(create_runtime(self._credentials.tls), self._credentials.topology)
+        try:
+            async with asyncio.timeout(self._model_timeout_seconds):
+                version = None
+                while version is None or version.last_update_number < min_update_number:
+                    version = await router.call_leader(GetModelVersion(min_update_number, MAX_WAIT_SECONDS))
+                return decode_tensors((await ModelCache(router).fetch_newest_model()).data)
+        except TimeoutError:
+            raise OutcomeUnknownError(
+                f"the cluster delivered no model version with update {min_update_number} within "
+                f"model_timeout_seconds={self._model_timeout_seconds:g}; `bodega status` shows why"
+            ) from None
+        finally:
+            await router.close()
+
+
+def _create_array_record(tensors: Tensors, names: list[str]) -> ArrayRecord:
+    """Keep the order of `names`: `ArrayRecord.to_numpy_ndarrays` depends on it, and safetensors loses it."""
+    check_tensor_names("the names of initial_arrays", names, tensors)
+    return ArrayRecord({name: Array(tensors[name]) for name in names})
+
+
+def _pop_arrays(reply: Message) -> Tensors:
+    keys = list(reply.content.array_records)
+    if len(keys) != 1:
+        raise InputError(f"the train function's reply has ArrayRecords {keys}, expected exactly one")
+    arrays = reply.content.array_records[keys[0]]
+    del reply.content[keys[0]]
+    return {name: array.numpy() for name, array in arrays.items()}
+
+
+def _compute_delta(tensors: Tensors, initial_tensors: Tensors) -> Tensors:
+    check_tensor_names("the arrays of the train function's reply", tensors, initial_tensors)
+    delta = {}
+    for name, initial in initial_tensors.items():
+        tensor = tensors[name]
+        if tensor.shape != initial.shape:  # Broadcasting would hide it.
+            raise InputError(
+                f"array {name!r} of the reply has shape {tensor.shape}, expected {initial.shape}"
+            )
+        delta[name] = tensor > initial if initial.dtype == np.bool_ else tensor - initial
+    return delta

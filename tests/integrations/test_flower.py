@@ -1,0 +1,193 @@
+# ruff: noqa: E402
+"""The mod and the strategy in one process. test_documentation.py runs them in a real Flower deployment."""
+
+import asyncio
+import concurrent.futures
+import copy
+
+import numpy as np
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("flwr")
+
+from flwr.app import Array, ArrayRecord, Context, Error, Message, MetricRecord, RecordDict
+from flwr.clientapp import ClientApp
+from flwr.serverapp.strategy import FedAdam, FedAvg
+from flwr.supercore.task_identity import TaskIdentity
+
+import bodega
+from bodega.cluster.model import fetch_model
+from bodega.integrations.flower import BodegaMod, BodegaStrategy, save_initial_arrays
+from tests.integrations.counting import RECORD_COUNT
+
+ONCE_EACH = [1] * RECORD_COUNT
+IDS_BY_NODE = {1: range(30), 2: range(15, RECORD_COUNT)}
+
+
+@pytest.fixture(autouse=True)
+def set_task_identity():
+    """Flower's runtime does this before it runs an app."""
+    TaskIdentity.task_id = TaskIdentity.run_id = TaskIdentity.node_id = 1
+
+
+class ThreadGrid:
+    """Runs a ClientApp for each node concurrently, and turns exceptions into error replies as Flower does."""
+
+    def __init__(self, app, node_ids=IDS_BY_NODE):
+        self.replies = []
+        self._app = app
+        self._node_ids = list(node_ids)
+
+    def get_node_ids(self):
+        return self._node_ids
+
+    def send_and_receive(self, messages, timeout):
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            replies = list(executor.map(self._deliver_message, copy.deepcopy(list(messages))))
+        self.replies += replies
+        return replies
+
+    def _deliver_message(self, message):
+        message.content = copy.deepcopy(message.content)
+        try:
+            return self._app(message, Context(1, message.metadata.dst_node_id, {}, RecordDict(), {}))
+        except Exception as error:
+            return Message(Error(1, str(error)), reply_to=message)
+
+
+def create_arrays(counts):
+    return ArrayRecord({"counts": Array(np.asarray(counts, np.float32))})
+
+
+def create_app(counting_run, before_reply=lambda task, counts: counts):
+    mod = BodegaMod(lambda context: counting_run.create_client(IDS_BY_NODE[context.node_id]), max_records=16)
+    app = ClientApp(mods=[mod])
+
+    @app.train()
+    def train(message, context):
+        counts, task = message.content["arrays"]["counts"].numpy(), mod.get_task(context)
+        for batch in task.iter_batches(4):
+            np.add.at(counts, [row["id"] for row in batch.rows], 1)
+        metrics = MetricRecord({"num-examples": task.record_count, "loss": 2.0})
+        arrays = create_arrays(before_reply(task, counts))
+        return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
+
+    @app.evaluate()
+    def evaluate(message, context):
+        total = float(message.content["arrays"]["counts"].numpy().sum())
+        return Message(
+            RecordDict({"metrics": MetricRecord({"num-examples": 1, "total": total})}), reply_to=message
+        )
+
+    return app
+
+
+def run_rounds(counting_run, grid, round_count):
+    strategy = BodegaStrategy(FedAvg(), counting_run.credentials)
+    return strategy, strategy.start(grid, create_arrays([0] * RECORD_COUNT), num_rounds=round_count)
+
+
+def test_overlapping_nodes_train_each_record_once(counting_run, counting_cluster):
+    grid = ThreadGrid(create_app(counting_run))
+    strategy, result = run_rounds(counting_run, grid, round_count=6)
+    assert counting_run.fetch_counts() == ONCE_EACH
+    assert strategy.completed_node_ids == {1, 2}
+    np.testing.assert_array_equal(result.arrays["counts"].numpy(), counting_cluster.fetch_counts())
+    assert result.train_metrics_clientapp[1]["loss"] == pytest.approx(2.0)
+    assert result.evaluate_metrics_clientapp[6]["total"] == counting_cluster.fetch_counts().sum()
+    assert not any(reply.has_error() or reply.content.array_records for reply in grid.replies)
+
+
+def test_restarted_server_has_the_updates_whose_replies_were_lost(counting_run, counting_cluster):
+    class CrashingGrid(ThreadGrid):
+        def send_and_receive(self, messages, timeout):
+            super().send_and_receive(messages, timeout)
+            raise ConnectionError
+
+    app = create_app(counting_run)
+    with pytest.raises(ConnectionError):
+        run_rounds(counting_run, CrashingGrid(app), round_count=1)
+    assert 0 < sum(counting_run.fetch_counts()) < RECORD_COUNT
+    _, result = run_rounds(counting_run, ThreadGrid(app), round_count=5)
+    assert counting_run.fetch_counts() == ONCE_EACH
+    np.testing.assert_array_equal(result.arrays["counts"].numpy(), counting_cluster.fetch_counts())
+
+
+def test_failed_and_rejected_messages_lose_no_record(counting_run):
+    def raise_error(task, counts):
+        raise MemoryError("out of memory")
+
+    def expire_session(task, counts):
+        counting_run.expire_session(task)
+        return counts
+
+    for before_reply, expected_reason in [
+        (raise_error, "out of memory"),
+        (lambda task, counts: counts[:1], "'counts' of the reply has shape (1,)"),
+        (expire_session, None),
+    ]:
+        grid = ThreadGrid(create_app(counting_run, before_reply))
+        _, result = run_rounds(counting_run, grid, round_count=1)
+        assert not result.train_metrics_clientapp
+        for reply in grid.replies[:2]:
+            if expected_reason:
+                assert expected_reason in reply.error.reason
+            else:
+                assert reply.content["bodega"]["accepted"] is False
+    assert counting_run.fetch_counts() == [0] * RECORD_COUNT
+    run_rounds(counting_run, ThreadGrid(create_app(counting_run)), round_count=6)
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_mismatched_apps_are_refused(counting_run, create_cluster, tmp_path, caplog):
+    grid = ThreadGrid(create_app(counting_run))
+    FedAvg().start(grid, create_arrays([0] * RECORD_COUNT), num_rounds=1)
+    assert "must use BodegaStrategy" in grid.replies[0].error.reason
+
+    app_without_mod = ClientApp()
+
+    @app_without_mod.train()
+    def train(message, context):
+        return Message(RecordDict({"arrays": create_arrays([9] * RECORD_COUNT)}), reply_to=message)
+
+    run_rounds(counting_run, ThreadGrid(app_without_mod), round_count=1)
+    assert "does not use BodegaMod" in caplog.text
+
+    other_credentials = create_cluster().add_member("other", tmp_path / "other.toml")
+    mod = BodegaMod(lambda _: bodega.Client(other_credentials, bodega.Texts(["text"]), tmp_path / "state"))
+    app_of_other_run = ClientApp(mods=[mod])
+    app_of_other_run.train()(train)
+    grid = ThreadGrid(app_of_other_run)
+    run_rounds(counting_run, grid, round_count=1)
+    assert f"credentials are for run {other_credentials.manifest.run_id}" in grid.replies[0].error.reason
+
+    with pytest.raises(bodega.InputError, match="FedAdam has its own aggregate_train"):
+        BodegaStrategy(FedAdam(), counting_run.credentials)
+    with pytest.raises(bodega.InputError, match=r"missing \['counts'\], unexpected \['0'\]"):
+        BodegaStrategy(FedAvg(), counting_run.credentials).start(grid, ArrayRecord([np.zeros(1)]))
+    assert counting_run.fetch_counts() == [0] * RECORD_COUNT
+
+
+def test_arrays_keep_their_order(tmp_path, start_new_cluster):
+    """safetensors sorts by dtype and name, which puts "10" before "2"."""
+    initial_arrays = ArrayRecord([np.full(1, index, np.float32) for index in range(12)])
+    save_initial_arrays(initial_arrays, tmp_path / "initial.safetensors")
+    cluster = start_new_cluster(model_path=tmp_path / "initial.safetensors")
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    mod = BodegaMod(lambda _: bodega.Client(credentials, bodega.Texts(["text"]), tmp_path / "state"))
+    app = ClientApp(mods=[mod])
+
+    @app.train()
+    def train(message, context):
+        list(mod.get_task(context).iter_batches())
+        arrays = [array + 1 for array in message.content["arrays"].to_numpy_ndarrays()]
+        return Message(RecordDict({"arrays": ArrayRecord(arrays)}), reply_to=message)
+
+    strategy = BodegaStrategy(
+        FedAvg(fraction_evaluate=0, min_train_nodes=1, min_available_nodes=1), credentials
+    )
+    result = strategy.start(ThreadGrid(app, [1]), initial_arrays, num_rounds=1)
+    assert np.concatenate(result.arrays.to_numpy_ndarrays()).tolist() == list(range(1, 13))
+    assert asyncio.run(fetch_model(cluster))["10"] == 11

@@ -1,0 +1,124 @@
+# ruff: noqa: E402
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "transformers", "accelerate")
+
+import torch
+from transformers import TrainerCallback, TrainingArguments
+
+import bodega
+from bodega.integrations.huggingface import train_task
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.counting_model import CountingModel
+
+ONCE_EACH = [1] * RECORD_COUNT
+
+
+@pytest.fixture
+def create_arguments(tmp_path):
+    """Return a function for arguments under which a step adds 1 to the counter of each of its records."""
+    defaults = {
+        "num_train_epochs": 1,
+        "per_device_train_batch_size": 4,
+        "optim": "sgd",
+        "learning_rate": 1,
+        "lr_scheduler_type": "constant",
+        "max_grad_norm": 0,
+        "save_strategy": "no",
+        "use_cpu": True,
+        "disable_tqdm": True,
+    }
+    return lambda **options: TrainingArguments(tmp_path, **defaults | options)
+
+
+def encode_row(row):
+    return {"input_ids": [row["id"]], "labels": [0], "unused_text": row["text"]}
+
+
+class LabelledModel(CountingModel):
+    accepts_loss_kwargs = True  # Trainer then does not divide the loss by the accumulation steps.
+
+    def forward(self, input_ids, labels, **_):
+        return super().forward(input_ids)
+
+
+def train_remaining_records(client, args, model=None, **trainer_options):
+    model = model or LabelledModel()
+    return [train_task(task, model, args, encode_row, **trainer_options) for task in client.iter_tasks(22)]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"gradient_accumulation_steps": 3, "dataloader_num_workers": 2, "dataloader_drop_last": True},
+        {"max_steps": 2},
+        {"max_steps": 1000},
+        {"num_train_epochs": 0.5, "train_sampling_strategy": "group_by_length"},
+        {"eval_strategy": "steps", "eval_steps": 1},
+    ],
+    ids=lambda options: ",".join(f"{name}={value}" for name, value in options.items()),
+)
+def test_each_record_is_trained_once(counting_run, create_arguments, options):
+    eval_dataset = [{"input_ids": [0], "labels": [0]}]
+    with counting_run.create_client() as client:
+        results = train_remaining_records(client, create_arguments(**options), eval_dataset=eval_dataset)
+    assert counting_run.fetch_counts() == ONCE_EACH
+    assert sum(result.record_count for result in results) == RECORD_COUNT
+
+
+def test_stop_during_accumulation_counts_only_applied_steps(counting_run, create_arguments):
+    class StopCallback(TrainerCallback):
+        def on_substep_end(self, args, state, control, **_):
+            control.should_training_stop = state.global_step == 1
+
+    args = create_arguments(per_device_train_batch_size=1, gradient_accumulation_steps=3)
+    model = LabelledModel()
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        assert train_task(task, model, args, encode_row, callbacks=[StopCallback()]).record_count == 3
+        train_remaining_records(client, args, model)
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_training_stops_when_the_lease_is_lost(counting_run, create_arguments):
+    step_numbers = []
+
+    class ExpiryCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            step_numbers.append(state.global_step)
+            counting_run.expire_session(task)
+
+    args = create_arguments(per_device_train_batch_size=1)
+    model = LabelledModel()
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        result = train_task(task, model, args, encode_row, callbacks=[ExpiryCallback()])
+        assert (step_numbers, result.rejection) == ([1], "session_expired")
+        train_remaining_records(client, args, model)
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_mixed_precision_leaves_the_model_unwrapped(counting_run, create_arguments):
+    model = LabelledModel()
+    with counting_run.create_client() as client:
+        train_remaining_records(client, create_arguments(bf16=True), model)
+    assert counting_run.fetch_counts() == ONCE_EACH
+    assert model.forward.__func__ is LabelledModel.forward
+
+
+def test_options_that_repeat_or_discard_steps_are_refused(counting_run, create_arguments):
+    model = LabelledModel()
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        for name, value in {
+            "num_train_epochs": 3,
+            "load_best_model_at_end": True,
+            "auto_find_batch_size": True,
+        }.items():
+            with pytest.raises(bodega.InputError, match=f"{name}={value}"):
+                train_task(task, model, create_arguments(**{name: value}), encode_row)
+        optimizers = (torch.optim.AdamW(model.parameters()), None)
+        with pytest.raises(bodega.InputError, match="does not take optimizers"):
+            train_task(task, model, create_arguments(), encode_row, optimizers=optimizers)

@@ -1,0 +1,152 @@
+"""The Node.js example beside Python clients. Record N has one character that selects counter N."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import json
+import subprocess
+
+import numpy as np
+import psutil
+import pytest
+import safetensors.numpy
+
+import bodega
+from bodega.cluster.model import fetch_model
+from bodega.protocol.manifest import Aggregation
+from tests.client.real_processes import fetch_summary
+from tests.cluster.commands import get_pids, get_status, wait_until
+from tests.integrations.extras import REPOSITORY_PATH, require_node_client
+
+require_node_client()
+
+CLIENT_PATH = REPOSITORY_PATH / "examples" / "node-client"
+COUNTER_COUNT = 2**18  # 2 MiB, so that models and updates take several chunks.
+FIRST_CODE_POINT = 0x4E00
+
+
+@pytest.fixture
+def cluster(tmp_path, start_new_cluster):
+    model_path = tmp_path / "initial.safetensors"
+    safetensors.numpy.save_file({"counts": np.zeros(COUNTER_COUNT, np.int64)}, model_path)
+    return start_new_cluster(model_path=model_path, aggregation=Aggregation.SUM, lease_seconds=10)
+
+
+def create_texts(indexes, accent="\u00e9"):
+    return [chr(FIRST_CODE_POINT + index) + accent for index in indexes]
+
+
+def count_characters(texts):
+    return np.bincount([ord(character) for text in texts for character in text], minlength=COUNTER_COUNT)
+
+
+@contextlib.contextmanager
+def start_node_client(cluster, name, lines):
+    directory = cluster.path.parent
+    cluster.add_member(name, directory / f"{name}.toml")
+    (directory / f"{name}.jsonl").write_text("".join(line + "\n" for line in lines))
+    command = ["node", CLIENT_PATH / "train.js", f"{name}.toml", f"{name}.jsonl"]
+    with subprocess.Popen(
+        command, cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def format_lines(texts):
+    return [json.dumps({"text": text}) for text in texts]
+
+
+def create_python_client(cluster, name, texts):
+    credentials = cluster.add_member(name, cluster.path.parent / f"{name}.toml")
+    return bodega.Client(credentials, bodega.Texts(texts), cluster.path.parent / f"{name}-state")
+
+
+def read_task_texts(task):
+    return [text for batch in task.iter_batches() for text in batch.texts]
+
+
+def train_python_client(client):
+    with client:
+        for task in client.iter_tasks(max_records=50):
+            task.submit({"counts": count_characters(read_task_texts(task))})
+    return client.get_statistics().trained_record_count
+
+
+def wait_for_counts(process):
+    output, errors = process.communicate(timeout=200)
+    assert process.returncode == 0, errors
+    return json.loads(output), errors
+
+
+def check_model(cluster, record_count):
+    expected_counts = count_characters(create_texts(range(record_count)))
+    np.testing.assert_array_equal(asyncio.run(fetch_model(cluster))["counts"], expected_counts)
+    assert get_status(cluster).done_tag_count == record_count
+
+
+def test_node_and_python_clients_train_overlapping_records_once(cluster):
+    # The Node.js client's records are in NFD, and it has 50 of them twice.
+    lines = format_lines(create_texts([*range(100, 500), *range(100, 150)], accent="e\u0301"))
+    clients = [
+        create_python_client(cluster, "first", create_texts(range(250))),
+        create_python_client(cluster, "second", create_texts([*range(200, 300), *range(400, 600)])),
+    ]
+    with (
+        start_node_client(cluster, "node", lines) as process,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        python_counts = list(pool.map(train_python_client, clients))
+        counts, _ = wait_for_counts(process)
+    assert counts["distinct_record_count"] == 400
+    assert counts["trained_record_count"] >= 100
+    assert counts["trained_record_count"] + sum(python_counts) == 600
+    check_model(cluster, 600)
+
+
+def test_node_client_takes_over_after_losing_its_lease_and_a_server(cluster):
+    with contextlib.ExitStack() as stack:
+        with create_python_client(cluster, "holder", create_texts(range(60))) as client:
+            tasks = client.iter_tasks(max_records=20)
+            task = next(tasks)
+            done_texts = read_task_texts(task)
+            assert task.submit({"counts": count_characters(done_texts)}).accepted
+            held_texts = read_task_texts(next(tasks))
+            process = stack.enter_context(
+                start_node_client(cluster, "node", format_lines(create_texts(range(90))))
+            )
+            assert "Waiting for records" in process.stderr.readline()
+
+            psutil.Process(process.pid).suspend()
+            wait_until(lambda: len(fetch_summary(cluster).sessions) == 1)
+            for name, pid in get_pids(cluster).items():
+                if name.startswith(("server-1-", "key-1-")):
+                    psutil.Process(pid).kill()
+            psutil.Process(process.pid).resume()
+        counts, errors = wait_for_counts(process)
+    assert "The lease was lost" in errors
+    assert held_texts
+    assert counts["trained_record_count"] == 90 - len(done_texts)
+    check_model(cluster, 90)
+
+
+def test_node_client_names_the_line_of_a_bad_record(create_cluster):
+    cluster = create_cluster()
+    for name, (line, expected_message) in {
+        "syntax": ("{", "JSON"),
+        "field": ('{"text": 7}', '"text" is not a string'),
+        "surrogate": (r'{"text": "\ud800"}', "unpaired surrogate"),
+    }.items():
+        with start_node_client(cluster, name, ['{"text": "valid"}', line]) as process:
+            errors = process.communicate(timeout=60)[1]
+        assert process.returncode == 1
+        assert f"{name}.jsonl:2: " in errors
+        assert expected_message in errors
+
+
+def test_lock_file_names_no_registry():
+    packages = json.loads((CLIENT_PATH / "package-lock.json").read_text())["packages"]
+    assert len(packages) > 1
+    assert not any("resolved" in package for package in packages.values())
