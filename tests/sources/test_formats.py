@@ -73,7 +73,7 @@ SAVED_FILES = {
     "bom-crlf-blank.JSONL": (encode_json_lines("\r\n\r\n \n").encode("utf-8-sig"), "utf-8"),
     "unterminated.jsonl": (JSON_LINES[:-1], "utf-8"),
     "wide.jsonl": (encode_json_lines().encode("utf-16"), "utf-16"),
-    "a.jsonl.gz": (compress_in_two_frames(JSON_LINES, gzip.compress), "utf-8"),
+    "a.jsonl.gz": (compress_in_two_frames(JSON_LINES, lambda data: gzip.compress(data, mtime=0)), "utf-8"),
     "a.jsonl.zst": (compress_in_two_frames(JSON_LINES, pyarrow.Codec("zstd").compress), "utf-8"),
     "comma.csv": (encode_delimited().encode(), "utf-8"),
     "excel.csv": (
