@@ -44,7 +44,7 @@ async def open_tagger(
 ) -> AsyncIterator[tuple[Router, Tagger]]:
     """By default, tagging uses half of the cores, and at most 8."""
     if worker_count is None:
-        worker_count = min(_MAX_DEFAULT_TAGGING_WORKERS, (os.cpu_count() or 1) // 2)
+        worker_count = min(_MAX_DEFAULT_TAGGING_WORKERS, len(os.sched_getaffinity(0)) // 2)
     router = Router(create_runtime(credentials.tls), credentials.topology)
     try:
         check_identity(credentials.tls)
