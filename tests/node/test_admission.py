@@ -4,11 +4,15 @@ import pytest
 
 from bodega.node.admission import Admission, AdmissionSettings
 from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.shard_messages import ClaimTags, RegisterTags, WaitUntilSaved
+from bodega.protocol.shard_messages import ClaimReceipt, ClaimResult, ClaimTags, RegisterTags, WaitUntilSaved
 from tests.shard.shard_harness import create_member, run_ready_tasks
 
 CLAIM = ClaimTags(0, 1, bytes(160))
 REGISTRATION = RegisterTags(0, bytes(160))
+
+
+def create_claim_result(is_won):
+    return ClaimResult(b"", bytes(4 * is_won), b"", ClaimReceipt(0, b""), 0)
 
 
 class BlockedServer:
@@ -23,6 +27,7 @@ class BlockedServer:
         async def handle_request(peer, _):
             self.started_members.append(peer.member_number)
             await self._completions.acquire()
+            return create_claim_result(is_won=True)
 
         task = asyncio.create_task(
             self.admission.run_request(create_member(member_number), request, handle_request)
@@ -50,6 +55,9 @@ def test_members_take_turns():
 def test_claims_and_long_polls_pass_queued_registrations():
     async def scenario():
         server = BlockedServer(max_running_bulk_cost_during_claims=10, claim_activity_seconds=1000.0)
+        await server.start_request(0, CLAIM)
+        await server.finish_requests(1)
+        server.started_members.clear()
         requests = [CLAIM, REGISTRATION, REGISTRATION, CLAIM, WaitUntilSaved(0, 1, 1.0)]
         tasks = [await server.start_request(member, request) for member, request in enumerate(requests)]
         assert server.started_members == [0, 1, 3, 4]
@@ -85,5 +93,54 @@ def test_cancelled_requests_return_their_capacity():
         await server.finish_requests(1)
         metrics = server.admission.get_metrics()
         assert metrics["claim_lane_running_cost"] == metrics["claim_lane_queued_cost"] == 0
+
+    asyncio.run(scenario())
+
+
+async def run_claim(admission, is_won):
+    async def handle_claim(peer, request):
+        return create_claim_result(is_won)
+
+    return await admission.run_request(create_member(1), CLAIM, handle_claim)
+
+
+def test_losing_claims_are_asked_to_back_off_only_while_others_win():
+    async def scenario():
+        settings = AdmissionSettings(
+            request_cost=0,
+            claim_activity_seconds=1e6,
+            losing_claim_cost_per_second=0.01,
+            max_backoff_seconds=2500.0,
+        )
+        admission = Admission(settings)
+        outcomes = [False, False, True, False, False, False, False, True]
+        backoffs = [(await run_claim(admission, is_won)).backoff_seconds for is_won in outcomes]
+        assert backoffs == pytest.approx([0, 0, 0, 0, 1000, 2000, 2500, 0], abs=60)
+
+    asyncio.run(scenario())
+
+
+def test_winning_claims_pace_registrations_and_pay_for_them():
+    async def scenario():
+        server = BlockedServer(claim_activity_seconds=100.0, bulk_cost_per_second=0.01)
+        await run_claim(server.admission, is_won=True)
+        await server.start_request(1, REGISTRATION)
+        await run_claim(server.admission, is_won=True)
+        await server.start_request(2, REGISTRATION)
+        await server.start_request(3, REGISTRATION)
+        assert server.started_members == [1, 2]
+
+    asyncio.run(scenario())
+
+
+def test_refusal_is_delayed_only_for_a_member_with_queued_requests():
+    async def scenario():
+        server = BlockedServer(
+            max_running_bulk_cost=10, max_queued_bulk_cost=10, bulk_retry_after_seconds=1e3
+        )
+        *_, repeated, first = [await server.start_request(member, REGISTRATION) for member in (1, 1, 1, 2)]
+        assert first.exception().retry_after_seconds == 1e3
+        assert not repeated.done()
+        assert server.admission.get_metrics()["bulk_lane_refused_requests_total"] == 2
 
     asyncio.run(scenario())

@@ -84,3 +84,21 @@ def test_watch_times_out_and_rejects_malformed_ids(tmp_path):
             await harness.send_request(WatchClaims(0, b"abc", False, 0.0))
 
     run_scenario(tmp_path, scenario)
+
+
+def test_first_watcher_of_a_released_claim_passes_the_queue(tmp_path):
+    async def scenario(harness):
+        hot_session, hot_claim_id = await create_claim(harness, [1])
+        other_session, other_claim_id = await create_claim(harness, [2])
+        hot_watches = [await start_watch(harness, [hot_claim_id]) for _ in range(200)]
+        other_watch = await start_watch(harness, [other_claim_id])
+        await harness.expire_session(hot_session)
+        await harness.expire_session(other_session)
+        assert await other_watch == [other_claim_id]
+        assert not hot_watches[-1].done()
+        for watch in hot_watches:
+            watch.cancel()
+
+    run_scenario(
+        tmp_path, scenario, min_wake_count=1, wake_interval_seconds=0.1, max_wake_spread_seconds=100.0
+    )

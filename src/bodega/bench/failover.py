@@ -168,7 +168,7 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
             stalls["reconnect_stall_seconds"] = probe.compute_stall_seconds(start_time)
         summary = await testbed.router.call_leader(GetLedgerSummary())
         mismatches = {
-            "healthy_session_expired": summary.timed_out_session_count,
+            "healthy_session_expired": max(0, get_session_count(options) - 1 - len(summary.sessions)),
             "probe_not_won": sum(not sample.is_won for sample in probe.probes),
             "leaders_not_rebalanced": sum(s >= _REBALANCE_TIMEOUT_SECONDS for s in rebalance_seconds),
         }

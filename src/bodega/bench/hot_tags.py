@@ -68,10 +68,14 @@ async def _count_loser_log_entries(testbed: Testbed, pool: ContenderPool, racers
     """With no other load, let everyone ask for records that one client holds."""
 
     async def count_log_entries() -> int:
+        """Each term and each event of the ledger may add an entry too."""
         survey = await survey_cluster(testbed.router)
-        statuses = [[replica.status for replica in survey.get_replicas(g)] for g in testbed.shard_groups]
-        # Each term starts with an entry of its own.
-        return sum(max(s.last_index for s in group) - max(s.term for s in group) for group in statuses)
+        return sum(
+            max(replica.status.last_index for replica in survey.get_replicas(group))
+            - max(replica.status.term for replica in survey.get_replicas(group))
+            - (survey.get_highest_metric(group, "ledger_position") or 0)
+            for group in testbed.shard_groups
+        )
 
     await pool.run_actions(_create_actions([0], Operation.CLAIM, _HELD_RECORDS))
     start_count = await count_log_entries()

@@ -59,6 +59,7 @@ class _Joiner:
         self._corpus = _FIRST_NEW_CORPUS + number
         self._shard_count = credentials.manifest.shard_count
         self._request_size = size = config.options.client.register_tag_count
+        self._hedge_delay_seconds = config.options.client.register_hedge_delay_seconds
         self._known_count = known_count = size // _KNOWN_PART_COUNT
         self._request_count = math.ceil(config.tag_count / self._shard_count / size)  # Per shard.
         self._request_numbers = [iter(range(self._request_count)) for _ in range(self._shard_count)]
@@ -107,7 +108,7 @@ class _Joiner:
             if plan.ignores_retry_delays:
                 reply = await self._call_without_delays(request, result)
             else:
-                reply = await self.router.call_leader(request)
+                reply = await self.router.call_leader(request, None, self._hedge_delay_seconds)
             sharing = np.frombuffer(reply.sharing, np.uint8)
             is_false_shared = (sharing == Sharing.SHARED.value) & (self._expected == Sharing.UNIQUE.value)
             result.tag_count += len(sharing)

@@ -68,6 +68,7 @@ class Claimer:
         self._stalled = ChangeSignal()
 
         self._next_refresh_time = -math.inf
+        self._backoff_timers: dict[Stage, asyncio.TimerHandle] = {}  # These stages are not claimed now.
         self._win_ratio = 1.0
         self._recent_record_count = 0.0  # Consumed by the trainer, decaying over lookahead_seconds.
         self._last_take_count = 0
@@ -125,7 +126,10 @@ class Claimer:
         if self._needs_records():
             stages += [Stage.UNIQUE, Stage.SHARED] if self._backlog.is_shared_claimable else [Stage.UNIQUE]
         for stage in stages:
-            if (order_index := self._find_shard_index(stage)) is not None:
+            if (
+                stage not in self._backoff_timers
+                and (order_index := self._find_shard_index(stage)) is not None
+            ):
                 return stage, order_index
         return None
 
@@ -198,7 +202,15 @@ class Claimer:
                 backlog.taken_over_record_count += len(won)
             else:
                 self._win_ratio = (self._win_ratio + len(won) / len(entries)) / 2
+            if outcome.backoff_seconds and stage not in self._backoff_timers:
+                self._backoff_timers[stage] = asyncio.get_running_loop().call_later(
+                    outcome.backoff_seconds, self._end_backoff, stage
+                )
             backlog.changed.notify_waiters()
+
+    def _end_backoff(self, stage: Stage) -> None:
+        del self._backoff_timers[stage]
+        self._backlog.changed.notify_waiters()
 
     def _should_refresh_sharing(self) -> bool:
         """The first claim is never delayed, and a fast trainer is done before it is likely to leave."""

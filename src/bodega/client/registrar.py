@@ -57,7 +57,8 @@ class Registrar:
 
     async def _register_entries(self, call: ShardCall) -> None:
         backlog, shard, entries = self._backlog, call.shard, call.entries
-        result = await self._router.call_leader(RegisterTags(shard, entries["tag"].tobytes()))
+        request = RegisterTags(shard, entries["tag"].tobytes())
+        result = await self._router.call_leader(request, None, self._settings.register_hedge_delay_seconds)
         self.calls.remove_call(call)
         self._is_idle[shard] = True
         sharing = np.frombuffer(result.sharing, np.uint8)

@@ -31,6 +31,8 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # While there is enough to claim, a shard's tags are registered once it has this many.
     min_register_tag_count: int = 1024
     max_registrations_in_flight: int = 8
+    # A busy shard queues a registration, so it is sent to another replica much later than a claim is.
+    register_hedge_delay_seconds: float = 2.0
 
     # A watch's long poll doubles from the first to the second while its claims do not change.
     min_watch_seconds: float = 0.5

@@ -1,9 +1,12 @@
 """Decides when a process starts work on each shard request.
 
 Claims and bulk requests (registration and lookup) have separate lanes. A lane runs a bounded number
-of tags at once and queues the rest, fairly between members. The bulk lane shrinks to one request at
-a time while claims are running, so a claim waits for at most one slice of bulk work. Long polls,
-consensus and ledger traffic never queue.
+of tags at once and queues the rest, fairly between members. Long polls, consensus and ledger traffic
+never queue.
+
+Priority alone cannot protect a claim: it needs several iterations of the event loops of three replicas,
+and each is as long as the other work in it. So while claims are being won, bulk requests and claims that
+win nothing are paced, which leaves the processes idle part of the time (journal/scale-admission.md).
 """
 
 import asyncio
@@ -18,7 +21,7 @@ import msgspec
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import Request
-from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags
+from bodega.protocol.shard_messages import ClaimResult, ClaimTags, LookUpTags, RegisterTags
 from bodega.protocol.tags import TAG_BYTES
 from bodega.transport.server import Handler
 
@@ -30,10 +33,18 @@ class AdmissionSettings(msgspec.Struct, frozen=True):
     max_running_claim_cost: int = 400_000
     max_running_bulk_cost: int = 140_000
     max_running_bulk_cost_during_claims: int = 17_000
-    claim_activity_seconds: float = 0.1  # Claims count as running for this long after one arrived.
-    max_queued_cost: int = 4_000_000  # Per lane; 64 MB of tags.
-    max_queued_cost_per_member: int = 500_000
+    claim_activity_seconds: float = 0.1  # Claims count as running for this long after one won a tag.
+    # During claims. Each claim that wins lets bulk requests of its own cost run in addition.
+    bulk_cost_per_second: float = 200_000.0
+    losing_claim_cost_per_second: float = 750_000.0  # During claims.
+    min_backoff_seconds: float = 0.05  # A client whose claim won nothing is not asked to wait for less,
+    max_backoff_seconds: float = 4.0  # or for more.
+    max_queued_cost: int = 4_000_000  # Of the claim lane; 64 MB of tags.
+    max_queued_bulk_cost: int = 600_000  # At the paced rate, less than a call's timeout.
+    max_queued_cost_per_member: int = 140_000
     retry_after_seconds: float = 0.1
+    bulk_retry_after_seconds: float = 1.0
+    is_fair: bool = True  # False serves each lane in arrival order, to measure what fair queuing gains.
 
 
 @dataclasses.dataclass(slots=True)
@@ -45,9 +56,18 @@ class _MemberQueue:
 class _Lane:
     """Start-time fair queuing between members."""
 
-    def __init__(self, name: str, max_running_cost: int, settings: AdmissionSettings) -> None:
+    def __init__(
+        self,
+        name: str,
+        max_running_cost: int,
+        max_queued_cost: int,
+        retry_after_seconds: float,
+        settings: AdmissionSettings,
+    ) -> None:
         self.name = name
         self.max_running_cost = max_running_cost
+        self._max_queued_cost = max_queued_cost
+        self._retry_after_seconds = retry_after_seconds
         self.running_cost = 0
         self.queued_cost = 0
         self.queued_count = 0
@@ -67,15 +87,16 @@ class _Lane:
     async def acquire(self, member_number: int, cost: int) -> None:
         member = self._members.get(member_number) or _MemberQueue(self._virtual_time)
         # In a half-full lane, only a member with nothing queued gets in, so that none is locked out.
-        limit = self._settings.max_queued_cost // (2 if member.cost else 1)
-        if self.queued_cost >= limit or member.cost >= self._settings.max_queued_cost_per_member:
+        is_full = self.queued_cost >= self._max_queued_cost // (2 if member.cost else 1)
+        is_over_quota = member.cost >= self._settings.max_queued_cost_per_member
+        if is_full or (is_over_quota and self._settings.is_fair):
             self.refused_count += 1
-            raise RequestRefusedError(
-                f"the {self.name} queue is full: {self.queued_cost} tags, {member.cost} of this member",
-                retry_after_seconds=self._settings.retry_after_seconds,
-            )
+            message = f"the {self.name} queue is full: {self.queued_cost} tags, {member.cost} of this member"
+            if member.cost:  # Enforces the delay on a member that may ignore it and resend at once.
+                await asyncio.sleep(self._retry_after_seconds)
+            raise RequestRefusedError(message, retry_after_seconds=self._retry_after_seconds)
         self._members[member_number] = member
-        start_time = max(self._virtual_time, member.finish_time)
+        start_time = max(self._virtual_time, member.finish_time) if self._settings.is_fair else 0
         member.finish_time = start_time + cost
         member.cost += cost
         self.queued_cost += cost
@@ -109,36 +130,83 @@ class _Lane:
 class Admission:
     def __init__(self, settings: AdmissionSettings) -> None:
         self._settings = settings
-        self._claim_lane = _Lane("claim", settings.max_running_claim_cost, settings)
-        self._bulk_lane = _Lane("bulk", settings.max_running_bulk_cost, settings)
-        self._claim_arrival_time = -math.inf
+        self._claim_lane = _Lane(
+            "claim",
+            settings.max_running_claim_cost,
+            settings.max_queued_cost,
+            settings.retry_after_seconds,
+            settings,
+        )
+        self._bulk_lane = _Lane(
+            "bulk",
+            settings.max_running_bulk_cost,
+            settings.max_queued_bulk_cost,
+            settings.bulk_retry_after_seconds,
+            settings,
+        )
+        self._win_time = -math.inf
+        # The times at which the paced work that was admitted so far is paid for.
+        self._bulk_time = -math.inf
+        self._losing_claim_time = -math.inf
+        self._backoff_count = 0
 
     async def run_request(self, peer: Peer, request: Request[Any], handler: Handler) -> Any:
         """Return `await handler(peer, request)`, or raise RequestRefusedError if the queue is full."""
-        settings = self._settings
         if isinstance(request, ClaimTags):
             lane = self._claim_lane
-            self._claim_arrival_time = asyncio.get_running_loop().time()
         elif isinstance(request, RegisterTags | LookUpTags):
             lane = self._bulk_lane
-            idle_seconds = asyncio.get_running_loop().time() - self._claim_arrival_time
-            lane.max_running_cost = (
-                settings.max_running_bulk_cost
-                if idle_seconds > settings.claim_activity_seconds
-                else settings.max_running_bulk_cost_during_claims
-            )
         else:
             return await handler(peer, request)
-        cost = settings.request_cost + len(request.tags) // TAG_BYTES
+        cost = self._settings.request_cost + len(request.tags) // TAG_BYTES
+        if lane is self._bulk_lane:
+            self._resize_bulk_lane()
         if not lane.try_acquire(cost):
             await lane.acquire(peer.member_number, cost)
         try:
-            return await handler(peer, request)
+            if lane is self._bulk_lane and (delay_seconds := self._reserve_bulk_time(cost)) > 0:
+                await asyncio.sleep(delay_seconds)
+            result = await handler(peer, request)
         finally:
             lane.release(cost)
+        if lane is self._claim_lane:
+            self._account_claim(result, cost)
+        return result
+
+    def _are_claims_running(self, now: float) -> bool:
+        return now - self._win_time <= self._settings.claim_activity_seconds
+
+    def _resize_bulk_lane(self) -> None:
+        self._bulk_lane.max_running_cost = (
+            self._settings.max_running_bulk_cost_during_claims
+            if self._are_claims_running(asyncio.get_running_loop().time())
+            else self._settings.max_running_bulk_cost
+        )
+
+    def _reserve_bulk_time(self, cost: int) -> float:
+        """Return how long a bulk request must wait."""
+        now = asyncio.get_running_loop().time()
+        if not self._are_claims_running(now):
+            return 0.0
+        start_time = max(self._bulk_time, now - self._settings.claim_activity_seconds)
+        self._bulk_time = start_time + cost / self._settings.bulk_cost_per_second
+        return start_time - now
+
+    def _account_claim(self, result: ClaimResult, cost: int) -> None:
+        settings, now = self._settings, asyncio.get_running_loop().time()
+        if result.offsets:
+            self._win_time = now
+            self._bulk_time -= cost / settings.bulk_cost_per_second
+        elif self._are_claims_running(now):
+            # The reply is not held back: a client would take that for a failure and ask other replicas.
+            wait_seconds = min(max(0.0, self._losing_claim_time - now), settings.max_backoff_seconds)
+            self._losing_claim_time = now + wait_seconds + cost / settings.losing_claim_cost_per_second
+            if wait_seconds >= settings.min_backoff_seconds:
+                result.backoff_seconds = wait_seconds
+                self._backoff_count += 1
 
     def get_metrics(self) -> dict[str, float]:
-        metrics: dict[str, float] = {}
+        metrics: dict[str, float] = {"claim_backoffs_total": self._backoff_count}
         for lane in (self._claim_lane, self._bulk_lane):
             metrics[f"{lane.name}_lane_running_cost"] = lane.running_cost
             metrics[f"{lane.name}_lane_queued_cost"] = lane.queued_cost

@@ -43,6 +43,7 @@ class ClaimResult(msgspec.Struct):
     claim_ids: bytes  # One uint64 per CONTESTED tag, in order: the claim that holds it.
     receipt: ClaimReceipt
     ledger_position: int  # The shard has saved every ledger event up to here.
+    backoff_seconds: float = 0.0  # If nothing was won: how long to postpone claims that may lose too.
 
 
 class ClaimTags(ShardRequest[ClaimResult]):

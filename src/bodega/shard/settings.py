@@ -26,5 +26,5 @@ class ShardSettings(msgspec.Struct, frozen=True):
 
     wake_interval_seconds: float = 0.01  # Between two stages of a wake-up.
     min_wake_count: int = 4  # Watchers per stage.
-    max_wake_spread_seconds: float = 1.0  # Stages grow so that every watcher wakes within this time.
+    max_wake_spread_seconds: float = 5.0  # Stages grow so that every watcher wakes within this time.
     max_remembered_releases: int = 262_144  # Ids of released claims, kept for watchers that come late.

@@ -62,9 +62,11 @@ class ClaimWatchers:
         for session_id, session in effects.expired_sessions.items():
             claim_ids = {claim.claim_id for claim in session.claims}
             self._released_ids |= claim_ids
+            unwatched_ids = set(claim_ids)
             for watcher in self._watchers.get(session_id, ()):
                 if not watcher.claim_ids.isdisjoint(claim_ids):
-                    self._enqueue_wakeup(watcher)
+                    self._enqueue_wakeup(watcher, is_first=not watcher.claim_ids.isdisjoint(unwatched_ids))
+                    unwatched_ids -= watcher.claim_ids
         if len(self._released_ids) > self._settings.max_remembered_releases:
             self._unknown_outcome_id = max(self._unknown_outcome_id, *self._released_ids)
             self._released_ids = set()
@@ -96,11 +98,14 @@ class ClaimWatchers:
     def _may_include_release(self, ended_ids: set[int]) -> bool:
         return min(ended_ids) <= self._unknown_outcome_id or not ended_ids.isdisjoint(self._released_ids)
 
-    def _enqueue_wakeup(self, watcher: _Watcher) -> None:
-        if not watcher.is_queued:
-            watcher.is_queued = True
+    def _enqueue_wakeup(self, watcher: _Watcher, is_first: bool = False) -> None:
+        """The first watcher of a released claim wins its tags, so it passes those that will lose."""
+        if is_first:
+            self._wake_queue.appendleft(watcher)
+        elif not watcher.is_queued:
             self._wake_queue.append(watcher)
-            self._wake_queue_signal.notify_waiters()
+        watcher.is_queued = True
+        self._wake_queue_signal.notify_waiters()
 
     async def _wait_for_wakeup(
         self, watcher: _Watcher, owner_ids: set[int | None], wait_seconds: float
