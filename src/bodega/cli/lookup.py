@@ -9,6 +9,7 @@ import click
 
 from bodega.cli.member_options import credentials_option, json_option
 from bodega.client.opening import load_credentials, open_tagger
+from bodega.client.outage_monitor import log_outages
 from bodega.client.queries import look_up_tags
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
@@ -48,7 +49,7 @@ def look_up_records(credentials: Path, texts: tuple[str, ...], as_json: bool) ->
 
 async def _fetch_states(credentials: Credentials, texts: list[bytes]) -> list[str]:
     manifest = credentials.manifest
-    async with open_tagger(credentials, worker_count=0) as (router, tagger):
+    async with open_tagger(credentials, worker_count=0) as (router, tagger), log_outages(router, tagger):
         tags = derive_tags(await tagger.compute_record_keys(texts), manifest.tags.run_salt)
         states = await look_up_tags(router, manifest.shard_count, tags)
     return [_STATE_NAMES[TagState(state)] for state in states.tolist()]

@@ -14,6 +14,7 @@ import numpy.typing as npt
 
 from bodega.cli.member_options import add_source_options, credentials_option, json_option
 from bodega.client.opening import load_credentials, open_member_corpus
+from bodega.client.outage_monitor import log_outages
 from bodega.client.queries import register_tags
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
@@ -64,6 +65,7 @@ def report_overlap(
                 member_credentials, list(data), options, state_directory, tagging_worker_count
             ) as member,
             contextlib.aclosing(member.corpus.iter_tags()) as windows,
+            log_outages(member.router, member.tagger),
         ):
             async for tags in windows:
                 states += (

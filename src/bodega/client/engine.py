@@ -11,6 +11,7 @@ from bodega.client.backlog import Backlog, Stage
 from bodega.client.claimer import Claimer
 from bodega.client.corpus import Corpus
 from bodega.client.model_cache import ModelCache
+from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.record_queue import BlockStore
 from bodega.client.registrar import Registrar
 from bodega.client.session import Session
@@ -29,9 +30,6 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _SAVE_POLL_SECONDS = 5.0
-_OUTAGE_CHECK_SECONDS = 1.0
-_OUTAGE_FIRST_LOG_CHECK_COUNT = 2
-_OUTAGE_REPEAT_LOG_CHECK_COUNT = 30
 
 
 class Engine:
@@ -49,8 +47,10 @@ class Engine:
         self.settings = settings
         self.models = ModelCache(router)
         self._router = router
-        self._tagger = tagger
-        self._manifest = credentials.manifest
+        self._outage_monitor = OutageMonitor(router, tagger, self._describe_outage)
+        # The tagger checks every batch against this tag, and the ledger checks it against the run's. So a
+        # client whose tags are all cached needs no key service.
+        self._test_tag = credentials.manifest.tags.test_tag
         self._renewal_identity = credentials.tls if use_renewal_process else None
 
         shard_count = credentials.manifest.shard_count
@@ -71,7 +71,6 @@ class Engine:
         self._service_calls: list[asyncio.Task[Any]] = []
         self._source_error: Exception | None = None
         self._error: BaseException | None = None
-        self._outage: str | None = None
 
         self.discarded_record_count = 0
         self.rejected_update_count = 0
@@ -214,7 +213,7 @@ class Engine:
             accepted_update_count=self._accepted_update_count,
             rejected_update_count=self.rejected_update_count,
             session_count=self._session_count,
-            outage=self._outage,
+            outage=self._outage_monitor.outage,
         )
 
     def _is_settled(self) -> bool:
@@ -247,9 +246,9 @@ class Engine:
                 tasks.create_task(self._registrar.run())
                 tasks.create_task(self._watcher.run())
                 tasks.create_task(self._run_sessions())
-                tasks.create_task(self._report_outages())
+                tasks.create_task(self._outage_monitor.run())
         except Exception as error:
-            self._error = self._error or unwrap_exception(error)
+            self._error = self._error or _unwrap_exception(error)
 
     async def _shut_down(self) -> None:
         self._set_demand(0)
@@ -274,11 +273,10 @@ class Engine:
         self.changed.notify_waiters()
 
     async def _run_sessions(self) -> None:
-        test_tag = await self._tagger.compute_test_tag() if self._tagger else self._manifest.tags.test_tag
         while True:
             async with Session(
                 self._router,
-                test_tag,
+                self._test_tag,
                 renewal_identity=self._renewal_identity,
                 is_waiting=self._is_waiting,
                 on_change=self.changed.notify_waiters,
@@ -311,32 +309,16 @@ class Engine:
         )
 
     def _describe_outage(self) -> str | None:
-        claimer, last_error = self._claimer, self._router.last_error
-        cause = f" ({last_error})" if last_error else ""
-        if self._tagger and self._tagger.wait_reason:
-            return self._tagger.wait_reason
+        claimer = self._claimer
         if not claimer:
-            return f"cannot open a session{cause}"
+            return "cannot open a session"
         if not claimer.session.is_lease_valid and not claimer.session.lacks_progress:
-            return f"cannot renew the lease{cause}"
-        if stalled_count := max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count):
-            return f"no answer from {stalled_count} of {self.shard_count} shards{cause}"
-        return str(last_error) if last_error else None
-
-    async def _report_outages(self) -> None:
-        check_count = 0
-        while True:
-            await asyncio.sleep(_OUTAGE_CHECK_SECONDS)
-            outage = self._describe_outage()
-            check_count = check_count + 1 if outage else 0
-            if check_count % _OUTAGE_REPEAT_LOG_CHECK_COUNT == _OUTAGE_FIRST_LOG_CHECK_COUNT:
-                logger.warning("the service is unreachable or busy: %s; retrying", outage)
-            if self._outage and not outage:
-                logger.info("the service answers again")
-            self._outage = outage if check_count >= _OUTAGE_FIRST_LOG_CHECK_COUNT else None
+            return "cannot renew the lease"
+        stalled_count = max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count)
+        return f"no answer from {stalled_count} of {self.shard_count} shards" if stalled_count else None
 
 
-def unwrap_exception(error: BaseException) -> BaseException:
+def _unwrap_exception(error: BaseException) -> BaseException:
     """Return the first exception inside nested task groups."""
     while isinstance(error, BaseExceptionGroup):
         error = error.exceptions[0]

@@ -1,7 +1,6 @@
 """Questions about a member's records that need no session."""
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable
 
 import numpy as np
@@ -14,11 +13,7 @@ from bodega.protocol.shard_messages import LookUpTags, RegisterTags
 from bodega.protocol.tags import TagArray
 from bodega.transport.router import Router
 
-logger = logging.getLogger(__name__)
-
 _MAX_CALLS_IN_FLIGHT = 16
-_FIRST_WARNING_SECONDS = 3.0
-_WARNING_INTERVAL_SECONDS = 30.0
 
 
 async def register_tags(router: Router, shard_count: int, tags: TagArray) -> npt.NDArray[np.uint8]:
@@ -58,13 +53,8 @@ async def _ask_shards(
 
     try:
         async with asyncio.TaskGroup() as tasks:
-            entries_by_shard = split_by_shard(create_entries(tags, 0), shard_count)
-            calls = [tasks.create_task(ask_shard(shard, entries)) for shard, entries in entries_by_shard]
-            timeout_seconds = _FIRST_WARNING_SECONDS
-            while calls and (await asyncio.wait(calls, timeout=timeout_seconds))[1]:
-                cause = router.last_error or "no answer"
-                logger.warning("the service is unreachable or busy: %s; retrying", cause)
-                timeout_seconds = _WARNING_INTERVAL_SECONDS
+            for shard, entries in split_by_shard(create_entries(tags, 0), shard_count):
+                tasks.create_task(ask_shard(shard, entries))
     except ExceptionGroup as group:
         raise group.exceptions[0] from None
     return answers

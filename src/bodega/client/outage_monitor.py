@@ -1,0 +1,54 @@
+"""Tells the user when the service does not answer. The calls themselves retry for ever."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Callable
+
+from bodega.tagging.tagger import Tagger
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+_CHECK_SECONDS = 1.0
+_FIRST_LOG_CHECK_COUNT = 2  # A change of leader is over sooner.
+_REPEAT_LOG_CHECK_COUNT = 30
+
+
+class OutageMonitor:
+    """`describe_effect` returns what the caller cannot do at the moment, or None."""
+
+    def __init__(
+        self, router: Router, tagger: Tagger | None, describe_effect: Callable[[], str | None] = lambda: None
+    ) -> None:
+        self.outage: str | None = None
+        self._router = router
+        self._tagger = tagger
+        self._describe_effect = describe_effect
+
+    async def run(self) -> None:
+        check_count = 0
+        while True:
+            await asyncio.sleep(_CHECK_SECONDS)
+            parts = [
+                self._describe_effect(),
+                self._router.last_error,
+                self._tagger and self._tagger.wait_reason,
+            ]
+            outage = "; ".join(str(part) for part in parts if part)
+            check_count = check_count + 1 if outage else 0
+            if check_count % _REPEAT_LOG_CHECK_COUNT == _FIRST_LOG_CHECK_COUNT:
+                logger.warning("the service is unreachable or busy: %s; retrying", outage)
+            if self.outage and not outage:
+                logger.info("the service answers again")
+            self.outage = outage if check_count >= _FIRST_LOG_CHECK_COUNT else None
+
+
+@contextlib.asynccontextmanager
+async def log_outages(router: Router, tagger: Tagger) -> AsyncIterator[None]:
+    monitoring = asyncio.create_task(OutageMonitor(router, tagger).run())
+    try:
+        yield
+    finally:
+        monitoring.cancel()
+        await asyncio.wait([monitoring])
