@@ -7,9 +7,10 @@ import os
 import numpy as np
 import pytest
 
-from bodega.index import page_cache
+from bodega.index.buffered_reader import BufferedReader
 from bodega.index.direct_reader import DirectReader
 from bodega.index.page_cache import ResidencySampler
+from bodega.index.run_format import HEADER_BYTES
 from bodega.index.tag_index import IndexKind, IndexSettings
 from bodega.protocol.errors import CorruptionError
 from tests.index.index_harness import open_index, overwrite_bytes
@@ -21,14 +22,7 @@ TAGS = generate_tags("uniform", 10_000, np.random.default_rng(0))
 @pytest.fixture
 def cold_page_cache(monkeypatch):
     """Report every second extent as uncached, because a file system may ignore a request to evict."""
-    find_uncached = page_cache._find_uncached
-    monkeypatch.setattr(
-        page_cache,
-        "_find_uncached",
-        lambda extents, first_row, stride, is_cold, uncached: (
-            find_uncached(extents, 0, 2, True, uncached) if stride == 1 else 0
-        ),
-    )
+    monkeypatch.setattr(ResidencySampler, "find_uncached", lambda _, extents: np.arange(0, len(extents), 2))
 
 
 async def write_index(directory, kind, settings):
@@ -61,18 +55,59 @@ def test_concurrent_cold_lookups_are_correct(tmp_path, kind, direct_reads, filte
 
 
 @pytest.mark.usefixtures("cold_page_cache")
-def test_direct_read_detects_damage(tmp_path):
+@pytest.mark.parametrize("direct_reads", [False, True])
+def test_cold_read_detects_damage(tmp_path, direct_reads):
     async def run_scenario():
-        index, manifest = await write_index(tmp_path, IndexKind.DONE, IndexSettings(direct_reads=True))
+        index, manifest = await write_index(
+            tmp_path, IndexKind.DONE, IndexSettings(direct_reads=direct_reads)
+        )
         path = tmp_path / manifest.file_names[0]
         overwrite_bytes(path, path.stat().st_size - 40_000, bytes(39_000))
         error_count = 0
-        for row in range(40):  # A batch of one tag is always read directly.
+        for row in range(40):  # A batch of one tag is always read from the file.
             try:
                 assert await index.lookup_values(TAGS[row : row + 1]) == 1
             except CorruptionError:
                 error_count += 1
         assert error_count > 0
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_cold_lookup_in_a_truncated_run_raises_an_error_instead_of_sigbus(tmp_path):
+    async def run_scenario():
+        index, manifest = await write_index(tmp_path, IndexKind.DONE, IndexSettings())
+        os.truncate(tmp_path / manifest.file_names[0], 0)
+        with pytest.raises(CorruptionError, match="cannot read"):
+            await index.lookup_values(TAGS[:3000])
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_buffered_read_reports_the_error_of_the_system_call(tmp_path):
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    try:
+        with pytest.raises(IsADirectoryError):
+            BufferedReader().read_ranges(np.array([descriptor]), np.array([0]), np.array([8]))
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize("memory_fraction", [0.0, 0.5])
+def test_new_leader_prefetches_buckets_only_if_they_fit_in_memory(tmp_path, memory_fraction):
+    settings = IndexSettings(
+        eviction_entry_count=1, filter_step_bytes=20_000, prefetch_memory_fraction=memory_fraction
+    )
+
+    async def run_scenario():
+        index, _ = await write_index(tmp_path, IndexKind.DONE, settings)
+        while await index._store.prefetch_buckets():
+            pass
+        metrics = index.get_metrics()
+        bucket_bytes = metrics["disk_bytes"] - metrics["filter_bytes"] - metrics["run_count"] * HEADER_BYTES
+        assert metrics["prefetched_bytes"] == (bucket_bytes if memory_fraction else 0)
         await index.close()
 
     asyncio.run(run_scenario())
@@ -96,9 +131,9 @@ def test_sampler_tests_every_extent_after_a_sampled_miss():
     extents = np.column_stack([addresses, np.full(page_count, 100)])
     resident, absent = extents[:1000], extents[-1000:]
     sampler = ResidencySampler()
-    assert sampler.find_uncached(np.vstack([resident, absent[:1]]))[:, 2].tolist() == [1000]
+    assert sampler.find_uncached(np.vstack([resident, absent[:1]])).tolist() == [1000]
     for _ in range(20):
         assert len(sampler.find_uncached(resident)) == 0
-    assert sampler.find_uncached(np.vstack([resident, absent[:64]]))[:, 2].tolist() == list(range(1000, 1064))
-    assert sampler.find_uncached(np.vstack([resident, absent[:1]]))[:, 2].tolist() == [1000]
+    assert sampler.find_uncached(np.vstack([resident, absent[:64]])).tolist() == list(range(1000, 1064))
+    assert sampler.find_uncached(np.vstack([resident, absent[:1]])).tolist() == [1000]
     assert len(sampler.find_uncached(absent)) == 1000

@@ -43,11 +43,16 @@ def pause_disk_read(index):
     """Make the next lookup wait in its disk read. Return events for "is waiting" and "may continue"."""
     is_waiting, may_continue = asyncio.Event(), asyncio.Event()
 
-    async def wait_for_disk(extents, owner):
+    cold_reader = index._cold_reader
+    run_with_reader = cold_reader.run_with_reader
+
+    async def wait_for_disk(function, read_count):
         is_waiting.set()
         await may_continue.wait()
+        await run_with_reader(function, read_count)
 
-    index._cold_reader.ensure_cached = wait_for_disk
+    cold_reader.sampler.find_uncached = lambda extents: np.arange(len(extents))
+    cold_reader.run_with_reader = wait_for_disk
     return is_waiting, may_continue
 
 

@@ -3,7 +3,7 @@ import asyncio
 import numpy as np
 from numba.core import event
 
-from bodega.index import memtable, page_cache, run_format, run_set, tag_table
+from bodega.index import buffered_reader, memtable, page_cache, run_format, run_set, tag_table
 from bodega.index.tag_index import IndexKind
 from bodega.index.warmup import compile_kernels
 from tests.index.index_harness import maintain_index, open_index, wait_until
@@ -34,6 +34,6 @@ def test_no_kernel_is_compiled_or_loaded_after_warmup(tmp_path):
         *(tag_table._apply_operation, tag_table._copy_slots, memtable._partition_chunks),
         *(run_format.encode_buckets, run_format.decode_buckets, run_format.find_invalid_line),
         *(run_set.compute_keys, run_set.list_mapped_lines, run_set.find_candidates, run_set.search_buckets),
-        *(page_cache._find_uncached, page_cache.read_extents),
+        *(page_cache._find_uncached, buffered_reader._read_ranges),
     ]
     assert [len(kernel.signatures) for kernel in kernels] == [1] * len(kernels)

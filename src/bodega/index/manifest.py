@@ -41,6 +41,10 @@ class IndexSettings(msgspec.Struct, frozen=True):
     large_run_entry_count: int = 2**26
     # Filter bytes read per step. `enable_lookups` waits for one step; maintenance does the rest.
     filter_step_bytes: int = 16 * 2**20
+    # A new leader reads its evicted buckets back sequentially if they fit in this fraction of the unused RAM.
+    prefetch_memory_fraction: float = 0.5
+    # Lookups that read the disk at once. More only lengthen the queue that the Raft log's writes wait in.
+    max_read_batch_count: int = 4
     # Read uncached buckets with O_DIRECT and Linux AIO, which saves about a quarter of their CPU time.
     # Off because such reads never warm the page cache, and not every file system supports them. Turn
     # it on when the runs are many times larger than the RAM. See journal/index-cold-reads.md.

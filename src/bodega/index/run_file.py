@@ -96,7 +96,8 @@ class Run:
         self.layout = compute_layout(directory.kind, directory.seed, descriptor)
         data_end = compute_bucket_offset(self.layout, descriptor.bucket_count, descriptor.entry_count)
         self.size_bytes = data_end + PADDING_BYTES
-        file = _OpenFile(self.path, os.O_RDONLY)
+        self.bucket_bytes = self.size_bytes - compute_bucket_offset(self.layout, 0, 0)
+        self._file = file = _OpenFile(self.path, os.O_RDONLY)
         if (size_bytes := os.fstat(file.descriptor).st_size) != self.size_bytes:
             raise CorruptionError(f"run file {self.path} has {size_bytes} bytes, expected {self.size_bytes}")
         if os.pread(file.descriptor, HEADER_BYTES, 0) != directory.encode_header(descriptor):
@@ -106,6 +107,8 @@ class Run:
         address = np.frombuffer(self._mapping, np.uint8).ctypes.data
         self.layout["lines_address"] = address + HEADER_BYTES
         self.layout["buckets_address"] = address + compute_bucket_offset(self.layout, 0, 0)
+        os.posix_fadvise(file.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+        self.layout["buffered_descriptor"] = file.descriptor
         if directory.settings.direct_reads:
             self._direct_file = _OpenFile(self.path, os.O_RDONLY | os.O_DIRECT)
             self.layout["direct_descriptor"] = self._direct_file.descriptor
@@ -114,6 +117,14 @@ class Run:
         file.read_into(lines, compute_line_offset(first_line))
         if (line := find_invalid_line(self.layout, lines, first_line)) >= 0:
             raise self.describe_corruption(line)
+
+    def cache_buckets(self, start: int, byte_count: int) -> None:
+        """Read a range of the buckets into the page cache, without copying it."""
+        file = _OpenFile(self.path, os.O_RDONLY)
+        with open(os.devnull, "wb") as sink:
+            os.sendfile(
+                sink.fileno(), file.descriptor, self.size_bytes - self.bucket_bytes + start, byte_count
+            )
 
     def describe_corruption(self, bucket: int) -> CorruptionError:
         return CorruptionError(f"bucket {bucket} of run file {self.path} does not match its checksum")

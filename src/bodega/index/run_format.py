@@ -54,7 +54,7 @@ LAYOUT_DTYPE = np.dtype(
             *("is_exact", "entry_count", "bucket_count", "key_bytes", "value_offset", "entry_bytes"),
             # Set while the run is open. The first `loaded_line_count` lines have a verified copy.
             *("lines_address", "buckets_address", "filter_address", "loaded_line_count"),
-            "direct_descriptor",
+            *("buffered_descriptor", "direct_descriptor"),
         )
     ],
     align=True,

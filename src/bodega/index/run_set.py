@@ -9,8 +9,9 @@ from typing import Any
 
 import numpy as np
 
-from bodega.index.cold_reader import ColdReader
-from bodega.index.direct_reader import QUEUE_DEPTH, DirectReader
+from bodega.index.buffered_reader import BufferedReader
+from bodega.index.cold_reader import ColdReader, RangeReader
+from bodega.index.direct_reader import QUEUE_DEPTH, IntegerArray
 from bodega.index.filter_line import LINE_BYTES, probe_line
 from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch_address
 from bodega.index.manifest import SHARED_VALUE
@@ -54,6 +55,7 @@ def list_mapped_lines(layouts: LayoutArray, keys: WordArray, extents: ExtentArra
             if bucket + 1 >= run.loaded_line_count:
                 extents[count, _ADDRESS] = run.lines_address + bucket * LINE_BYTES
                 extents[count, _SIZE] = 2 * LINE_BYTES
+                extents[count, _RUN_INDEX] = run_index
                 count += 1
     return count
 
@@ -149,7 +151,7 @@ class RunSet:
             if resident is not None:
                 self._layouts["filter_address"][index] = resident.lines.ctypes.data
                 self._layouts["loaded_line_count"][index] = resident.loaded_line_count
-        self._is_loaded = bool((self._layouts["loaded_line_count"] > self._layouts["bucket_count"]).all())
+        self.is_loaded = bool((self._layouts["loaded_line_count"] > self._layouts["bucket_count"]).all())
         self._key_shift = self._layouts["key_shift"].max(initial=0)
 
     async def lookup_values(self, tags: TagArray, values: WordArray, cold_reader: ColdReader) -> int:
@@ -157,9 +159,9 @@ class RunSet:
         keys = np.empty(len(tags), np.uint64)
         compute_keys(tags, self._seed, self._key_shift, keys)
         candidates = np.empty((len(tags) * len(self.runs), 5), np.int64)
-        if not self._is_loaded:
-            line_count = list_mapped_lines(self._layouts, keys, candidates)
-            await cold_reader.ensure_cached(candidates[:line_count], self)
+        if not self.is_loaded:
+            lines = candidates[: list_mapped_lines(self._layouts, keys, candidates)]
+            await self._cache_lines(lines, cold_reader)
         count = find_candidates(self._layouts, keys, candidates)
         if count < 0:
             raise self._describe_corruption(candidates[0])
@@ -169,24 +171,32 @@ class RunSet:
             if (row := search_buckets(self._layouts, tags, keys, candidates, values)) >= 0:
                 raise self._describe_corruption(candidates[row])
 
-        def search_directly(reader: DirectReader) -> None:
+        def search_uncached(reader: RangeReader) -> None:
             for start in range(0, len(rows), QUEUE_DEPTH):
                 group = candidates[rows[start : start + QUEUE_DEPTH]]
-                runs = group[:, _RUN_INDEX]
-                offsets = group[:, _ADDRESS] - self._layouts["lines_address"][runs] + HEADER_BYTES
-                descriptors = self._layouts["direct_descriptor"][runs]
-                group[:, _ADDRESS] = reader.read_ranges(descriptors, offsets, group[:, _SIZE])
+                group[:, _ADDRESS] = self._read_extents(reader, group)
                 search_candidates(group)
 
-        if not cold_reader.direct_reads:
-            await cold_reader.ensure_cached(candidates, self)
-            search_candidates(candidates)
-        elif len(rows := cold_reader.sampler.find_uncached(candidates)[:, 2]):
+        if len(rows := cold_reader.sampler.find_uncached(candidates)):
             search_candidates(np.delete(candidates, rows, axis=0))
-            await cold_reader.run_with_reader(search_directly, len(rows))
+            await cold_reader.run_with_reader(search_uncached, len(rows))
         else:
             search_candidates(candidates)
         return count
+
+    async def _cache_lines(self, lines: ExtentArray, cold_reader: ColdReader) -> None:
+        def read_lines(_: RangeReader) -> None:
+            self._read_extents(BufferedReader(), uncached_lines)  # A direct read would not cache them.
+
+        if len(uncached_lines := lines[cold_reader.sampler.find_uncached(lines)]):
+            await cold_reader.run_with_reader(read_lines, len(uncached_lines))
+
+    def _read_extents(self, reader: RangeReader, extents: ExtentArray) -> IntegerArray:
+        """Copy mapped `extents` from their files, and return the addresses of the copies. Blocks."""
+        runs = extents[:, _RUN_INDEX]
+        offsets = extents[:, _ADDRESS] - self._layouts["lines_address"][runs] + HEADER_BYTES
+        field = "buffered_descriptor" if isinstance(reader, BufferedReader) else "direct_descriptor"
+        return reader.read_ranges(self._layouts[field][runs], offsets, extents[:, _SIZE])
 
     def _describe_corruption(self, candidate: ExtentArray) -> CorruptionError:
         return self.runs[int(candidate[_RUN_INDEX])].describe_corruption(int(candidate[_BUCKET]))

@@ -11,6 +11,8 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+import psutil
+
 from bodega.index.audit import split_prefixes
 from bodega.index.manifest import FORMAT_VERSION, IndexManifest, RunDescriptor
 from bodega.index.memtable import Chunk, PartitionedChunks
@@ -62,6 +64,7 @@ class RunStore:
         self._generation = generation
         self._last_run_number = max((run.descriptor.number for run in runs), default=0)
         self._keeps_filters = False
+        self._evicted_bytes: dict[Run, int] = {}  # Of each run's buckets, what a leader has yet to prefetch.
         self._merges: dict[int, _Merge] = {}  # In progress, by tier.
         self._flush_buffers = ScratchBuffer(), ScratchBuffer()
         self._merge_lock = asyncio.Lock()
@@ -93,11 +96,19 @@ class RunStore:
         self.filters = {
             run: self.filters.get(run) or ResidentFilter(run) for run in runs if self._keeps_filters
         }
+        self._evicted_bytes = {
+            run: count for run, count in self._evicted_bytes.items() if run in self.filters
+        }
         self.run_set = RunSet(runs, self.filters, self._directory.seed)
         self._has_work.set()
 
     def keep_filters(self, is_enabled: bool) -> None:
         self._keeps_filters = is_enabled
+        self._evicted_bytes = {
+            run: run.bucket_bytes
+            for run in self.run_set.runs
+            if run.descriptor.entry_count >= self._settings.eviction_entry_count
+        }
         self.replace_runs([], [])
 
     def issue_manifest(self) -> IndexManifest:
@@ -127,6 +138,22 @@ class RunStore:
             self.replace_runs([], [])
             return True
 
+    async def prefetch_buckets(self) -> bool:
+        """Read one step of the evicted buckets, newest run first. Return False if none are left to read."""
+        if not self._evicted_bytes:
+            return False
+        max_bytes = self._settings.prefetch_memory_fraction * psutil.virtual_memory().free
+        if sum(self._evicted_bytes.values()) > max_bytes:
+            self._evicted_bytes.clear()
+            return False
+        run, remaining_bytes = self._evicted_bytes.popitem()
+        step_bytes = min(remaining_bytes, self._settings.filter_step_bytes)
+        if remaining_bytes > step_bytes:
+            self._evicted_bytes[run] = remaining_bytes - step_bytes
+        await self.workers.run_function(run.cache_buckets, run.bucket_bytes - remaining_bytes, step_bytes)
+        self.counters["prefetched_bytes"] += step_bytes
+        return True
+
     async def limit_run_count(self) -> None:
         while len(self.run_set.runs) >= self._settings.max_run_count and await self.advance_merges():
             pass
@@ -154,7 +181,7 @@ class RunStore:
         while True:
             self._has_work.clear()
             await self.close_unlinked_runs()
-            if await self.load_filters():
+            if await self.load_filters() or await self.prefetch_buckets():
                 continue
             start_time = loop.time()
             if start_time >= scrub_time:

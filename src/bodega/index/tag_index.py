@@ -44,7 +44,8 @@ class TagIndex:
         self._table_needs_growth = asyncio.Event()
         self._are_lookups_enabled = False
         self._flush_lock = asyncio.Lock()
-        self._cold_reader = ColdReader(store.workers, store.counters, directory.settings.direct_reads)
+        self._mapped_filter_lock = asyncio.Lock()
+        self._cold_reader = ColdReader(store.workers, store.counters, directory.settings)
 
     @classmethod
     async def open(
@@ -120,29 +121,12 @@ class TagIndex:
 
     async def lookup_values(self, tags: TagArray) -> WordArray:
         """Return each tag's value, or 0, as of the moment of return. Suspends only to read the disk."""
-        self._require_lookups()
-        run_set = self._store.run_set
-        if not run_set.runs:
-            return self.lookup_recent(tags)
-        tags = view_read_only(tags)
-        values = np.zeros(len(tags), np.uint64)
-        counters = self._store.counters
-        counters["lookup_count"] += len(tags)
-        while run_set.runs:
-            searched_runs = self._store.run_set.runs
-            for start in range(0, len(tags), _LOOKUP_SLICE_TAG_COUNT):
-                rows = slice(start, start + _LOOKUP_SLICE_TAG_COUNT)
-                read_count = await run_set.lookup_values(tags[rows], values[rows], self._cold_reader)
-                counters["bucket_read_count"] += read_count
-            if self._store.run_set.runs is searched_runs:
-                break
-            # A flush during a disk read may have moved tags from a memtable to a new run.
-            new_runs = [run for run in self._store.run_set.runs if run not in searched_runs]
-            run_set = RunSet(new_runs, self._store.filters, self._directory.seed)
-        recent = self.lookup_recent(tags)
-        if self._directory.kind is IndexKind.HOLDERS:
-            recent[(values != recent) & (np.minimum(values, recent) != 0)] = SHARED_VALUE
-        return np.maximum(values, recent, out=values)
+        if not self._store.run_set.is_loaded:
+            # Such a lookup may read a line per tag and run. Several at once would starve the filter loader.
+            async with self._mapped_filter_lock:
+                if not self._store.run_set.is_loaded:
+                    return await self._search_runs(tags)
+        return await self._search_runs(tags)
 
     def flush_memtable(self) -> Coroutine[Any, Any, IndexManifest]:
         """Freeze the memtable now. The result names durable runs with exactly the tags added so far.
@@ -208,7 +192,7 @@ class TagIndex:
         entry_counts = [run.descriptor.entry_count for run in store.run_set.runs]
         counter_names = (
             *("lookup_count", "bucket_read_count", "disk_read_count", "flushed_bytes", "merged_bytes"),
-            *("merge_count", "postponed_merge_count", "scrub_pass_count"),
+            *("merge_count", "postponed_merge_count", "scrub_pass_count", "prefetched_bytes"),
         )
         return {
             "tag_count": self.tag_count,
@@ -227,6 +211,31 @@ class TagIndex:
         self.disable_lookups()
         await self._store.close()
         await self._cold_reader.close()
+
+    async def _search_runs(self, tags: TagArray) -> WordArray:
+        self._require_lookups()
+        run_set = self._store.run_set
+        if not run_set.runs:
+            return self.lookup_recent(tags)
+        tags = view_read_only(tags)
+        values = np.zeros(len(tags), np.uint64)
+        counters = self._store.counters
+        counters["lookup_count"] += len(tags)
+        while run_set.runs:
+            searched_runs = self._store.run_set.runs
+            for start in range(0, len(tags), _LOOKUP_SLICE_TAG_COUNT):
+                rows = slice(start, start + _LOOKUP_SLICE_TAG_COUNT)
+                read_count = await run_set.lookup_values(tags[rows], values[rows], self._cold_reader)
+                counters["bucket_read_count"] += read_count
+            if self._store.run_set.runs is searched_runs:
+                break
+            # A flush during a disk read may have moved tags from a memtable to a new run.
+            new_runs = [run for run in self._store.run_set.runs if run not in searched_runs]
+            run_set = RunSet(new_runs, self._store.filters, self._directory.seed)
+        recent = self.lookup_recent(tags)
+        if self._directory.kind is IndexKind.HOLDERS:
+            recent[(values != recent) & (np.minimum(values, recent) != 0)] = SHARED_VALUE
+        return np.maximum(values, recent, out=values)
 
     async def _grow_table(self) -> None:
         if self._are_lookups_enabled and self._memtable.table.needs_growth(self._memtable.tag_count):

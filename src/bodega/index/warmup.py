@@ -3,6 +3,7 @@
 import numpy as np
 
 from bodega.index import page_cache, run_format, run_set
+from bodega.index.buffered_reader import BufferedReader
 from bodega.index.kernel import view_read_only
 from bodega.index.manifest import IndexKind
 from bodega.index.memtable import PartitionedChunks
@@ -26,4 +27,5 @@ def compile_kernels() -> None:
     run_set.list_mapped_lines(layout, words, extents)
     run_set.find_candidates(layout, words, extents)
     run_set.search_buckets(layout, tags, words, extents, words)
-    page_cache.read_extents(page_cache.ResidencySampler().find_uncached(extents))
+    no_rows = page_cache.ResidencySampler().find_uncached(extents)
+    BufferedReader().read_ranges(no_rows, no_rows, no_rows)

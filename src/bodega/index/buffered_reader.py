@@ -1,0 +1,50 @@
+"""Batches of reads through the page cache. Unlike a page fault, a read reports a media error."""
+
+import os
+
+import numpy as np
+from numba import types
+
+from bodega.index.direct_reader import IntegerArray
+from bodega.index.kernel import compile_kernel
+from bodega.index.scratch_buffer import ScratchBuffer
+from bodega.protocol.errors import CorruptionError
+
+_POSIX_FADV_WILLNEED = os.POSIX_FADV_WILLNEED
+_PADDING_BYTES = 16  # Kernels read whole words.
+
+_fadvise = types.ExternalFunction(
+    "posix_fadvise", types.int32(types.int32, types.int64, types.int64, types.int32)
+)
+_pread = types.ExternalFunction("pread", types.int64(types.int32, types.int64, types.int64, types.int64))
+
+
+@compile_kernel
+def _read_ranges(
+    descriptors: IntegerArray, offsets: IntegerArray, sizes: IntegerArray, addresses: IntegerArray
+) -> int:
+    """Queue all reads, then wait for each. Return the first one that is incomplete, or -1."""
+    for row in range(len(offsets)):
+        _fadvise(np.int32(descriptors[row]), offsets[row], sizes[row], np.int32(_POSIX_FADV_WILLNEED))
+    for row in range(len(offsets)):
+        if _pread(np.int32(descriptors[row]), addresses[row], sizes[row], offsets[row]) != sizes[row]:
+            return row
+    return -1
+
+
+class BufferedReader:
+    """For one thread at a time. It blocks."""
+
+    def __init__(self) -> None:
+        self._buffer = ScratchBuffer()
+
+    def read_ranges(
+        self, descriptors: IntegerArray, offsets: IntegerArray, sizes: IntegerArray
+    ) -> IntegerArray:
+        """Return the addresses of the ranges, valid until the next call."""
+        buffer = self._buffer.get_bytes(int(sizes.sum()) + _PADDING_BYTES)
+        addresses: IntegerArray = buffer.ctypes.data + sizes.cumsum() - sizes
+        if (row := _read_ranges(descriptors, offsets, np.array(sizes), addresses)) >= 0:
+            os.pread(descriptors[row], sizes[row], offsets[row])  # Raises the error, if it recurs.
+            raise CorruptionError(f"cannot read {sizes[row]} bytes at offset {offsets[row]} of a run file")
+        return addresses
