@@ -1,5 +1,6 @@
 """The entry point: loads one command's module on demand and maps errors to exit codes."""
 
+import json
 import pkgutil
 from typing import Any, cast
 
@@ -41,9 +42,17 @@ class _LazyGroup(click.Group):
         return cast(click.Command, pkgutil.resolve_name(_COMMANDS[cmd_name]))
 
     def invoke(self, ctx: click.Context) -> Any:
+        as_json = "--json" in ctx.args  # The subcommand's own parser may fail before it reads the flag.
         try:
             return super().invoke(ctx)
-        except (BodegaError, OSError) as error:
+        except (click.exceptions.Exit, click.Abort):
+            raise
+        except Exception as error:
+            if as_json:
+                message = error.format_message() if isinstance(error, click.ClickException) else str(error)
+                click.echo(json.dumps({"error": message, "error_type": type(error).__name__}))
+            if not isinstance(error, BodegaError | OSError):
+                raise
             failure = click.ClickException(str(error))
             failure.exit_code = 2 if isinstance(error, InputError) else 1  # type: ignore[misc]
             raise failure from error

@@ -91,7 +91,8 @@ def train_records(
         summary = asyncio.run(_run_client(client, train))
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if not summary["is_complete"]:
-        raise click.ClickException("stopped before every record was done; run the command again to resume")
+        click.echo("Stopped before every record was done; run the command again to resume.", err=True)
+        sys.exit(1)
 
 
 def _load_trainer(name: str) -> Trainer:
