@@ -16,11 +16,12 @@ from tests.cluster.commands import BODEGA_COMMAND, run_command, wait_until
 
 # Trains like the fake trainer, and reports each finished batch.
 TRAINER_SOURCE = """
-import os, time
+import ctypes, os, time
 from bodega.client.fake_trainer import compute_fake_delta
 
 def train(weights, batches):
     texts = []
+    ctypes.CDLL(None).puts(b"native output must not reach the JSON result")
     for batch in batches:
         texts += batch.texts
         print("trained a batch", flush=True)

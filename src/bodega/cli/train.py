@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import json
 import logging
 import os
@@ -74,7 +75,7 @@ def train_records(
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
     client = AsyncClient(source=list(data), **client_options)
-    with contextlib.redirect_stdout(sys.stderr):  # A trainer's prints must not mix with the result.
+    with _redirect_stdout_to_stderr():
         trainer = _load_trainer(trainer_name) if trainer_name else None
 
         async def train() -> None:
@@ -93,6 +94,20 @@ def train_records(
     if not summary["is_complete"]:
         click.echo("Stopped before every record was done; run the command again to resume.", err=True)
         sys.exit(1)
+
+
+@contextlib.contextmanager
+def _redirect_stdout_to_stderr() -> Iterator[None]:
+    """Keep a trainer's output out of the result, including that of native code and subprocesses."""
+    saved_descriptor = os.dup(1)
+    os.dup2(2, 1)
+    try:
+        with contextlib.redirect_stdout(sys.stderr):
+            yield
+    finally:
+        ctypes.CDLL(None).fflush(None)  # Otherwise C's buffer is written at exit, after the result.
+        os.dup2(saved_descriptor, 1)
+        os.close(saved_descriptor)
 
 
 def _load_trainer(name: str) -> Trainer:
