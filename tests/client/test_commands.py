@@ -121,7 +121,13 @@ def test_malformed_line_is_named_or_skipped_and_counted(cluster, create_member):
 
 @pytest.mark.parametrize(
     ("trainer_name", "message"),
-    [("missing:train", "cannot load"), ("os:sep", "not a function"), ("operator:is_", "without finishing")],
+    [
+        ("missing:train", "cannot load"),
+        ("os:sep", "not a function"),
+        ("os:getcwd", "must accept"),
+        ("asyncio:sleep", "is async"),
+        ("operator:is_", "without finishing"),
+    ],
 )
 def test_unusable_trainer_is_refused(create_member, trainer_name, message):
     credentials, data = create_member("a", range(10))

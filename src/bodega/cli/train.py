@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import inspect
 import json
 import logging
 import os
@@ -114,10 +115,17 @@ def _load_trainer(name: str) -> Trainer:
     sys.path.append(os.getcwd())
     try:
         trainer = pkgutil.resolve_name(name)
-    except (ImportError, AttributeError, ValueError) as error:
+    except (ImportError, AttributeError, ValueError, SyntaxError) as error:
         raise InputError(f"cannot load --trainer {name!r}, expected module:function: {error}") from error
     if not callable(trainer):
         raise InputError(f"--trainer {name!r} is not a function; expected module:function")
+    try:
+        with contextlib.suppress(ValueError):  # An extension function may have no signature.
+            inspect.signature(trainer).bind("weights", "batches")
+    except TypeError as error:
+        raise InputError(f"--trainer {name!r} must accept (weights, batches): {error}") from error
+    if inspect.iscoroutinefunction(trainer):
+        raise InputError(f"--trainer {name!r} is async; expected a plain function, or use bodega.AsyncClient")
     return cast(Trainer, trainer)
 
 
