@@ -26,7 +26,10 @@ def export_model(cluster: ClusterDirectory, output_path: Path) -> None:
     if not output_path.parent.is_dir() or (output_path.exists() and not output_path.is_file()):
         raise InputError(f"--output {output_path} must name a regular file in an existing directory")
     model, data = asyncio.run(fetch_model_file(cluster))
-    Disk().replace_file(output_path, data)
+    try:
+        Disk().replace_file(output_path, data)
+    except OSError as error:
+        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
     print_progress(
         f"Wrote version {model.version}, with {model.last_update_number} updates, to {output_path}."
     )
