@@ -143,6 +143,11 @@ def compile_kernels() -> None:
     """Fill Numba's cache once, so that the registry processes do not all compile at the same time."""
     statement = "from bodega.shard.warmup import compile_kernels; compile_kernels()"
     result = subprocess.run([*_PYTHON_COMMAND, "-c", statement], capture_output=True, text=True, check=False)
+    if "no locator available" in result.stderr:
+        raise InputError(
+            "Numba can write its kernel cache neither to site-packages nor to the user's cache directory; "
+            "set NUMBA_CACHE_DIR to a writable directory"
+        )
     if result.returncode:
         raise BodegaError(f"cannot compile the index kernels: {result.stderr[-_LOG_TAIL_BYTES:]}")
 
