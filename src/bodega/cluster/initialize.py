@@ -154,6 +154,8 @@ def _load_model(path: Path | None) -> tuple[bytes, dict[str, TensorSpec]]:
             raise InputError(f"it has {byte_count} bytes, and an update may have {MAX_UPDATE_BYTES}")
         data = path.read_bytes() if path else encode_tensors(create_fake_model())
         schema = read_schema(data)
+        if not schema:
+            raise InputError("it has no tensor")
         validate_update(schema, data)
     except (OSError, InputError) as error:
         raise InputError(f"cannot use {path} as the model: {error}") from error
