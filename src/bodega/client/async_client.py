@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import numbers
+import os
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from types import NoneType
 from typing import Self
 
 import msgspec
@@ -19,7 +22,7 @@ from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.task import AsyncTask, check_positive_integer
 from bodega.client.task_state import TaskState
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.runtime.environment import Runtime
 from bodega.transport.router import Router
@@ -49,6 +52,10 @@ class AsyncClient:
         tagging_worker_count: int | None = None,
         settings: ClientSettings | None = None,
     ) -> None:
+        check_argument_type("credentials", credentials, str, os.PathLike, Credentials)
+        check_argument_type("state_directory", state_directory, str, os.PathLike, NoneType)
+        check_argument_type("tagging_worker_count", tagging_worker_count, numbers.Integral, NoneType)
+        check_argument_type("settings", settings, ClientSettings, NoneType)
         self.credentials = load_credentials(credentials)
         self._cached_corpus: CachedCorpus | None = None
         options = SourceOptions(

@@ -142,3 +142,9 @@ def _collect_error_types(base: type[BodegaError]) -> dict[str, type[BodegaError]
 
 
 _ERROR_TYPES = _collect_error_types(BodegaError)
+
+
+def check_argument_type(name: str, value: object, *expected_types: type) -> None:
+    if not isinstance(value, expected_types):
+        expected_names = " or ".join(expected_type.__name__ for expected_type in expected_types)
+        raise InputError(f"{name} has type {type(value).__name__}, expected {expected_names}")

@@ -6,7 +6,7 @@ import io
 
 import msgspec
 
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, check_argument_type
 
 
 class SourceFormat(enum.StrEnum):
@@ -27,6 +27,8 @@ class SourceOptions(msgspec.Struct, frozen=True):
     skip_invalid: bool = False
 
     def __post_init__(self) -> None:
+        check_argument_type("text_field", self.text_field, str)
+        check_argument_type("encoding", self.encoding, str)
         if self.format is not None and self.format not in list(SourceFormat):
             raise InputError(f"format={self.format!r} is not one of {', '.join(SourceFormat)}")
         try:
