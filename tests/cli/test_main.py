@@ -28,3 +28,11 @@ def test_init_refuses_a_model_without_tensors(tmp_path):
     safetensors.numpy.save_file({}, tmp_path / "model.safetensors")
     arguments = ["init", tmp_path / "cluster", "--model", tmp_path / "model.safetensors"]
     assert "no tensor" in run_command(*arguments, expected_exit_code=2).stderr
+
+
+def test_demo_takes_the_options_that_its_errors_suggest(tmp_path, monkeypatch):
+    monkeypatch.setattr("bodega.cli.demo.interrupt_on_termination", lambda: None)
+    (tmp_path / "records").write_text("body\nfirst\n")
+    assert "pass --format" in run_command("demo", tmp_path / "records", expected_exit_code=2).stderr
+    result = run_command("demo", tmp_path / "records", "--format", "csv", expected_exit_code=2)
+    assert "--text-field" in result.stderr

@@ -3,6 +3,7 @@
 import asyncio
 import tempfile
 from pathlib import Path
+from typing import Any
 
 import click
 from rich.console import Console, Group, RenderableType
@@ -11,6 +12,7 @@ from rich.progress_bar import ProgressBar
 from rich.spinner import Spinner
 from rich.text import Text
 
+from bodega.cli.member_options import add_format_options
 from bodega.cli.options import PATH, enable_progress_log, json_option
 from bodega.cli.simulate import interrupt_on_termination, report_summary
 from bodega.client.sources.options import SourceOptions
@@ -25,14 +27,12 @@ _VISIBLE_EVENT_COUNT = 8
 
 @click.command()
 @click.argument("files", metavar="[FILE]...", nargs=-1, type=PATH)
-@click.option(
-    "--text-field", default="text", show_default=True, help="The field or column that has the text."
-)
+@add_format_options
 @json_option
-def run_demo(files: tuple[Path, ...], text_field: str, as_json: bool) -> None:
+def run_demo(files: tuple[Path, ...], as_json: bool, **source_options: Any) -> None:
     """Run the main job on a temporary cluster, one client per FILE, kill processes, and check the model."""
     interrupt_on_termination()
-    options = SourceOptions(text_field=text_field)
+    options = SourceOptions(**source_options)
     client_texts = [list(iter_texts([path], options)) for path in files] or generate_demo_corpus()
     view = _ProgressView(len(set().union(*client_texts)))
     console = Console(stderr=True)

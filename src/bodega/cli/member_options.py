@@ -1,6 +1,6 @@
 """Options that the commands of a member share."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -20,15 +20,9 @@ credentials_option = click.option(
 json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
 
 
-def add_source_options(command: CommandT) -> CommandT:
-    """Add DATA... and the options that say how to read and tag it."""
+def add_format_options(command: CommandT) -> CommandT:
+    """Add the fields of SourceOptions."""
     decorators = [
-        click.argument("data", nargs=-1, required=True),
-        click.option(
-            "--state-directory",
-            type=click.Path(path_type=Path, file_okay=False),
-            help="Where tags are cached.  [default: under $XDG_CACHE_HOME or ~/.cache]",
-        ),
         click.option(
             "--text-field", default="text", show_default=True, help="The field that holds the text."
         ),
@@ -39,6 +33,20 @@ def add_source_options(command: CommandT) -> CommandT:
             help="The format of every file.  [default: from its extension]",
         ),
         click.option("--skip-invalid", is_flag=True, help="Skip and count malformed records."),
+    ]
+    return _apply_decorators(command, decorators)
+
+
+def add_source_options(command: CommandT) -> CommandT:
+    """Add DATA... and the options that say how to read and tag it."""
+    decorators = [
+        click.argument("data", nargs=-1, required=True),
+        click.option(
+            "--state-directory",
+            type=click.Path(path_type=Path, file_okay=False),
+            help="Where tags are cached.  [default: under $XDG_CACHE_HOME or ~/.cache]",
+        ),
+        add_format_options,
         click.option(
             "--tagging-workers",
             "tagging_worker_count",
@@ -46,6 +54,10 @@ def add_source_options(command: CommandT) -> CommandT:
             help="Processes that tag records.  [default: half of the cores, at most 8]",
         ),
     ]
+    return _apply_decorators(command, decorators)
+
+
+def _apply_decorators(command: CommandT, decorators: Sequence[Callable[..., Any]]) -> CommandT:
     for decorator in reversed(decorators):
         command = decorator(command)
     return command
