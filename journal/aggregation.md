@@ -23,10 +23,28 @@ with one stale update would then apply it in full.
   option: it is already accepted.
 - Integer tensors in real models are counters. Under `mean` they get the rounded weighted mean without the staleness
   factor, which would round a step of 1 to 0. Under `sum` they add in their own type and wrap around.
-- Known limit: a version is rounded to the model's dtype, so with F16 or BF16 a step below half a unit in the last
-  place is lost. Carrying the remainder would make the aggregator stateful. Use an F32 model if that matters.
 - Known limit: staleness counts versions, and up to four are published per second. The size of a step under `mean`
   therefore depends on timing. The ledger's list of versions records the grouping that was used.
+
+## Master weights for F16 and BF16
+
+The first design rounded each version to the model's dtype and listed that as a limit, because carrying the remainder
+seemed to need a stateful aggregator. It was a loss of accepted work: a step below half a unit in the last place left
+no trace, and `mean` makes steps small. With 100,000 BF16 weights of deviation 0.02 and 1,000 versions of one constant
+step of deviation 2e-5, 78% of the weights never moved, and the error was 87% of the true change (L2 norm).
+
+| Option | Verdict |
+|---|---|
+| Remainder in the aggregator's memory | Lost at every takeover, and two aggregators would compute different versions. |
+| Stochastic rounding | Stateless and unbiased, but it adds noise that grows with the number of versions. |
+| F32 tensors inside the model's blob | Every member downloads three times the bytes, and every client must strip them. |
+| **F32 master weights in a second blob of the version** | Chosen. |
+
+`ModelVersion.master_digest` names the blob, so one compare-and-swap publishes both, and the stores repair, audit and
+collect it like the model. The aggregator still has no state, and members download what they did before. In the run
+above the error falls to 0.2%, which is the last rounding. Computing a version of 16 million weights takes the same CPU
+time as before (BF16 49 ms against 50, F32 143 against 142; best of seven). The cost is that a 16-bit model's
+publication uploads three times the bytes. Other models have no second blob, and their ledger entries are unchanged.
 
 ## Rate of publication
 

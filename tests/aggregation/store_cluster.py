@@ -9,7 +9,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from bodega.aggregation.accepted_updates import get_model_key, get_update_key
 from bodega.aggregation.aggregator import Aggregator
 from bodega.aggregation.store_service import StoreService
 from bodega.protocol import ledger_messages as messages
@@ -85,7 +84,7 @@ class FakeLedger:
         update = messages.AcceptedUpdate(number, session_id, update_id, 1, base_version, record_count, digest)
         self.updates.append(update)
         self.changed.notify_waiters()
-        return get_update_key(update)
+        return update.blob_key
 
     async def get_topology(self, peer, request):
         return self.topology
@@ -109,12 +108,11 @@ class FakeLedger:
         return self.model
 
     async def publish_model(self, peer, request):
-        key = get_model_key(request.model)
-        stores = self.topology.get_blob_stores(key[0])
-        valid_stores = {
-            r.store for r in request.blob_receipts if r.mac == sign_blob(RECEIPT_KEY, r.store, *key)
-        }
-        assert 2 * len(valid_stores.intersection(stores)) > len(stores)
+        receipt_lists = (request.blob_receipts, request.master_blob_receipts)
+        for key, receipts in zip(request.model.blob_keys, receipt_lists, strict=False):
+            stores = self.topology.get_blob_stores(key[0])
+            valid_stores = {r.store for r in receipts if r.mac == sign_blob(RECEIPT_KEY, r.store, *key)}
+            assert 2 * len(valid_stores.intersection(stores)) > len(stores)
         if self.before_publish:
             await self.before_publish()
         if request.model.version == len(self.versions):
@@ -123,7 +121,7 @@ class FakeLedger:
 
 
 class StoreCluster:
-    def __init__(self, directory, element_count, store_count, store_settings):
+    def __init__(self, directory, element_count, dtype, store_count, store_settings):
         self.directory = directory
         self.stores = [f"store-{number}" for number in range(store_count)]
         processes = [
@@ -133,7 +131,7 @@ class StoreCluster:
         topology = Topology(1, {process.name: process for process in processes}, {LEDGER_GROUP: ["ledger"]})
         self.ledger = FakeLedger(topology)
         self.random = np.random.default_rng(0)
-        self.initial_weights = np.arange(element_count, dtype=np.int64)
+        self.initial_weights = np.arange(element_count, dtype=dtype)
         model = encode_tensors({"weights": self.initial_weights})
         (directory / INITIAL_MODEL_FILE_NAME).write_bytes(model)
         tags = TagManifest(TagScheme.SHARED_KEY, b"", "", b"", b"")
@@ -226,7 +224,7 @@ class StoreCluster:
     async def fetch_final_weights(self):
         ledger = self.ledger
         await wait_until(lambda: ledger.model and ledger.model.last_update_number == len(ledger.updates))
-        return decode_tensors(await download_blob(self.member, *get_model_key(ledger.model)))["weights"]
+        return decode_tensors(await download_blob(self.member, *ledger.model.blob_key))["weights"]
 
     async def close(self):
         for name in list(self._stacks):
@@ -257,9 +255,11 @@ class StoreCluster:
         return stack
 
 
-def run_scenario(directory, scenario, element_count=SMALL_ELEMENT_COUNT, store_count=3, **store_settings):
+def run_scenario(
+    directory, scenario, element_count=SMALL_ELEMENT_COUNT, store_count=3, dtype=np.int64, **store_settings
+):
     async def run_cluster():
-        cluster = StoreCluster(directory, element_count, store_count, store_settings)
+        cluster = StoreCluster(directory, element_count, dtype, store_count, store_settings)
         async with serve_handlers(cluster.ledger.topology.processes["ledger"], cluster.ledger.get_handlers()):
             try:
                 async with asyncio.timeout(2 * TIMEOUT_SECONDS):

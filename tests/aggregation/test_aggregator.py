@@ -5,6 +5,8 @@ import random
 
 import numpy as np
 
+from bodega.protocol.tensors import encode_update
+from bodega.transport.blobs import upload_blob
 from tests.aggregation.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks, wait_until
 
 
@@ -27,6 +29,26 @@ def test_model_is_the_exact_sum_and_everything_else_is_collected(tmp_path, eleme
         )
 
     run_scenario(tmp_path, scenario, element_count, model_retention_seconds=0.0)
+
+
+def test_master_weights_outlive_the_aggregator_and_every_original_copy(tmp_path):
+    async def scenario(cluster):
+        step = np.full_like(cluster.initial_weights, 2**-12)  # A quarter of the spacing of F16 at 1.
+        for index, store in enumerate([*cluster.stores, cluster.stores[0]]):
+            update = encode_update({"weights": step}, bytes([index]))
+            blob = await upload_blob(cluster.member, f"update.1.{index}", update)
+            cluster.ledger.accept_update(str(index), blob.digest)
+            cluster.start_aggregator()
+            weights = await cluster.fetch_final_weights()
+            await cluster.stop_process("aggregator")
+            await cluster.stop_process(store, wipe=True)
+            await cluster.start_store(store)
+            for key in cluster.ledger.model.blob_keys:
+                await cluster.wait_for_holders(key, cluster.stores)
+        assert (weights.dtype, weights.tolist()) == (np.float16, [2**-10, 1 + 2**-10])
+        await wait_until(lambda: all(cluster.get_metric(name, "blob_count") == 2 for name in cluster.stores))
+
+    run_scenario(tmp_path, scenario, element_count=2, dtype=np.float16, model_retention_seconds=0.0)
 
 
 def test_crash_between_writing_and_publishing_a_version(tmp_path):

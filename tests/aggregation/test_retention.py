@@ -6,7 +6,6 @@ import shutil
 
 import pytest
 
-from bodega.aggregation.accepted_updates import get_model_key
 from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.ledger_messages import ModelVersion
@@ -27,9 +26,7 @@ async def upload_model(cluster, version):
     digest = hashlib.sha256(data).digest()
     await upload_blob(cluster.node, format_model_blob_name(version, digest), data)
     model = ModelVersion(version, digest, 0)
-    await cluster.wait_for_holders(
-        get_model_key(model), cluster.ledger.topology.get_blob_stores(get_model_key(model)[0])
-    )
+    await cluster.wait_for_holders(model.blob_key, cluster.ledger.topology.get_blob_stores(model.blob_key[0]))
     return model
 
 
@@ -49,7 +46,7 @@ def test_store_with_a_lost_disk_is_repaired(tmp_path, element_count, disk):
         await cluster.wait_for_holders(keys[0], cluster.stores)
         shutil.copytree(tmp_path / "store-0", tmp_path / "backup")
         cluster.ledger.versions.append(await upload_model(cluster, 0))
-        keys.append(get_model_key(cluster.ledger.model))
+        keys.append(cluster.ledger.model.blob_key)
         keys += [(await cluster.submit_update(update_id))[1] for update_id in "abc"]
         del cluster.ledger.owners[SESSION_ID]
         await cluster.stop_process("store-0", wipe=True)
@@ -154,10 +151,10 @@ def test_old_models_and_losers_are_deleted_but_not_candidates(tmp_path):
         old, published, loser, candidate = [await upload_model(cluster, version) for version in (0, 1, 1, 2)]
         cluster.ledger.versions += [old, published]
         for model in (old, loser):
-            await cluster.wait_for_holders(get_model_key(model), [])
+            await cluster.wait_for_holders(model.blob_key, [])
         await cluster.wait_for_collection()
         for model in (published, candidate):
-            assert await cluster.find_holders(get_model_key(model)) == ["store-0"]
+            assert await cluster.find_holders(model.blob_key) == ["store-0"]
 
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=0.0)
 
@@ -166,7 +163,7 @@ def test_superseded_model_is_kept_for_downloads_in_progress(tmp_path):
     async def scenario(cluster):
         cluster.ledger.versions += [await upload_model(cluster, version) for version in (0, 1)]
         await cluster.wait_for_collection()
-        assert await cluster.find_holders(get_model_key(cluster.ledger.versions[0])) == ["store-0"]
+        assert await cluster.find_holders(cluster.ledger.versions[0].blob_key) == ["store-0"]
 
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=3600.0)
 

@@ -93,8 +93,8 @@ def with_ledger(tmp_path):
     return lambda scenario: asyncio.run(run_scenario(scenario))
 
 
-def sign_blob_receipts(blob_name, stores=STORES[:2]):
-    return [BlobReceipt(store, sign_blob(KEY, store, blob_name, DIGEST)) for store in stores]
+def sign_blob_receipts(blob_name, stores=STORES[:2], digest=DIGEST):
+    return [BlobReceipt(store, sign_blob(KEY, store, blob_name, digest)) for store in stores]
 
 
 def build_update(session_id, update_id, start, stop, shard=0, stores=STORES[:2]):
@@ -219,6 +219,21 @@ def test_second_publication_of_a_version_loses(with_ledger):
         assert await publish_version(1, 2) == winner
         with pytest.raises(errors.InputError):
             await publish_version(2, 3)
+
+    with_ledger(run_scenario)
+
+
+def test_master_weights_need_a_majority_of_stores(with_ledger):
+    async def run_scenario(ledger, session_id):
+        model = messages.ModelVersion(0, DIGEST, 0, master_digest=b"m" * 32)
+        receipts, master_receipts = (
+            sign_blob_receipts(name, digest=digest) for name, digest in model.blob_keys
+        )
+        with pytest.raises(errors.ConflictError):
+            await ledger.call(messages.PublishModelVersion(model, receipts, master_receipts[:1]), NODE)
+        assert (
+            await ledger.call(messages.PublishModelVersion(model, receipts, master_receipts), NODE) == model
+        )
 
     with_ledger(run_scenario)
 

@@ -2,11 +2,11 @@
 
 from collections.abc import Mapping
 
-from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
+from bodega.aggregation.folding import get_master_schema
 from bodega.protocol.errors import InvariantError
-from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates, ModelVersion
+from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES, BlobKey
+from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.transport.router import Router
 
@@ -17,16 +17,12 @@ _MAX_METADATA_BYTES = 4096
 _MAX_BATCHED_UPDATE_BYTES = 2**18
 
 
-def get_update_key(update: AcceptedUpdate) -> BlobKey:
-    return format_update_blob_name(update.session_id, update.update_id), update.digest
-
-
-def get_model_key(model: ModelVersion) -> BlobKey:
-    return format_model_blob_name(model.version, model.digest), model.digest
-
-
 def estimate_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
     return count_tensor_bytes(schema) + _HEADER_BYTES_PER_TENSOR * (len(schema) + 1) + sum(map(len, schema))
+
+
+def estimate_version_bytes(schema: Mapping[str, TensorSpec]) -> int:
+    return estimate_update_bytes(schema) + count_tensor_bytes(get_master_schema(schema))
 
 
 def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:

@@ -8,13 +8,13 @@ PublishModelVersion accepts it. So a crash or a second aggregator cannot skip or
 import asyncio
 import collections
 import logging
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from bodega.aggregation.accepted_updates import (
     compute_batch_size,
     estimate_update_bytes,
-    get_model_key,
-    get_update_key,
+    estimate_version_bytes,
     list_updates,
 )
 from bodega.aggregation.folding import UpdateAccumulator, compute_weights
@@ -36,7 +36,7 @@ _MIN_BYTES_PER_SECOND = 50e6  # A standby assumes that the active aggregator mov
 
 class _Model(NamedTuple):
     version: ModelVersion
-    data: TensorBuffer
+    blobs: Sequence[TensorBuffer]  # In the order of `version.blob_keys`.
 
 
 class Aggregator:
@@ -48,6 +48,7 @@ class Aggregator:
         self._settings = settings = context.config.get_settings("aggregator", AggregatorSettings)
         self._reader = BlobReader(context.router)
         self._update_byte_count = estimate_update_bytes(context.config.model_schema)
+        self._version_byte_count = estimate_version_bytes(context.config.model_schema)
         self._version_capacity = min(
             settings.max_version_update_count,
             max(settings.min_version_capacity, settings.max_version_bytes // self._update_byte_count),
@@ -78,7 +79,7 @@ class Aggregator:
             self._newest_version = version = await self._router.call_leader(GetModelVersion())
             try:
                 if version is None:
-                    await self._publish_model(0, await asyncio.to_thread(self._read_initial_model), 0)
+                    await self._publish_model(0, [await asyncio.to_thread(self._read_initial_model)], 0)
                 elif self._is_active or await self._wait_as_standby(version):
                     await self._publish_versions(version)
             except (NotFoundError, CorruptionError) as error:
@@ -99,7 +100,7 @@ class Aggregator:
         )
         if not pending_updates:
             return False
-        round_byte_count = (len(pending_updates) + 6) * self._update_byte_count
+        round_byte_count = len(pending_updates) * self._update_byte_count + 6 * self._version_byte_count
         await asyncio.sleep(
             (settings.takeover_seconds + round_byte_count / _MIN_BYTES_PER_SECOND)
             * self._random.uniform(1, 1.25)
@@ -112,7 +113,7 @@ class Aggregator:
         loop = asyncio.get_running_loop()
         settings = self._settings
         if self._model is None or self._model.version != version:
-            self._model = _Model(version, await self._reader.read_blob(get_model_key(version)))
+            self._model = _Model(version, [await self._reader.read_blob(key) for key in version.blob_keys])
         while self._model is not None:
             version = self._model.version
             updates = await list_updates(
@@ -124,13 +125,13 @@ class Aggregator:
             start_time = loop.time()
             accumulator = await self._accumulate_updates(self._model, updates)
             publication_time = loop.time()
-            data = await asyncio.to_thread(_encode_model, accumulator)
-            if await self._publish_model(version.version + 1, data, updates[-1].update_number):
+            blobs = await asyncio.to_thread(_encode_version, accumulator)
+            if await self._publish_model(version.version + 1, blobs, updates[-1].update_number):
                 self._folded_update_count += len(updates)
             # Publishing costs three copies of the model, so let updates gather in proportion.
             round_seconds = min(
                 _ROUND_TO_PUBLICATION_RATIO * (loop.time() - publication_time),
-                3 * len(data) / _MIN_BYTES_PER_SECOND,
+                3 * sum(map(len, blobs)) / _MIN_BYTES_PER_SECOND,
                 MAX_WAIT_SECONDS,
             )
             round_seconds = max(round_seconds, settings.min_publication_interval_seconds)
@@ -140,7 +141,8 @@ class Aggregator:
                 await list_updates(self._router, last_fitting_number - 1, 1, wait_seconds)
 
     async def _accumulate_updates(self, model: _Model, updates: list[AcceptedUpdate]) -> UpdateAccumulator:
-        accumulator = UpdateAccumulator(view_tensors(model.data), self._aggregation)
+        master_weights = view_tensors(model.blobs[1]) if model.version.master_digest else {}
+        accumulator = UpdateAccumulator(view_tensors(model.blobs[0]), master_weights, self._aggregation)
         weights = compute_weights(updates, model.version.version)
         batch_size = compute_batch_size(self._update_byte_count)
         batch_limit = self._settings.max_buffered_bytes // (batch_size * self._update_byte_count)
@@ -169,17 +171,23 @@ class Aggregator:
         return accumulator
 
     async def _download_updates(self, updates: list[AcceptedUpdate]) -> list[TensorBuffer]:
-        keys = [get_update_key(update) for update in updates]
+        keys = [update.blob_key for update in updates]
         contents = await self._reader.read_small_blobs(keys) if len(keys) > 1 else {}
         return [contents.get(key) or await self._reader.read_blob(key) for key in keys]
 
-    async def _publish_model(self, version_number: int, data: bytes, last_update_number: int) -> bool:
-        """Return whether `data` is the newest version. If not, this aggregator becomes a standby."""
-        version = ModelVersion(version_number, await compute_digest(data), last_update_number)
+    async def _publish_model(self, version_number: int, blobs: list[bytes], last_update_number: int) -> bool:
+        """Return whether `blobs` are the newest version. If not, this aggregator becomes a standby."""
+        master_digest = await compute_digest(blobs[1]) if len(blobs) > 1 else None
+        version = ModelVersion(
+            version_number, await compute_digest(blobs[0]), last_update_number, master_digest
+        )
         while True:
-            _, receipts = await upload_blob(self._router, get_model_key(version)[0], data, version.digest)
+            receipts = [
+                (await upload_blob(self._router, blob_name, data, digest)).receipts
+                for (blob_name, digest), data in zip(version.blob_keys, blobs, strict=True)
+            ]
             try:
-                self._newest_version = await self._router.call_leader(PublishModelVersion(version, receipts))
+                self._newest_version = await self._router.call_leader(PublishModelVersion(version, *receipts))
                 break
             except ConflictError:
                 await self._router.refresh_topology()
@@ -187,7 +195,7 @@ class Aggregator:
         if self._newest_version != version:
             self._become_standby()
             return False
-        self._model = _Model(version, data)
+        self._model = _Model(version, blobs)
         self._is_blocked = False
         self._published_version_count += 1
         return True
@@ -204,5 +212,6 @@ class Aggregator:
             raise InputError(f"cannot read {self._initial_model_path}: {error.strerror}") from error
 
 
-def _encode_model(accumulator: UpdateAccumulator) -> bytes:
-    return encode_tensors(accumulator.compute_model())
+def _encode_version(accumulator: UpdateAccumulator) -> list[bytes]:
+    model, master_weights = accumulator.compute_version()
+    return [encode_tensors(model), *([encode_tensors(master_weights)] if master_weights else [])]

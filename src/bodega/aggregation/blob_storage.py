@@ -14,6 +14,7 @@ from bodega.aggregation.accepted_updates import compute_max_update_bytes
 from bodega.aggregation.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
 from bodega.aggregation.blob_index import BlobIndex
 from bodega.aggregation.blob_log import SEGMENT_SUFFIX, BlobLog
+from bodega.aggregation.folding import get_master_schema
 from bodega.aggregation.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.aggregation.settings import StoreSettings
 from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
@@ -226,7 +227,7 @@ class BlobStorage:
                     f"the update's header is too long: it has {len(data)} bytes in all, and the limit for "
                     f"this model is {self._max_update_bytes}"
                 )
-        elif read_schema(data) != self._schema:
+        elif read_schema(data) not in (self._schema, get_master_schema(self._schema)):
             raise InputError(f"the tensors of {info.name} differ from the store's model_schema")
 
     def _reserve_space(self, info: BlobInfo, min_free_bytes: int) -> None:

@@ -3,14 +3,14 @@
 Each deletion rests on facts that a committed ledger prefix shows and that never change back:
 - an update, if a published version contains it;
 - any other blob of a session, if the session has expired and no pending update names that blob;
-- a model, if it is not the published one and its version is not higher.
+- a model or its master weights, if it is not the published one and its version is not higher.
 """
 
 import asyncio
 import collections
 import logging
 
-from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES, get_model_key, get_update_key, list_updates
+from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES, list_updates
 from bodega.aggregation.blob_storage import BlobStorage
 from bodega.aggregation.partial_upload import PartialUpload
 from bodega.aggregation.settings import StoreSettings
@@ -88,7 +88,7 @@ class Collector:
                 missing_count,
                 self._settings.collection_interval_seconds,
             )
-            self.pending_updates.update((get_update_key(update), update) for update in updates)
+            self.pending_updates.update((update.blob_key, update) for update in updates)
             self._listed_update_number += len(updates)
         self.pending_updates = {
             key: update
@@ -106,7 +106,7 @@ class Collector:
     async def _collect_aggregated_updates(self, aggregated_number: int) -> None:
         update_count = min(aggregated_number - self.collected_update_number, _MAX_COLLECTED_UPDATES_PER_PASS)
         for update in await list_updates(self._router, self.collected_update_number, update_count):
-            if not self._delete_blob(key := get_update_key(update)):
+            if not self._delete_blob(key := update.blob_key):
                 self._late_keys[key] = None
             self.collected_update_number = update.update_number
         for key in [key for key in self._index.blobs if key in self._late_keys]:
@@ -132,10 +132,10 @@ class Collector:
         if self.model is None:
             return
         now = asyncio.get_running_loop().time()
-        published_key = get_model_key(self.model)
+        published_keys = self.model.blob_keys
         superseded_byte_count = 0
         for key, blob in reversed(list(self._index.models.items())):
-            if key == published_key or parse_blob_name(*key).model_version > self.model.version:
+            if key in published_keys or parse_blob_name(*key).model_version > self.model.version:
                 continue
             if blob.last_use_time is None:
                 blob.last_use_time = now

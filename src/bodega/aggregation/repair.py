@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Iterator
 
-from bodega.aggregation.accepted_updates import compute_batch_size, get_model_key
+from bodega.aggregation.accepted_updates import compute_batch_size
 from bodega.aggregation.blob_format import BlobInfo
 from bodega.aggregation.blob_storage import BlobStorage
 from bodega.aggregation.collector import Collector
@@ -59,7 +59,7 @@ class Repairer:
 
     def _list_needed_keys(self) -> list[BlobKey]:
         model = self._collector.model
-        return [*([get_model_key(model)] if model else []), *self._collector.pending_updates]
+        return [*(model.blob_keys if model else []), *self._collector.pending_updates]
 
     def _find_missing_keys(self) -> list[BlobKey]:
         topology = self._router.topology
@@ -77,7 +77,7 @@ class Repairer:
     def _is_missing(self, key: BlobKey) -> bool:
         model = self._collector.model
         return key not in self._storage.index.blobs and (
-            key in self._collector.pending_updates or (model is not None and key == get_model_key(model))
+            key in self._collector.pending_updates or (model is not None and key in model.blob_keys)
         )
 
     async def _repair_blobs(self, keys: list[BlobKey]) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import collections
 
-from bodega.aggregation.accepted_updates import estimate_update_bytes
+from bodega.aggregation.accepted_updates import estimate_update_bytes, estimate_version_bytes
 from bodega.aggregation.blob_format import BlobInfo
 from bodega.aggregation.blob_storage import BlobStorage
 from bodega.aggregation.collector import Collector
@@ -45,6 +45,7 @@ class StoreService:
         self._settings = settings = context.config.get_settings("store", StoreSettings)
         schema = context.config.model_schema
         self._update_byte_count = estimate_update_bytes(schema)
+        self._version_byte_count = estimate_version_bytes(schema)
         self._storage = BlobStorage(context.data_directory, context.runtime.disk, schema, settings)
         self._index = self._storage.index
         self._collector = Collector(context.router, self._storage, settings)
@@ -127,7 +128,7 @@ class StoreService:
         min_free_bytes = self._settings.min_free_bytes // 4
         if session_id is not None:
             # Publishing a model is what frees space, so updates leave room for it.
-            min_free_bytes = self._settings.min_free_bytes + 2 * self._update_byte_count
+            min_free_bytes = self._settings.min_free_bytes + 2 * self._version_byte_count
             if not request.offset and (key, request.byte_count) not in self._storage.partial_uploads:
                 self._admit_update(peer, request.byte_count)
         info = BlobInfo(

@@ -4,7 +4,6 @@ import asyncio
 import dataclasses
 import logging
 
-from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.manifest import TensorSpec
@@ -46,9 +45,8 @@ class ModelCache:
                 logger.warning("no store has model version %d; retrying", newest.version)
                 await asyncio.sleep(retry_seconds)
                 retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
-            blob_name = format_model_blob_name(newest.version, newest.digest)
             try:
-                data = await download_blob(self._router, blob_name, newest.digest)
+                data = await download_blob(self._router, *newest.blob_key)
             except NotFoundError:  # Collected after a newer version was published.
                 missing_version = newest.version
             else:

@@ -18,7 +18,6 @@ from bodega.cluster.status import survey_cluster
 from bodega.node import layout
 from bodega.node.blob_census import count_blob_copies, iter_accepted_updates
 from bodega.node.survey import Survey
-from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import BodegaError, NotFoundError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
     GetLedgerSummary,
@@ -231,11 +230,10 @@ class _Audit:
 
     async def _check_blobs(self) -> None:
         model = await self._router.call_leader(GetModelVersion(), _CALL_TIMEOUT_SECONDS)
-        if model is not None:
-            blob_name = format_model_blob_name(model.version, model.digest)
+        for blob_name, digest in model.blob_keys if model else ():
             for store in self._router.topology.get_blob_stores(blob_name):
                 try:
-                    if await self._compute_blob_digest(store, blob_name, model.digest) != model.digest:
+                    if await self._compute_blob_digest(store, blob_name, digest) != digest:
                         self._report.findings.append(f"{blob_name} on {store} does not match its digest")
                 except NotFoundError:
                     pass  # Counted below; if the store has just dropped it as damaged, also as a repair.

@@ -7,7 +7,6 @@ from typing import Any
 import numpy.typing as npt
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import NotFoundError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ModelVersion
 from bodega.protocol.tensors import decode_tensors
@@ -56,9 +55,8 @@ async def download_newest_model(router: Router, timeout_seconds: float) -> tuple
                 model = await router.call_leader(GetModelVersion(), _LEDGER_TIMEOUT_SECONDS)
                 if model is None:
                     raise NotFoundError("no model version is published yet; is the aggregator running?")
-                blob_name = format_model_blob_name(model.version, model.digest)
                 try:
-                    return model, await download_blob(router, blob_name, model.digest)
+                    return model, await download_blob(router, *model.blob_key)
                 except NotFoundError:
                     if model == missing_model:  # Otherwise a newer version may have replaced it.
                         raise

@@ -10,7 +10,7 @@ from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.validation import build_accept_command, has_majority_of_stores
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
+from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import (
     BodegaError,
@@ -179,13 +179,11 @@ class LedgerLeader:
         return self._database.read_models(versions[: min(request.max_count, _MAX_LISTED_ROWS)])
 
     async def publish_model_version(self, peer: Peer, request: messages.PublishModelVersion) -> Any:
-        model = request.model
-        blob_name = format_model_blob_name(model.version, model.digest)
-        if not has_majority_of_stores(
-            self._config, self._get_topology(), blob_name, model.digest, request.blob_receipts
-        ):
-            raise _create_minority_error(blob_name)
-        return await self._commit_command(commands.PublishCommand(model))
+        receipt_lists = (request.blob_receipts, request.master_blob_receipts)
+        for (blob_name, digest), receipts in zip(request.model.blob_keys, receipt_lists, strict=False):
+            if not has_majority_of_stores(self._config, self._get_topology(), blob_name, digest, receipts):
+                raise _create_minority_error(blob_name)
+        return await self._commit_command(commands.PublishCommand(request.model))
 
     async def get_blob_retention(
         self, peer: Peer, request: messages.GetBlobRetention

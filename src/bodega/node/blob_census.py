@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
-from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetLedgerSummary, GetModelVersion, ListUpdates
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobKey, FindBlobs
@@ -44,16 +43,16 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     before = await router.call_leader(GetLedgerSummary(), CALL_TIMEOUT_SECONDS)
     if before.model is None:
         return []
-    model_key = (format_model_blob_name(before.model.version, before.model.digest), before.model.digest)
+    model_keys = before.model.blob_keys
     update_keys = {
-        update.update_number: (format_update_blob_name(update.session_id, update.update_id), update.digest)
+        update.update_number: update.blob_key
         async for update in iter_accepted_updates(
             router, before.model.last_update_number, before.accepted_update_count
         )
     }
     retiring_stores = [store for store in topology.retiring_stores if store in topology.retiring_processes]
     keys_by_store: dict[str, list[BlobKey]] = {}
-    for key in (model_key, *update_keys.values()):
+    for key in (*model_keys, *update_keys.values()):
         for store in topology.get_blob_stores(key[0]) + retiring_stores:
             keys_by_store.setdefault(store, []).append(key)
     found = await asyncio.gather(*(_find_blobs(router, store, keys) for store, keys in keys_by_store.items()))
@@ -66,8 +65,8 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     model = await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS) or before.model
     needed_keys = [key for number, key in update_keys.items() if number > model.last_update_number]
     if model == before.model:
-        needed_keys.append(model_key)
-    store_count = len(topology.get_blob_stores(model_key[0]))
+        needed_keys += model_keys
+    store_count = len(topology.get_blob_stores(before.model.blob_key[0]))
     return [BlobCopies(key, copy_counts[key], store_count, key in retiring_keys) for key in needed_keys]
 
 

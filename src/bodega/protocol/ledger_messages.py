@@ -4,7 +4,7 @@ import enum
 
 import msgspec
 
-from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
 from bodega.protocol.identity import Role
 from bodega.protocol.request import (
     EVERYONE,
@@ -19,6 +19,7 @@ from bodega.protocol.request import (
     WaitSeconds,
 )
 from bodega.protocol.shard_messages import ClaimReceipt
+from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
 
 
@@ -114,6 +115,10 @@ class AcceptedUpdate(msgspec.Struct, array_like=True):
     record_count: int
     digest: bytes
 
+    @property
+    def blob_key(self) -> BlobKey:
+        return format_update_blob_name(self.session_id, self.update_id), self.digest
+
 
 class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     """Return accepted updates in order, waiting for the first if there is none yet."""
@@ -127,10 +132,22 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
 # Model versions
 
 
-class ModelVersion(msgspec.Struct, frozen=True):
+class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True):
     version: Count  # 0 is the initial model.
     digest: Digest
     last_update_number: Count  # The version contains exactly the updates 1 to last_update_number.
+    # Of a second blob, with the F16 and BF16 tensors in F32. Only the aggregator reads it.
+    master_digest: Digest | None = None
+
+    @property
+    def blob_key(self) -> BlobKey:
+        return format_model_blob_name(self.version, self.digest), self.digest
+
+    @property
+    def blob_keys(self) -> list[BlobKey]:
+        """The model, then its master weights if it has any."""
+        digests = filter(None, (self.digest, self.master_digest))
+        return [(format_model_blob_name(self.version, digest), digest) for digest in digests]
 
 
 class GetModelVersion(LedgerRequest[ModelVersion | None]):
@@ -156,6 +173,7 @@ class PublishModelVersion(LedgerRequest[ModelVersion]):
     roles = NODES
     model: ModelVersion
     blob_receipts: list[BlobReceipt]
+    master_blob_receipts: list[BlobReceipt] = msgspec.field(default_factory=list)
 
 
 class BlobRetention(msgspec.Struct):
