@@ -58,6 +58,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     for name in ("model", "credentials", "records", "identity_field", "state_directory", "log"):
         parser.add_argument(name)
-    torch.set_num_threads(2)
+    torch.set_num_threads(1)  # The members share one machine.
     with tempfile.TemporaryDirectory() as directory:
         train_member(parser.parse_args(), directory)

@@ -68,6 +68,7 @@ def open_counting_cluster(directory):
     model_path = directory / "initial.safetensors"
     safetensors.numpy.save_file({"counts": np.zeros(RECORD_COUNT, np.float32)}, model_path)
     options = ClusterOptions(
+        shard_count=1,  # So that a slow shard never shortens a task.
         registry_process_count=1,
         key_process_count=1,
         lease_seconds=15,

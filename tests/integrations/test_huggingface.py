@@ -6,6 +6,7 @@ from tests.integrations.extras import require_modules
 require_modules("torch", "transformers", "accelerate")
 
 import torch
+from accelerate import Accelerator
 from transformers import TrainerCallback, TrainingArguments
 
 import bodega
@@ -106,6 +107,31 @@ def test_mixed_precision_leaves_the_model_unwrapped(counting_run, create_argumen
         train_remaining_records(client, create_arguments(bf16=True), model)
     assert counting_run.fetch_counts() == ONCE_EACH
     assert model.forward.__func__ is LabelledModel.forward
+
+
+@pytest.mark.parametrize("fused", [False, True])
+@pytest.mark.parametrize("max_records", [4, 22])
+def test_steps_skipped_by_the_gradient_scaler_do_not_count(
+    counting_run, create_arguments, monkeypatch, fused, max_records
+):
+    """The initial scale of 65,536 overflows float16, so the first step of every task is skipped."""
+    initialize_accelerator = Accelerator.__init__
+
+    def initialize_with_scaler(self, *args, **kwargs):
+        initialize_accelerator(self, *args, **kwargs)
+        self.scaler = torch.amp.GradScaler("cpu")  # fp16=True creates one only on a GPU.
+
+    monkeypatch.setattr(Accelerator, "__init__", initialize_with_scaler)
+    model = LabelledModel()
+    model.counts.register_hook(lambda gradient: gradient.half().float())
+    optimizer = (torch.optim.SGD, {"lr": 1, "fused": fused})
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(max_records):
+            result = train_task(
+                task, model, create_arguments(), encode_row, optimizer_cls_and_kwargs=optimizer
+            )
+            assert result.accepted
+    assert counting_run.fetch_counts() == ONCE_EACH
 
 
 def test_options_that_repeat_or_discard_steps_are_refused(counting_run, create_arguments):

@@ -146,6 +146,18 @@ def test_node_client_names_the_line_of_a_bad_record(create_cluster):
         assert expected_message in errors
 
 
+def test_node_client_refuses_a_character_that_its_unicode_table_lacks(create_cluster):
+    cluster = create_cluster()
+    run_version = cluster.read_operator_credentials().manifest.tags.unicode_version
+    node_version = subprocess.check_output(["node", "--print", "process.versions.unicode"], text=True).strip()
+    if run_version.startswith(node_version):
+        pytest.skip(f"Node.js has the run's Unicode version, {run_version}")
+    with start_node_client(cluster, "node", format_lines(["\u0378"])) as process:
+        errors = process.communicate(timeout=60)[1]
+    assert process.returncode == 1
+    assert f"Node.js has Unicode {node_version}, the run {run_version}" in errors
+
+
 def test_lock_file_names_no_registry():
     packages = json.loads((CLIENT_PATH / "package-lock.json").read_text())["packages"]
     assert len(packages) > 1

@@ -190,7 +190,7 @@ def test_bfloat16_tied_and_frozen_weights_and_buffers(tmp_path, start_new_cluste
     initial = safetensors.torch.load_file(tmp_path / "initial.safetensors")
     assert initial.keys() == model.state_dict().keys() - {"1.weight", "2.weight"}
 
-    cluster = start_new_cluster(model_path=tmp_path / "initial.safetensors")
+    cluster = start_new_cluster(shard_count=1, model_path=tmp_path / "initial.safetensors")
     credentials = cluster.add_member("member", tmp_path / "member.toml")
     with bodega.Client(credentials, bodega.Texts(list("abcdefgh")), tmp_path / "state") as client:
         for task in itertools.islice(client.iter_tasks(), 1):

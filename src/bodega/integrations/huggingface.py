@@ -14,6 +14,7 @@ from bodega.integrations.pytorch import TaskDataset, load_weights, submit_weight
 from bodega.protocol.errors import InputError
 
 _INDEX_KEY = "bodega_index"
+_MAX_EPOCH_ATTEMPTS = 32  # Each halves the loss scale at least once, from 2**16.
 _REFUSED_TRAINER_OPTIONS = {
     "train_dataset": "the task is the dataset",
     "model_init": "it would replace the task's weights",
@@ -41,7 +42,7 @@ def train_task(
         if len(dataset) < args.train_batch_size:
             args.dataloader_drop_last = False  # Otherwise the last records would never be trained.
         trainer = _TaskTrainer(dataset, model=model, args=args, **trainer_options)
-        trainer.train()
+        trainer.train_one_epoch()
         # With mixed precision, each Trainer would add another wrapper around `model.forward`.
         trainer.accelerator.unwrap_model(model, keep_fp32_wrapper=False)
     return submit_weights(task, model)
@@ -70,12 +71,26 @@ class _TaskTrainer(Trainer):
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
         super().__init__(train_dataset=_IndexedDataset(dataset), **options)
         self.data_collator = _IndexedCollator(self.data_collator)
-        self._step_callback = _StepCallback(dataset, lambda: self.accelerator.optimizer_step_was_skipped)
+        self._dataset = dataset
+        self._step_callback = _StepCallback(dataset, self._get_loss_scale)
         self.add_callback(self._step_callback)
+
+    def train_one_epoch(self) -> None:
+        """Repeat the epoch while fp16 overflows skip every step: a new task would reset the loss scale."""
+        for _ in range(_MAX_EPOCH_ATTEMPTS):
+            initial_scale = self._get_loss_scale()
+            self.train()
+            has_overflowed = self._get_loss_scale() < initial_scale
+            if self._dataset.task.record_count or not has_overflowed or not self._dataset.can_start_step:
+                return
+        raise InputError(f"the gradients are not finite even at a loss scale of {self._get_loss_scale():g}")
 
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
         self._step_callback.add_indexes(inputs.pop(_INDEX_KEY).tolist())
         return super().training_step(model, inputs, *args, **kwargs)
+
+    def _get_loss_scale(self) -> float:
+        return self.accelerator.scaler.get_scale() if self.accelerator.scaler else 1.0
 
     def _set_signature_columns_if_needed(self) -> None:
         """Keep `remove_unused_columns` from removing the index."""
@@ -84,9 +99,10 @@ class _TaskTrainer(Trainer):
 
 
 class _StepCallback(TrainerCallback):
-    def __init__(self, dataset: TaskDataset, was_step_skipped: Callable[[], bool]) -> None:
+    def __init__(self, dataset: TaskDataset, get_loss_scale: Callable[[], float]) -> None:
         self._dataset = dataset
-        self._was_step_skipped = was_step_skipped
+        self._get_loss_scale = get_loss_scale
+        self._loss_scale = get_loss_scale()
         self._accumulated_indexes: list[int] = []
 
     def add_indexes(self, indexes: list[int]) -> None:
@@ -96,7 +112,9 @@ class _StepCallback(TrainerCallback):
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
-        if not self._was_step_skipped():
+        # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.
+        previous_scale, self._loss_scale = self._loss_scale, self._get_loss_scale()
+        if self._loss_scale >= previous_scale:
             self._dataset.mark_trained(self._accumulated_indexes)
         self._accumulated_indexes = []
         if not self._dataset.can_start_step:
