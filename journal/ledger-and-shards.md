@@ -34,6 +34,9 @@ update is a few ranges, and overlap is a comparison of two integers in the usual
 - **SQLite holds only what grows.** Sessions and feeds are one checksummed value, written in the same transaction as the
   new rows and the applied index (etcd's 3.5 data loss came from saving that index separately). Rows are written at
   checkpoints, since the Raft log is the write-ahead log. SQLite has no checksums, so each value carries one.
+  At first every SQLite error but a full disk counted as damage. A checkpoint opens a connection, so a process without
+  free file descriptors quarantined an intact ledger, and load exhausts them on all replicas at once. A code review
+  found it, and a test with `RLIMIT_NOFILE` at 0 reproduced it. Shortages and lock timeouts now leave the data in place.
 - **The topology is not part of the initial state.** A node added later has a newer topology in its configuration and
   would have replayed the log from a different start. The first leader commits it instead.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import resource
 import sqlite3
 
 import msgspec
@@ -20,6 +21,7 @@ from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagS
 from bodega.protocol.receipts import sign_blob, sign_claims
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.raft.tasks import is_resource_error
 from bodega.transport.service import ServiceContext
 
 KEY = b"k" * 32
@@ -219,6 +221,22 @@ def test_second_publication_of_a_version_loses(with_ledger):
         assert await publish_version(1, 2) == winner
         with pytest.raises(errors.InputError):
             await publish_version(2, 3)
+
+    with_ledger(run_scenario)
+
+
+def test_lack_of_file_descriptors_is_not_reported_as_damage(with_ledger):
+    async def run_scenario(ledger, session_id):
+        await ledger.call(build_update(session_id, "a", 0, 1))
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            with pytest.raises(OSError, check=is_resource_error):
+                await ledger.service.save_checkpoint()
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        await ledger.service.save_checkpoint()
+        assert len(await ledger.call(messages.ListUpdates(0), NODE)) == 1
 
     with_ledger(run_scenario)
 

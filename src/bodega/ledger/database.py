@@ -32,6 +32,13 @@ CREATE TABLE IF NOT EXISTS updates (
 );
 """
 _SCAN_ROW_COUNT = 4096
+# The SQLite errors that leave the file intact. SQLite does not expose errno, so this is the usual cause.
+_ERRNOS = {
+    sqlite3.SQLITE_FULL: errno.ENOSPC,
+    sqlite3.SQLITE_IOERR_SHMSIZE: errno.ENOSPC,
+    sqlite3.SQLITE_CANTOPEN: errno.EMFILE,
+    sqlite3.SQLITE_BUSY: errno.ETIMEDOUT,
+}
 
 ValueT = TypeVar("ValueT")
 
@@ -186,11 +193,13 @@ class LedgerDatabase:
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:
+        """CorruptionError quarantines the replica, so a shortage, which may hit every replica, is not one."""
         try:
             yield
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-            if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL:
-                raise OSError(errno.ENOSPC, str(error), str(self._path)) from error
+            error_number = _ERRNOS.get(getattr(error, "sqlite_errorcode", 0))
+            if error_number is not None and self._path.parent.is_dir():
+                raise OSError(error_number, str(error), str(self._path)) from error
             raise CorruptionError(f"{self._path}: {error}") from error
 
 
