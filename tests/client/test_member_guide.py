@@ -1,6 +1,7 @@
 """The member guide's examples run as written."""
 
 import re
+import shlex
 import sys
 import types
 from pathlib import Path
@@ -47,3 +48,19 @@ def test_client_example(cluster, create_member, monkeypatch, tmp_path):
     monkeypatch.chdir(tmp_path)
     with expect_trained_once(cluster, data):
         exec(*load_example(1, cluster))
+
+
+def test_shell_examples(cluster, create_member, monkeypatch, tmp_path):
+    data = create_member("member", range(200))[1].rename(tmp_path / "corpus.jsonl")
+    monkeypatch.chdir(tmp_path)
+    code, names = load_example(0, cluster)
+    exec(code, names)
+    monkeypatch.setitem(sys.modules, "my_trainer", types.SimpleNamespace(**names))
+    script = "".join(re.findall(r"```sh\n(.*?)```", GUIDE_PATH.read_text(), re.DOTALL))
+    commands = [shlex.split(line, comments=True) for line in script.splitlines()]
+    assert {command[0] for command in commands} == {"bodega"}
+    with expect_trained_once(cluster, data):
+        output = "".join(run_command(*command[1:]).stdout for command in commands)
+    assert "200 unique" in output
+    assert f"{data}:200\tdone" in output
+    assert "unclaimed" in output
