@@ -13,6 +13,7 @@ from bodega.client.sources.source import Source
 from bodega.client.state_directory import get_default_state_directory, lock_state_directory
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.config import Credentials
+from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import check_identity
@@ -35,7 +36,17 @@ class MemberCorpus:
 def load_credentials(credentials: PathArgument | Credentials) -> Credentials:
     if isinstance(credentials, Credentials):
         return credentials
-    return read_config_file(Path(credentials), Credentials)
+    loaded = read_config_file(Path(credentials), Credentials)
+    shard_count = len(loaded.topology.replicas) - 1
+    if loaded.manifest.shard_count != shard_count:
+        raise InputError(
+            f"{credentials} has shard_count={loaded.manifest.shard_count}, but lists {shard_count} shards"
+        )
+    for process in loaded.topology.processes.values():
+        host, _, port = process.address.rpartition(":")
+        if not (host and port.isdecimal() and 0 < int(port) < 2**16):
+            raise InputError(f"{credentials} has address={process.address!r}, expected host:port")
+    return loaded
 
 
 @contextlib.asynccontextmanager
