@@ -59,6 +59,8 @@ class KeyService:
         tag_manifest = context.config.manifest.tags
         if tag_manifest.scheme == TagScheme.SHARED_KEY:
             raise InputError(f"{context.process_name}: tag scheme {tag_manifest.scheme} has no key service")
+        if not context.config.tag_key:
+            raise InputError(f"node {context.config.name} has no tag key; run `bodega key install` on it")
         check_tag_key(tag_manifest, context.config.tag_key)
         self._context = context
         self._suite = load_suite(tag_manifest.scheme)
