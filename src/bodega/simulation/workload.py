@@ -6,7 +6,6 @@ from typing import Annotated, Literal
 import msgspec
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.tagging.normalization import normalize_text
 
 SCHEDULE_FILE_NAME = "schedule.json"
@@ -26,7 +25,7 @@ _ACTIONS = {
 class ClientSpec(msgspec.Struct):
     file: str
     training_delay_seconds_per_record: Seconds = 0.0
-    records_per_update: Annotated[int, msgspec.Meta(ge=1, le=MAX_UPDATE_RECORDS)] = 4096
+    records_per_update: Annotated[int, msgspec.Meta(ge=1)] = 4096  # A maximum.
     clock_offset_seconds: float = 0.0
 
 

@@ -10,6 +10,7 @@ import msgspec
 from bodega.client.blocking_client import Client
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.protocol.config import Credentials
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.runtime.config_file import read_config_file
 from bodega.simulation.processes.fault_table import FaultTable
 from bodega.simulation.processes.hook import read_participant
@@ -48,7 +49,7 @@ def run_job(job: ClientJob) -> None:
             tagging_worker_count=job.tagging_worker_count,
         ) as client,
     ):
-        for task in client.iter_tasks(max_records=job.spec.records_per_update):
+        for task in client.iter_tasks(max_records=min(job.spec.records_per_update, MAX_UPDATE_RECORDS)):
             task.load_model()
             texts: list[str] = []
             for batch in task.iter_batches(batch_size=batch_size):
