@@ -54,24 +54,24 @@ class ClientProcess:
         elif event.action in ("join", "restart"):
             if event.action == "join" and self.is_running:
                 return "the client is already running"
-            self.kill()
-            if not event.keep_local_state:
-                shutil.rmtree(self.job.state_directory, ignore_errors=True)
+            self.kill(event.keep_local_state)
             self._start()
         elif not self.is_running:
             return "the client has already settled" if self.exit_code == 0 else "the client is not running"
         elif event.action == "kill":
-            self.kill()
+            self.kill(event.keep_local_state)
         else:
             self._is_paused = event.action == "pause"
             self._send_signal(signal.SIGSTOP if self._is_paused else signal.SIGCONT)
         return None
 
-    def kill(self) -> None:
+    def kill(self, keep_local_state: bool = True) -> None:
         if self._process is not None:
             self._send_signal(signal.SIGKILL)
             self._process.wait()
             self._process = None
+        if not keep_local_state:
+            shutil.rmtree(self.job.state_directory, ignore_errors=True)
 
     def _start(self) -> None:
         self._is_paused = False
