@@ -23,8 +23,9 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import start_process, stop_cluster
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.topology import ProcessRole
+from bodega.tagging.keys import derive_tags
 from bodega.tagging.oprf import LANE_COUNT, load_suite
-from bodega.tagging.tagger import Tagger, TaggerSettings, derive_tags
+from bodega.tagging.tagger import Tagger, TaggerSettings
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 

@@ -21,7 +21,7 @@ from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagS
 from bodega.protocol.receipts import sign_blob, sign_claims
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
-from bodega.raft.tasks import is_resource_error
+from bodega.raft.errors import is_resource_error
 from bodega.transport.service import ServiceContext
 
 KEY = b"k" * 32

@@ -11,7 +11,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.tag_cache.settings import TagCacheSettings
 from bodega.protocol.manifest import TagManifest, TagScheme
-from bodega.tagging.tagger import derive_tags
+from bodega.tagging.keys import derive_tags
 
 MANIFEST = TagManifest(TagScheme.SHARED_KEY, b"p" * 32, "18.0.0", b"s" * 32, b"t" * 16)
 SMALL_SETTINGS = TagCacheSettings(

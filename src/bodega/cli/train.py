@@ -26,6 +26,7 @@ from bodega.client.task import DEFAULT_BATCH_SIZE, Task
 from bodega.client.task_state import Delta, SubmitResult, Tensors
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.runtime.tasks import cancel_tasks, unwrap_exception_group
 
 logger = logging.getLogger(__name__)
 
@@ -141,13 +142,11 @@ async def _run_trainer(
     async def wait_for_verdict(submission: Future[SubmitResult]) -> None:
         await asyncio.wrap_future(submission)
 
-    try:
+    with unwrap_exception_group():
         async with asyncio.TaskGroup() as submissions:
             async for task in client.iter_tasks(records_per_update):
                 submission = await asyncio.to_thread(train_task, task.create_blocking_task())
                 submissions.create_task(wait_for_verdict(submission))
-    except ExceptionGroup as group:
-        raise group.exceptions[0] from None
 
 
 async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) -> None:
@@ -163,8 +162,7 @@ async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) 
                 return
         training.result()
     finally:
-        training.cancel()
-        await asyncio.gather(training, return_exceptions=True)
+        await cancel_tasks([training])
 
 
 async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, Any, None]]) -> dict[str, Any]:

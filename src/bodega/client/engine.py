@@ -22,6 +22,7 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError, InputError, SessionExpiredError
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.tags import TagArray
+from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
 from bodega.transport.router import Router
 
@@ -127,8 +128,7 @@ class Engine:
             return task.result()
         finally:
             self._service_calls.remove(task)
-            task.cancel()
-            await asyncio.gather(task, return_exceptions=True)
+            await cancel_tasks([task])
 
     def request_stop(self) -> None:
         self.is_stopping = True
@@ -248,15 +248,12 @@ class Engine:
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self._outage_monitor.run())
         except Exception as error:
-            self._error = self._error or _unwrap_exception(error)
+            self._error = self._error or list_leaf_errors(error)[0]
 
     async def _shut_down(self) -> None:
         self._set_demand(0)
         await self.changed.wait_until(lambda: not self._submissions, self.settings.close_timeout_seconds)
-        tasks = [*self._submissions, *([self._pipeline] if self._pipeline else [])]
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks([*self._submissions, *([self._pipeline] if self._pipeline else [])])
         self._backlog.store.close()
 
     async def _read_tags(self) -> None:
@@ -316,10 +313,3 @@ class Engine:
             return "cannot renew the lease"
         stalled_count = max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count)
         return f"no answer from {stalled_count} of {self.shard_count} shards" if stalled_count else None
-
-
-def _unwrap_exception(error: BaseException) -> BaseException:
-    """Return the first exception inside nested task groups."""
-    while isinstance(error, BaseExceptionGroup):
-        error = error.exceptions[0]
-    return error

@@ -10,6 +10,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, cre
 from bodega.client.task import DEFAULT_BATCH_SIZE, AsyncTask
 from bodega.client.task_state import SubmitResult, Tensors
 from bodega.protocol.errors import InputError
+from bodega.runtime.tasks import unwrap_exception_group
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,12 +48,10 @@ async def run_fake_training(
         hooks.on_submit(task)
         hooks.on_result(task, await task.submit(delta))
 
-    try:
+    with unwrap_exception_group():
         async with asyncio.TaskGroup() as submissions:
             async for task in client.iter_tasks(records_per_update):
                 submissions.create_task(submit_task(task, await train_task(task)))
-    except ExceptionGroup as group:
-        raise group.exceptions[0] from None
 
 
 def check_fake_model(weights: Tensors) -> None:

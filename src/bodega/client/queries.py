@@ -11,6 +11,7 @@ from bodega.client.record_queue import Entries
 from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
 from bodega.protocol.shard_messages import LookUpTags, RegisterTags
 from bodega.protocol.tags import TagArray
+from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import Router
 
 _MAX_CALLS_IN_FLIGHT = 16
@@ -51,10 +52,8 @@ async def _ask_shards(
                 answer = await call_shard(shard, part["tag"].tobytes())
             answers[part["record_index"]] = np.frombuffer(answer, np.uint8)
 
-    try:
+    with unwrap_exception_group():
         async with asyncio.TaskGroup() as tasks:
             for shard, entries in split_by_shard(create_entries(tags, 0), shard_count):
                 tasks.create_task(ask_shard(shard, entries))
-    except ExceptionGroup as group:
-        raise group.exceptions[0] from None
     return answers

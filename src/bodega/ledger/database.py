@@ -10,7 +10,7 @@ import hashlib
 import sqlite3
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -18,6 +18,7 @@ from bodega.ledger.state import LiveState, UpdateEntry
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
+from bodega.runtime.tasks import run_blocking
 
 DATABASE_FORMAT_VERSION = 1
 DATABASE_FILE_NAME = "ledger.sqlite"
@@ -51,7 +52,6 @@ class LedgerDatabase:
         self._unsaved_updates: list[UpdateEntry] = []
         self._unsaved_update_ids: dict[tuple[int, str], UpdateEntry] = {}
         self._unsaved_models: list[ModelVersion] = []
-        self._thread_calls: dict[asyncio.Future[Any], None] = {}
         with self._translate_errors():
             self._reader = sqlite3.connect(self._path, check_same_thread=False)
 
@@ -146,8 +146,7 @@ class LedgerDatabase:
                 await asyncio.sleep(0.005)
         return digest.digest()
 
-    async def close(self) -> None:
-        await asyncio.gather(*self._thread_calls, return_exceptions=True)
+    def close(self) -> None:
         self._reader.close()
 
     def _read_rows(
@@ -179,17 +178,14 @@ class LedgerDatabase:
         return decode_checked_value(data, value_type, DATABASE_FORMAT_VERSION, f"a row of {self._path}")
 
     async def _run_in_thread(self, function: Callable[[sqlite3.Connection], ValueT]) -> ValueT:
-        """Call `function` with a connection of its own. `close` waits for it even if it was cancelled."""
+        """Call `function` with a connection of its own."""
 
         def call_function() -> ValueT:
             with self._translate_errors(), contextlib.closing(sqlite3.connect(self._path)) as connection:
                 connection.execute("PRAGMA synchronous = FULL")
                 return function(connection)
 
-        call = asyncio.get_running_loop().run_in_executor(None, call_function)
-        self._thread_calls[call] = None
-        call.add_done_callback(self._thread_calls.pop)
-        return await asyncio.shield(call)
+        return await run_blocking(call_function)
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -53,7 +53,7 @@ class LedgerService:
     async def open(cls, context: ServiceContext, directory: Path) -> Self:
         async with contextlib.AsyncExitStack() as on_failure:
             database = LedgerDatabase(directory)
-            on_failure.push_async_callback(database.close)
+            on_failure.callback(database.close)
             live = await database.load_live_state()
             on_failure.pop_all()
         return cls(
@@ -107,7 +107,7 @@ class LedgerService:
             self._leader = None
 
     async def close(self) -> None:
-        await self._database.close()
+        self._database.close()
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         if self._leader is not None:

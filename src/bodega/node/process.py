@@ -22,6 +22,7 @@ from bodega.node.server import ServerProcess
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.runtime.config_file import read_config_file
+from bodega.runtime.tasks import list_leaf_errors
 from bodega.transport.tls import TlsNetwork, create_network_runtime
 
 logger = logging.getLogger("bodega.node.process")
@@ -87,9 +88,7 @@ def main() -> None:
         lock_pid_file(get_pid_path(node_directory, process_name))
         uvloop.run(serve_until_terminated(node_directory, process_name))
     except* BodegaError as errors:
-        error: BaseException = errors
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
+        error = list_leaf_errors(errors)[0]
         print(error, file=sys.stderr)  # The launcher shows the last line to the operator.
         sys.exit(2 if isinstance(error, InputError) else 1)
 

@@ -21,8 +21,8 @@ from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
 from bodega.raft.storage import ReplicaDirectory, delete_directory, validate_voters
 from bodega.raft.supervisor import ReplicaSupervisor
-from bodega.raft.tasks import list_leaf_errors, run_blocking, wait_uninterrupted
 from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import run_blocking, unwrap_exception_group, wait_uninterrupted
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ class ReplicaHost:
     async def run(self) -> None:
         """Run until cancelled. Raises FormatVersionError if a newer release wrote a group's data."""
         tick_count = 0
-        try:
+        with unwrap_exception_group():
             async with asyncio.TaskGroup() as self._tasks:
                 try:
                     self._start_supervisors()
@@ -73,8 +73,6 @@ class ReplicaHost:
                                 supervisor.replica.handle_tick(tick_count)
                 finally:
                     self._tasks = None
-        except ExceptionGroup as errors:
-            raise list_leaf_errors(errors)[0] from None
 
     def set_group(
         self, group: str, desired_voters: Sequence[str], open_state_machine: StateMachineOpener

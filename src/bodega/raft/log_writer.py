@@ -5,8 +5,9 @@ import logging
 from collections.abc import Callable
 
 from bodega.raft.core import RaftCore
+from bodega.raft.errors import is_resource_error
 from bodega.raft.segments import FrameLocation, SegmentStore
-from bodega.raft.tasks import is_resource_error, wait_until_done
+from bodega.runtime.tasks import wait_until_done
 from bodega.runtime.waiting import ChangeSignal
 
 logger = logging.getLogger(__name__)

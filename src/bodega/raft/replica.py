@@ -8,19 +8,14 @@ from typing import Any, TypeVar
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.context import ReplicaContext
 from bodega.raft.core import RaftCore
+from bodega.raft.errors import is_resource_error
 from bodega.raft.log_writer import LogWriter
 from bodega.raft.messages import AnyMessage, LogBase, SnapshotMessage
 from bodega.raft.recovery import Recovery
 from bodega.raft.runner import StateMachineRunner
 from bodega.raft.segments import SegmentStore
 from bodega.raft.storage import delete_directory
-from bodega.raft.tasks import (
-    is_resource_error,
-    list_leaf_errors,
-    run_blocking,
-    run_subtask,
-    wait_uninterrupted,
-)
+from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask, wait_uninterrupted
 
 logger = logging.getLogger(__name__)
 

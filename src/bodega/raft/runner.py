@@ -15,7 +15,7 @@ from bodega.raft.leadership import TermLeadership
 from bodega.raft.messages import LogBase, SnapshotMessage, SnapshotRequest
 from bodega.raft.snapshots import SnapshotReceiver, SnapshotSender
 from bodega.raft.storage import delete_directory
-from bodega.raft.tasks import list_leaf_errors, run_blocking, run_subtask
+from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 
 logger = logging.getLogger(__name__)
 

@@ -22,7 +22,7 @@ from bodega.raft.messages import (
     SnapshotRequest,
 )
 from bodega.raft.storage import delete_directory
-from bodega.raft.tasks import run_blocking
+from bodega.runtime.tasks import run_blocking
 
 
 class SnapshotSender:

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from bodega.protocol.errors import FormatVersionError
 from bodega.raft.context import ReplicaContext
 from bodega.raft.core import RaftCore
+from bodega.raft.errors import is_damage_error
 from bodega.raft.log import Log
 from bodega.raft.replica import Replica
 from bodega.raft.status import ReplicaStatus, Role
-from bodega.raft.tasks import is_damage_error, list_leaf_errors, run_blocking, run_subtask
+from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 
 logger = logging.getLogger(__name__)
 

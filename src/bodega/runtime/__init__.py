@@ -1,1 +1,1 @@
-"""The network, disk and randomness that a process uses, replaceable in simulation."""
+"""The network, disk and randomness that simulation replaces, and helpers for files and tasks."""

@@ -11,6 +11,7 @@ import msgspec
 from bodega.protocol.errors import BodegaError, InputError, QuotaExceededError, RetryableError
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.topology import ProcessRole
+from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -75,9 +76,7 @@ class KeyClient:
         replica.retry_time = now + _EXCLUSION_SECONDS
 
     async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await cancel_tasks(self._tasks)
 
     def _get_replicas(self) -> dict[str, _Replica]:
         names = self._router.topology.get_process_names(ProcessRole.KEY_SERVICE)

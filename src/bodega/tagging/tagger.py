@@ -12,21 +12,19 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, TagKeyMismatchError
 from bodega.protocol.key_messages import ELEMENT_BYTES
 from bodega.protocol.manifest import TagScheme
+from bodega.runtime.tasks import unwrap_exception_group
 from bodega.tagging.key_client import KeyClient
 from bodega.tagging.keys import (
     check_tag_key,
     compute_digests,
     compute_local_record_keys,
     derive_tags,
-    get_cache_identity,
 )
 from bodega.tagging.normalization import check_unicode_version, encode_test_record
 from bodega.tagging.oprf import LANE_COUNT, RECORD_KEY_BYTES
 from bodega.tagging.worker import BlindJob, FinalizeJob
 from bodega.tagging.worker_pool import WorkerPool
 from bodega.transport.router import Router
-
-__all__ = ["Tagger", "TaggerSettings", "derive_tags", "get_cache_identity"]
 
 
 class TaggerSettings(msgspec.Struct, frozen=True):
@@ -87,14 +85,12 @@ class Tagger:
             )
         batch_size = self._plan_batches(len(texts))
         batches = []
-        try:
+        with unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
                 for start in range(0, len(texts), batch_size):
                     await self._batch_slots.acquire()
                     batches.append(tasks.create_task(self._tag_batch(texts[start : start + batch_size])))
                     batches[-1].add_done_callback(lambda _: self._batch_slots.release())
-        except ExceptionGroup as group:
-            raise group.exceptions[0] from None
         return b"".join(batch.result() for batch in batches)
 
     async def compute_test_tag(self) -> bytes:

@@ -4,11 +4,11 @@ import asyncio
 import fcntl
 import os
 import threading
-from collections.abc import AsyncGenerator, Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from collections.abc import AsyncGenerator, Iterator
+from contextlib import ExitStack, closing, contextmanager
 from itertools import chain
 from pathlib import Path
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol
 
 import numpy as np
 import numpy.typing as npt
@@ -26,10 +26,9 @@ from bodega.client.tag_cache.window_scan import ScannedWindow, iter_windows
 from bodega.protocol.errors import CorruptionError, InputError, InvariantError
 from bodega.protocol.manifest import TagManifest
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.runtime.tasks import cancel_tasks, list_leaf_errors, run_blocking
 from bodega.runtime.waiting import ChangeSignal
-from bodega.tagging.tagger import derive_tags, get_cache_identity
-
-ResultT = TypeVar("ResultT")
+from bodega.tagging.keys import derive_tags, get_cache_identity
 
 
 class RecordKeyTagger(Protocol):
@@ -97,12 +96,11 @@ class CachedCorpus:
                 window = self._tagged_windows[window_index]
                 window_index += 1
                 if window.record_count:
-                    tags = await _run_blocking(self._derive_window_tags, window)
+                    tags = await run_blocking(self._derive_window_tags, window)
                     self._yielded_record_count += len(tags)
                     yield tags
         finally:
-            tagging.cancel()
-            await asyncio.gather(tagging, return_exceptions=True)
+            await cancel_tasks([tagging])
 
     async def _tag_source(self) -> None:
         stop = threading.Event()
@@ -111,12 +109,12 @@ class CachedCorpus:
         previous_task: asyncio.Task[None] | None = None
         try:
             async with asyncio.TaskGroup() as task_group:
-                while scanned_window := await _run_blocking(next, windows, None, stop=stop):
+                while scanned_window := await run_blocking(next, windows, None, on_cancel=stop.set):
                     await slots.acquire()
                     previous_task = task_group.create_task(self._tag_window(scanned_window, previous_task))
                     previous_task.add_done_callback(lambda _: slots.release())
         except ExceptionGroup as group:
-            error = group.exceptions[0]
+            error = list_leaf_errors(group)[0]
             if isinstance(error, OSError):
                 raise InputError(f"cannot write the tag cache in {self._directory}: {error}") from error
             raise error from error.__cause__
@@ -128,11 +126,11 @@ class CachedCorpus:
     ) -> None:
         window, untagged_texts = scanned_window
         if untagged_texts:
-            distinct_texts, key_indexes = await _run_blocking(_deduplicate_texts, untagged_texts)
+            distinct_texts, key_indexes = await run_blocking(_deduplicate_texts, untagged_texts)
             keys = await self._tagger.compute_record_keys(distinct_texts)
             if len(keys) != len(distinct_texts) * TAG_BYTES:
                 raise InvariantError(f"the tagger returned {len(keys)} bytes for {len(distinct_texts)} texts")
-            await _run_blocking(self._store_keys, untagged_texts, decode_tags(keys), key_indexes)
+            await run_blocking(self._store_keys, untagged_texts, decode_tags(keys), key_indexes)
         if previous_task:
             await previous_task
         self._tagged_windows.append(window)
@@ -226,19 +224,3 @@ def _deduplicate_texts(texts_by_digest: dict[bytes, list[bytes]]) -> tuple[list[
     texts = chain.from_iterable(texts_by_digest.values())
     key_indexes = np.array([indexes.setdefault(text, len(indexes)) for text in texts], np.intp)
     return list(indexes), key_indexes
-
-
-async def _run_blocking(
-    function: Callable[..., ResultT], *arguments: Any, stop: threading.Event | None = None
-) -> ResultT:
-    """Run `function` in a thread. Cancellation sets `stop` and waits, so no thread outlives the files."""
-    future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
-    try:
-        return await asyncio.shield(future)
-    except asyncio.CancelledError:
-        if stop:
-            stop.set()
-        while not future.done():
-            with suppress(asyncio.CancelledError, Exception):
-                await asyncio.shield(future)
-        raise

@@ -1,0 +1,74 @@
+"""Blocking calls and tasks that never outlive their caller, and the errors of task groups."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from typing import Any, TypeVar
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+
+async def run_blocking(
+    function: Callable[..., ResultT], *arguments: Any, on_cancel: Callable[[], object] | None = None
+) -> ResultT:
+    """Run `function` in a worker thread. If cancelled, wait for it, so that its files can be closed."""
+    future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+    return await wait_uninterrupted(future, on_cancel)
+
+
+async def run_subtask(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Run `coroutine` as a task that is cancelled at most once, and never swallows a cancellation.
+
+    A cancelled TaskGroup whose cleanup fails raises only the failure, which a retry loop would survive.
+    """
+    task = asyncio.create_task(coroutine)
+    return await wait_uninterrupted(task, task.cancel)
+
+
+async def wait_uninterrupted(
+    future: asyncio.Future[ResultT], on_cancel: Callable[[], object] | None = None
+) -> ResultT:
+    """Await `future`. A cancellation of the caller calls `on_cancel`, and takes effect once it is done."""
+    try:
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        if on_cancel is not None:
+            on_cancel()
+        await wait_until_done(future)
+        raise
+
+
+async def wait_until_done(future: asyncio.Future[Any]) -> None:
+    """Wait for `future` during cleanup, ignoring further cancellations."""
+    while not future.done():
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.wait([future])
+    if not future.cancelled() and (error := future.exception()) is not None:
+        logger.warning("error during shutdown: %r", error)
+
+
+async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    """Wait until the tasks have ended, and discard their errors."""
+    tasks = list(tasks)
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+def list_leaf_errors(error: BaseException) -> list[BaseException]:
+    if isinstance(error, BaseExceptionGroup):
+        return [leaf for inner in error.exceptions for leaf in list_leaf_errors(inner)]
+    return [error]
+
+
+@contextlib.contextmanager
+def unwrap_exception_group() -> Iterator[None]:
+    """Raise the first error of a task group itself, with its own cause, so that callers can catch it."""
+    try:
+        yield
+    except ExceptionGroup as group:
+        error = list_leaf_errors(group)[0]
+        raise error from error.__cause__
