@@ -305,3 +305,15 @@ def test_claim_that_arrives_while_the_term_ends_is_answered(tmp_path, step_count
         await harness.start_term()
 
     run_scenario(tmp_path, scenario)
+
+
+def test_claim_table_grows_in_a_thread_before_a_claim_has_to_resize_it(tmp_path):
+    async def scenario(harness):
+        first, second = await harness.open_session(), await harness.open_session(2)
+        table = harness.leader._leader.claim_table
+        for start in range(0, 100_000, 1000):
+            await harness.claim_tags(first, range(start, start + 1000))
+            await wait_until(lambda: not table.needs_growth())
+        assert (await harness.claim_tags(second, range(0, 100_000, 100))).states == [CONTESTED] * 1000
+
+    run_scenario(tmp_path, scenario)

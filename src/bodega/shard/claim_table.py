@@ -108,6 +108,13 @@ class ClaimTable:
     def memory_bytes(self) -> int:
         return self._table.memory_bytes
 
+    def needs_growth(self) -> bool:
+        return self._table.needs_growth(len(self._table))
+
+    async def grow_in_thread(self) -> None:
+        """Resize before an insert has to, which would take the page faults on the event loop."""
+        await self._table.grow_in_thread(len(self._table))
+
     def get_session_tail(self, session_id: int) -> SessionTail:
         tail = self._tails.get(session_id)
         if tail is None:

@@ -98,6 +98,7 @@ class ShardLeader:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.watchers.run_wakeups())
                 tasks.create_task(self._purge_released_claims())
+                tasks.create_task(self._grow_claim_table())
                 await feed.run(self._state.progress, self._commit_events, self._leadership.resign_leadership)
         finally:
             self.is_ready = False
@@ -183,6 +184,8 @@ class ShardLeader:
                 outcomes.append(error)
             except SessionExpiredError as error:
                 outcomes.append(error)
+        if self.claim_table.needs_growth():
+            self._progress_signal.notify_waiters()
         barrier = self._last_commit or asyncio.ensure_future(self._leadership.confirm_leadership())
         barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
 
@@ -232,6 +235,11 @@ class ShardLeader:
             await self._progress_signal.wait_until(lambda: self.claim_table.released_claims)
             self.claim_table.purge_released_claims(self._settings.slice_tag_count)
             await asyncio.sleep(0)
+
+    async def _grow_claim_table(self) -> None:
+        while True:
+            await self._progress_signal.wait_until(self.claim_table.needs_growth)
+            await self.claim_table.grow_in_thread()
 
     def _commit_events(self, batch: EventBatch) -> Awaitable[object]:
         commit = self._leadership.propose_command(encode_command(ApplyEvents(batch)))
