@@ -1,11 +1,15 @@
 """Renewal, the local deadline, expiry and the progress timeout."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from bodega import AccessDeniedError, OutcomeUnknownError
+from bodega.client.lease import LeaseState, renew_lease
+from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.ledger_messages import RevokeMember
+from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
 
@@ -83,6 +87,33 @@ async def test_client_that_never_trains_loses_its_claims_and_a_waiting_one_keeps
         assert (stuck.get_statistics().session_count, healthy.get_statistics().session_count) == (2, 1)
         assert healthy.get_statistics().trained_record_count == len(TEXTS)
         assert await harness.train_all(stuck) == []
+
+
+@simulate(progress_timeout_seconds=2.0)
+async def test_hung_trainer_does_not_win_its_records_back(harness):
+    async with harness.create_client(TEXTS) as client:
+        await anext(client.iter_tasks(50))
+        await harness.wait_until(lambda: client.get_statistics().session_count == 2)
+        await asyncio.sleep(1)
+        assert set(await harness.look_up_texts(client, TEXTS)) == {TagState.UNCLAIMED}
+        await harness.train_all(client)
+    await harness.check_model(TEXTS)
+
+
+def test_deadline_counts_from_when_the_renewal_was_sent():
+    clock = SimpleNamespace(seconds=100.0)
+    lease = LeaseState(lambda: clock.seconds)
+    lease.start_lease(1, lease_seconds=0.5, send_time=0.0)
+
+    async def answer_slowly_once(*_):
+        if clock.seconds > 100.0:
+            raise SessionExpiredError("expired")
+        clock.seconds += 0.25
+
+    router = SimpleNamespace(call_leader=answer_slowly_once)
+    renewal = renew_lease(router, lease, 0.2, lambda: True, lambda: None)
+    assert isinstance(asyncio.run(asyncio.wait_for(renewal, 30)), SessionExpiredError)
+    assert lease.age_seconds == 0.25
 
 
 @simulate(progress_timeout_seconds=3.0)

@@ -137,6 +137,7 @@ async def test_unreachable_shards_do_not_block_the_others(harness, is_registered
         training = asyncio.create_task(harness.train_all(client, max_records=50))
         await harness.wait_until(lambda: client.get_statistics().trained_record_count == reachable_count, 4.0)
         await harness.wait_until(lambda: client.get_statistics().outage, 4.0)
+        assert len({claim.shard for claim in harness.list_requests(client, ClaimTags)} - {5}) <= 1
         harness.reconnect_all()
         await training
     await harness.check_model(texts)

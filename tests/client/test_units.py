@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 
 import bodega
-from bodega.client.backlog import create_entries, split_by_shard
-from bodega.client.claimer import OffsetFilter
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
-from bodega.client.record_queue import BlockStore, RecordQueue
+from bodega.client.pipeline.backlog import create_entries, split_by_shard
+from bodega.client.pipeline.claimer import OffsetFilter
+from bodega.client.pipeline.record_queue import BlockStore, RecordQueue
 from bodega.client.session import encode_offset_ranges
 from bodega.client.state_directory import lock_state_directory
 from bodega.protocol.tags import compute_shards

@@ -12,8 +12,8 @@ from typing import Self
 import msgspec
 
 from bodega.client.corpus import Corpus
-from bodega.client.engine import Engine
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
+from bodega.client.pipeline.engine import Engine
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source

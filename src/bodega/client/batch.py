@@ -7,7 +7,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
-from bodega.client.record_queue import ENTRY_BYTES, Entries, decode_entries
+from bodega.client.pipeline.record_queue import ENTRY_BYTES, Entries, decode_entries
 from bodega.protocol.errors import InputError
 
 

@@ -6,8 +6,8 @@ from collections.abc import Awaitable, Callable
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.backlog import create_entries, split_by_shard
-from bodega.client.record_queue import Entries
+from bodega.client.pipeline.backlog import create_entries, split_by_shard
+from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
 from bodega.protocol.shard_messages import LookUpTags, RegisterTags
 from bodega.protocol.tags import TagArray

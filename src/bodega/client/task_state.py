@@ -9,12 +9,12 @@ from typing import Any, TypeAlias
 import msgspec
 import numpy.typing as npt
 
-from bodega.client.backlog import split_by_shard
 from bodega.client.batch import Batch, TaskRecords
-from bodega.client.claimer import Claimer
-from bodega.client.engine import Engine
 from bodega.client.model_cache import Model
-from bodega.client.record_queue import Entries
+from bodega.client.pipeline.backlog import split_by_shard
+from bodega.client.pipeline.claimer import Claimer
+from bodega.client.pipeline.engine import Engine
+from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import Rejection, Verdict
 from bodega.protocol.tensors import decode_tensors, encode_update, validate_update
