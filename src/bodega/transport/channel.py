@@ -22,7 +22,6 @@ from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import Network
 from bodega.transport.framing import CONNECTION_CALL_ID, FramedConnection, FrameKind
 
-_CONNECT_TIMEOUT_SECONDS = 10.0
 _MAX_QUEUED_NOTIFICATION_BYTES = 64 * 2**20
 _MAX_NOTIFICATIONS_BEFORE_CONNECT = 64
 
@@ -107,8 +106,7 @@ class Channel(FramedConnection):
 
     async def _connect(self, network: Network) -> None:
         try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-                await network.connect(self.process, lambda: self)
+            await network.connect(self.process, lambda: self)
         except AccessDeniedError as error:
             self.close(error)
         except OSError as error:

@@ -204,7 +204,9 @@ class Router:
         channel = self._get_channel(process_name)
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
         attempt = channel.start_call(request)
-        chunk_count = channel.received_chunk_count
+        # A handshake has its own timeout. Abandoning it would waste the work of a server that is
+        # overloaded with handshakes, and add another (journal/scale-reconnection.md).
+        chunk_count = channel.received_chunk_count if channel.transport is not None else None
         timeout_seconds += getattr(request, "wait_seconds", 0.0)
 
         def expire_attempt() -> None:

@@ -1,6 +1,8 @@
 """The production network: TCP with mutually authenticated TLS 1.3."""
 
 import asyncio
+import contextlib
+import errno
 import os
 import pkgutil
 import random
@@ -20,6 +22,7 @@ from bodega.runtime.network import Listener, ProtocolFactory
 RUNTIME_HOOK_VARIABLE = "BODEGA_RUNTIME_HOOK"
 
 _LISTEN_BACKLOG = 4096
+_TCP_CONNECT_TIMEOUT_SECONDS = 5.0
 _TLS_RECORD_BYTES = 16_384
 
 
@@ -94,13 +97,21 @@ class TlsNetwork:
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         host, port = split_address(process.address)
+        loop = asyncio.get_running_loop()
+        # An unreachable host fails the short first step. A busy one gets longer for the handshake.
+        async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
+            tcp_transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
+        with contextlib.closing(tcp_transport):
+            if tcp_transport.is_closing():
+                raise ConnectionResetError(errno.ECONNRESET, os.strerror(errno.ECONNRESET))
+            tcp_socket = tcp_transport.get_extra_info("socket").dup()
         try:
-            await asyncio.get_running_loop().create_connection(
+            await loop.create_connection(
                 lambda: _BufferedReceiver(protocol_factory()),
-                host,
-                port,
+                sock=tcp_socket,
                 ssl=self._client_context,
                 server_hostname=process.node,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
             )
         except ssl.SSLCertVerificationError as error:
             raise AccessDeniedError(
