@@ -19,6 +19,7 @@ from bodega.simulation.deterministic.faults import choose_shape, run_random_scen
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.report import CheckReport
 
+_SCENARIO_TIMEOUT_SECONDS = 1200.0  # Virtual time. Calls retry for ever, so a lost majority never ends.
 _MEMORY_DIRECTORY = "/dev/shm"  # Several times faster than a disk, since SQLite really syncs.
 
 
@@ -47,7 +48,8 @@ def run_scenario(
     async def run_and_check() -> None:
         nonlocal report
         with _record_exception(cluster):
-            await scenario(cluster)
+            async with asyncio.timeout(_SCENARIO_TIMEOUT_SECONDS):
+                await scenario(cluster)
         cluster.clear_faults()
         with _record_exception(cluster):
             report = await cluster.settle_and_check()
