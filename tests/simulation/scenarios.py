@@ -245,7 +245,32 @@ async def kill_inside_apply_flush_merge_and_snapshot(cluster):
 
 
 @register_scenario()
-async def damage_preferred_leader(cluster):
+async def kill_while_snapshot_replaces_old_state(cluster):
+    start_load(cluster, seconds=60)
+    server = get_replicas(cluster, SHARD_GROUP)[1]
+    await cluster.wait_until(lambda: any(server.data_directory.glob("**/done-*")))
+    last_index = get_host(server).get_status()[SHARD_GROUP].last_index
+    server.kill(loses_power=True)
+    leader_core = get_host(cluster.find_leader(SHARD_GROUP))._get_replica(SHARD_GROUP).core
+    await cluster.wait_until(lambda: leader_core.log.base.index > last_index)
+
+    def observe_operation(path):
+        if f"{SHARD_GROUP}/incoming/" in path:
+            server.kill(loses_power=True)
+
+    server.disk.observe_operation = observe_operation
+    server.start()
+    await cluster.wait_until(lambda: server.endpoint is None)
+
+
+@register_scenario()
+async def flip_bits_on_preferred_leader(cluster):
+    """Nearly every file that is damaged 8 times is also truncated, which is easier to detect."""
+    await damage_preferred_leader(cluster, truncation_probability=0.0)
+
+
+@register_scenario()
+async def damage_preferred_leader(cluster, **damage_options):
     """Raft hands leadership back to the preferred leader, so each damaged replica is favoured."""
     start_load(cluster, seconds=60)
 
@@ -261,7 +286,7 @@ async def damage_preferred_leader(cluster):
         server.kill()
         for path in list_files() * 8:  # A single flip may hit unused space.
             if path.stat().st_size:
-                damage_file(path, cluster.random)
+                damage_file(path, cluster.random, **damage_options)
         repair_count = count_log_lines(cluster, "repaired from its peers")
         server.start()
         await cluster.wait_until(lambda: count_log_lines(cluster, "repaired from its peers") > repair_count)

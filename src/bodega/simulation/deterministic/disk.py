@@ -74,11 +74,11 @@ class FaultyDisk(Disk):
             self.observe_operation(os.readlink(_get_descriptor_path(descriptor)))
 
 
-def damage_file(path: Path, generator: random.Random) -> None:
+def damage_file(path: Path, generator: random.Random, truncation_probability: float = 0.3) -> None:
     """Flip a bit of the file's content, or truncate it."""
     content = bytearray(path.read_bytes())
     position = generator.randrange(len(content.rstrip(b"\0")) or len(content))
-    if generator.random() < 0.3:
+    if generator.random() < truncation_probability:
         del content[position:]
     else:
         content[position] ^= 1 << generator.randrange(8)
