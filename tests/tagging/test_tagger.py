@@ -1,6 +1,7 @@
 """The tagger against real and faulty key service processes."""
 
 import asyncio
+import types
 import unicodedata
 
 import msgspec
@@ -77,11 +78,18 @@ def test_manifest_with_another_unicode_table_is_refused(tmp_path, monkeypatch):
         Tagger(credentials, None, 0)
 
 
+def normalize_as_unicode_14(form, text):
+    """U+10EFD is unassigned there, so nothing composes across it."""
+    return "\U00010efd".join(unicodedata.normalize(form, part) for part in text.split("\U00010efd"))
+
+
 def test_client_that_normalizes_differently_gets_no_record_keys(tmp_path, monkeypatch):
     async def run_scenario():
         cluster = KeyCluster(tmp_path, process_count=1)
         async with cluster.run_service(), cluster.open_tagger() as tagger:
-            monkeypatch.setattr(normalization, "unicodedata2", unicodedata.ucd_3_2_0)
+            monkeypatch.setattr(
+                normalization, "unicodedata2", types.SimpleNamespace(normalize=normalize_as_unicode_14)
+            )
             with pytest.raises(TagKeyMismatchError):
                 await tagger.compute_test_tag()
 
