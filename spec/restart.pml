@@ -1,4 +1,4 @@
-/* The restart protocol of src/bodega/raft/recovery.py.
+/* The restart protocol of src/bodega/raft/consensus/recovery.py.
  *
  * Replica 0 collects a quorum for one fact, and counts itself. The fact is either a vote for it
  * in one term, or an entry that it replicates as leader. Requests and responses stay in

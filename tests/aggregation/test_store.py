@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from bodega.aggregation.blob_format import STORE_FORMAT_VERSION
-from bodega.aggregation.blob_storage import BlobStorage
 from bodega.aggregation.settings import StoreSettings
+from bodega.aggregation.store.blob_format import STORE_FORMAT_VERSION
+from bodega.aggregation.store.blob_storage import BlobStorage
 from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,

@@ -13,8 +13,8 @@ import sys
 from collections import Counter
 from dataclasses import dataclass, field
 
-from bodega.raft.core import RaftCore
-from bodega.raft.log import Log
+from bodega.raft.consensus.core import RaftCore
+from bodega.raft.consensus.log import Log
 from bodega.raft.messages import AppendResponse, Entry, FetchResponse, LogBase, Membership
 from bodega.raft.settings import RaftSettings
 

@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 
 from bodega.protocol.errors import InvariantError
-from bodega.raft.leader import Leader
+from bodega.raft.consensus.leader import Leader
+from bodega.raft.consensus.recovery import Recovery, RestartFence
 from bodega.raft.messages import AppendRequest, AppendResponse, VoteResponse
-from bodega.raft.recovery import Recovery, RestartFence
 from bodega.raft.settings import RaftSettings
 from tests.raft.simulator import DiskImage, Simulation
 

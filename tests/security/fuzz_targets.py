@@ -24,7 +24,7 @@ from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
 from bodega.protocol.store_messages import UploadChunk
 from bodega.protocol.tags import decode_tags
 from bodega.protocol.tensors import encode_update, read_schema, validate_update
-from bodega.raft.core import WriteBatch
+from bodega.raft.consensus.core import WriteBatch
 from bodega.raft.messages import Entry
 from bodega.raft.segments import SegmentStore
 from bodega.raft.settings import RaftSettings

@@ -8,13 +8,13 @@ import msgspec
 import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.client.claimer import OffsetFilter
+from bodega.client.pipeline.claimer import OffsetFilter
 from bodega.index.tag_index import TagIndex
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.state import LedgerState, Session
-from bodega.raft.leadership import TermLeadership
-from bodega.raft.recovery import Recovery
+from bodega.raft.consensus.recovery import Recovery
+from bodega.raft.driver.leadership import TermLeadership
 from bodega.shard.leader import ShardLeader
 from bodega.shard.state import ShardState
 from bodega.simulation.deterministic.disk import FaultyDisk

@@ -24,12 +24,12 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.population import count_workers, open_sessions
 from bodega.bench.testbed import Testbed
 from bodega.bench.workers import Worker, start_workers
-from bodega.client.backlog import Backlog, Stage, create_entries, split_by_shard
-from bodega.client.claimer import Claimer
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
-from bodega.client.record_queue import BlockStore, Entries
+from bodega.client.pipeline.backlog import Backlog, Stage, create_entries, split_by_shard
+from bodega.client.pipeline.claimer import Claimer
+from bodega.client.pipeline.record_queue import BlockStore, Entries
+from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import ClaimOutcome, Session, encode_offset_ranges
-from bodega.client.watcher import ClaimWatcher
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import OpenSession, RenewSession

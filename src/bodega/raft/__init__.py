@@ -1,1 +1,1 @@
-"""Raft consensus: a sans-I/O core, its log storage and the driver that runs replicas."""
+"""Raft: `host` runs a process's replicas, each a `consensus` core, its `storage` and its `driver`."""

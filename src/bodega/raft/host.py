@@ -13,14 +13,14 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import InputError, NotFoundError, check_format_version
-from bodega.raft.context import ReplicaContext
+from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver.replica import Replica
+from bodega.raft.driver.supervisor import ReplicaSupervisor
 from bodega.raft.interface import StateMachine, StateMachineOpener
 from bodega.raft.messages import AnyMessage
-from bodega.raft.replica import Replica
 from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
 from bodega.raft.storage import ReplicaDirectory, delete_directory, validate_voters
-from bodega.raft.supervisor import ReplicaSupervisor
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking, unwrap_exception_group, wait_uninterrupted
 

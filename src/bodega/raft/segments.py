@@ -23,7 +23,7 @@ import msgspec
 import xxhash
 
 from bodega.protocol.errors import CorruptionError
-from bodega.raft.log import Log
+from bodega.raft.consensus.log import Log
 from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file

@@ -11,7 +11,7 @@ from pathlib import Path, PurePosixPath
 import xxhash
 
 from bodega.protocol.errors import InvariantError
-from bodega.raft.context import ReplicaContext
+from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.messages import (
     ChunkRequest,
     ChunkResponse,

@@ -9,14 +9,14 @@ from pathlib import Path
 
 import msgspec
 
-from bodega.aggregation import blob_format
 from bodega.aggregation.accepted_updates import compute_max_update_bytes
-from bodega.aggregation.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
-from bodega.aggregation.blob_index import BlobIndex
-from bodega.aggregation.blob_log import SEGMENT_SUFFIX, BlobLog
 from bodega.aggregation.folding import get_master_schema
-from bodega.aggregation.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.aggregation.settings import StoreSettings
+from bodega.aggregation.store import blob_format
+from bodega.aggregation.store.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
+from bodega.aggregation.store.blob_index import BlobIndex
+from bodega.aggregation.store.blob_log import SEGMENT_SUFFIX, BlobLog
+from bodega.aggregation.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
 from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import TensorSpec

@@ -6,11 +6,11 @@ import logging
 from msgspec.structs import replace
 
 from bodega.protocol.errors import FormatVersionError
-from bodega.raft.context import ReplicaContext
-from bodega.raft.core import RaftCore
+from bodega.raft.consensus.core import RaftCore
+from bodega.raft.consensus.log import Log
+from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver.replica import Replica
 from bodega.raft.errors import is_damage_error
-from bodega.raft.log import Log
-from bodega.raft.replica import Replica
 from bodega.raft.status import ReplicaStatus, Role
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 

@@ -6,13 +6,13 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from bodega.protocol.errors import CorruptionError
-from bodega.raft.context import ReplicaContext
-from bodega.raft.core import RaftCore
+from bodega.raft.consensus.core import RaftCore
+from bodega.raft.consensus.recovery import Recovery
+from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver.log_writer import LogWriter
+from bodega.raft.driver.runner import StateMachineRunner
 from bodega.raft.errors import is_resource_error
-from bodega.raft.log_writer import LogWriter
 from bodega.raft.messages import AnyMessage, LogBase, SnapshotMessage
-from bodega.raft.recovery import Recovery
-from bodega.raft.runner import StateMachineRunner
 from bodega.raft.segments import SegmentStore
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask, wait_uninterrupted

@@ -7,17 +7,17 @@ from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
-from bodega.client.backlog import Backlog, Stage
-from bodega.client.claimer import Claimer
 from bodega.client.corpus import Corpus
 from bodega.client.model_cache import ModelCache
 from bodega.client.outage_monitor import OutageMonitor
-from bodega.client.record_queue import BlockStore
-from bodega.client.registrar import Registrar
+from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.claimer import Claimer
+from bodega.client.pipeline.record_queue import BlockStore
+from bodega.client.pipeline.registrar import Registrar
+from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
-from bodega.client.watcher import ClaimWatcher
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError, InputError, SessionExpiredError
 from bodega.protocol.shard_messages import WaitUntilSaved

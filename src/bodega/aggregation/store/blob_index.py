@@ -3,7 +3,7 @@
 import collections
 from pathlib import Path
 
-from bodega.aggregation.blob_format import StoredBlob
+from bodega.aggregation.store.blob_format import StoredBlob
 from bodega.protocol.store_messages import BlobKey
 
 

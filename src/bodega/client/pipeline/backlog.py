@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from bodega.client.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
+from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
 from bodega.protocol.errors import InputError
 from bodega.protocol.tags import TagArray, compute_shards
 from bodega.runtime.waiting import ChangeSignal

@@ -7,9 +7,9 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-from bodega.aggregation.blob_format import BlobInfo, StoredBlob, compute_checksum, encode_record_prefix
-from bodega.aggregation.blob_index import BlobIndex
 from bodega.aggregation.settings import StoreSettings
+from bodega.aggregation.store.blob_format import BlobInfo, StoredBlob, compute_checksum, encode_record_prefix
+from bodega.aggregation.store.blob_index import BlobIndex
 from bodega.runtime.disk import Disk
 
 logger = logging.getLogger(__name__)

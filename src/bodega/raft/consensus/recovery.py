@@ -17,7 +17,7 @@ from bodega.raft.messages import (
 )
 
 if TYPE_CHECKING:
-    from bodega.raft.core import RaftCore
+    from bodega.raft.consensus.core import RaftCore
 
 _FETCH_TIMEOUT_TICKS = 4
 

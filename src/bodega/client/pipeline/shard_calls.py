@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from bodega.client.record_queue import Entries
+from bodega.client.pipeline.record_queue import Entries
 
 
 @dataclasses.dataclass(eq=False)

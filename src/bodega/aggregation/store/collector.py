@@ -11,9 +11,9 @@ import collections
 import logging
 
 from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES, list_updates
-from bodega.aggregation.blob_storage import BlobStorage
-from bodega.aggregation.partial_upload import PartialUpload
 from bodega.aggregation.settings import StoreSettings
+from bodega.aggregation.store.blob_storage import BlobStorage
+from bodega.aggregation.store.partial_upload import PartialUpload
 from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
 from bodega.protocol.store_messages import BlobKey

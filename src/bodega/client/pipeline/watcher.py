@@ -5,8 +5,8 @@ import asyncio
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.backlog import Backlog, Stage
-from bodega.client.record_queue import Entries, decode_entries
+from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.record_queue import Entries, decode_entries
 from bodega.client.settings import ClientSettings
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
 from bodega.protocol.shard_messages import WatchClaims

@@ -7,12 +7,12 @@ import math
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.backlog import Backlog, Stage
-from bodega.client.record_queue import Entries, RecordQueue
+from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.record_queue import Entries, RecordQueue
+from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
+from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
-from bodega.client.shard_calls import ShardCall, ShardCalls
-from bodega.client.watcher import ClaimWatcher
 from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
 from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, WaitUntilSaved
 from bodega.runtime.waiting import ChangeSignal

@@ -6,10 +6,10 @@ import logging
 from collections.abc import Iterator
 
 from bodega.aggregation.accepted_updates import compute_batch_size
-from bodega.aggregation.blob_format import BlobInfo
-from bodega.aggregation.blob_storage import BlobStorage
-from bodega.aggregation.collector import Collector
 from bodega.aggregation.settings import StoreSettings
+from bodega.aggregation.store.blob_format import BlobInfo
+from bodega.aggregation.store.blob_storage import BlobStorage
+from bodega.aggregation.store.collector import Collector
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey

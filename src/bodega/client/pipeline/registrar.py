@@ -4,9 +4,9 @@ import asyncio
 
 import numpy as np
 
-from bodega.client.backlog import Backlog, Stage
+from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.settings import ClientSettings
-from bodega.client.shard_calls import ShardCall, ShardCalls
 from bodega.protocol.shard_messages import RegisterTags, Sharing
 from bodega.transport.router import Router
 

@@ -12,8 +12,8 @@ from bodega.protocol.errors import (
     OutcomeUnknownError,
     RequestRefusedError,
 )
-from bodega.raft.core import RaftCore
-from bodega.raft.leader import Leader
+from bodega.raft.consensus.core import RaftCore
+from bodega.raft.consensus.leader import Leader
 from bodega.raft.settings import MAX_COMMAND_BYTES
 
 _RETRY_AFTER_SECONDS = 0.02

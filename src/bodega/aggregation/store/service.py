@@ -4,11 +4,11 @@ import asyncio
 import collections
 
 from bodega.aggregation.accepted_updates import estimate_update_bytes, estimate_version_bytes
-from bodega.aggregation.blob_format import BlobInfo
-from bodega.aggregation.blob_storage import BlobStorage
-from bodega.aggregation.collector import Collector
-from bodega.aggregation.repair import Repairer
 from bodega.aggregation.settings import StoreSettings
+from bodega.aggregation.store.blob_format import BlobInfo
+from bodega.aggregation.store.blob_storage import BlobStorage
+from bodega.aggregation.store.collector import Collector
+from bodega.aggregation.store.repair import Repairer
 from bodega.protocol.blobs import BlobReceipt, parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,

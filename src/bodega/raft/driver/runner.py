@@ -8,12 +8,12 @@ from pathlib import Path
 from typing import Any
 
 from bodega.protocol.errors import RetryableError
-from bodega.raft.context import ReplicaContext
-from bodega.raft.core import RaftCore
+from bodega.raft.consensus.core import RaftCore
+from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver.leadership import TermLeadership
+from bodega.raft.driver.snapshots import SnapshotReceiver, SnapshotSender
 from bodega.raft.interface import StateMachine
-from bodega.raft.leadership import TermLeadership
 from bodega.raft.messages import LogBase, SnapshotMessage, SnapshotRequest
-from bodega.raft.snapshots import SnapshotReceiver, SnapshotSender
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 

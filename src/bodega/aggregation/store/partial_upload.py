@@ -7,7 +7,7 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-from bodega.aggregation.blob_format import (
+from bodega.aggregation.store.blob_format import (
     CHECKSUM_BYTES,
     BlobInfo,
     StoredBlob,

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from bodega.raft.core import RaftCore
+from bodega.raft.consensus.core import RaftCore
 from bodega.raft.errors import is_resource_error
 from bodega.raft.segments import FrameLocation, SegmentStore
 from bodega.runtime.tasks import wait_until_done

@@ -9,8 +9,9 @@ import random
 from dataclasses import dataclass, field
 
 from bodega.protocol.errors import InvariantError
-from bodega.raft.leader import Leader
-from bodega.raft.log import Log
+from bodega.raft.consensus.leader import Leader
+from bodega.raft.consensus.log import Log
+from bodega.raft.consensus.recovery import Recovery, RestartFence, build_fetch_response
 from bodega.raft.messages import (
     AnyMessage,
     AppendRequest,
@@ -29,7 +30,6 @@ from bodega.raft.messages import (
     VoteResponse,
     WriteBatch,
 )
-from bodega.raft.recovery import Recovery, RestartFence, build_fetch_response
 from bodega.raft.settings import RaftSettings
 
 # Covers a wide-area round trip: separates the voters' election timeouts, and bounds the tie-break.

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from bodega.raft.messages import AppendRequest, AppendResponse, Entry, Membership, Readiness, TimeoutNow
 
 if TYPE_CHECKING:
-    from bodega.raft.core import RaftCore
+    from bodega.raft.consensus.core import RaftCore
 
 # A follower is caught up if it holds what was committed this many ticks ago.
 _CATCH_UP_TICKS = 4

@@ -1,0 +1,1 @@
+"""Moves a member's records from tagged to held: registration, claims, watches and their queues."""

@@ -1,0 +1,1 @@
+"""The Raft algorithm and its restart protocol, without I/O or a clock."""
