@@ -1,0 +1,15 @@
+import json
+import subprocess
+import sys
+
+
+def test_stranded_scenario_takes_over_every_record(tmp_path):
+    options = ["--sessions", "10", "--duration", "0.2", "--lease-seconds", "6", "--shards", "2"]
+    options += ["--claim-size", "10", "--directory", str(tmp_path)]
+    command = [sys.executable, "-m", "bodega", "bench", "--scenario", "stranded", "--json", *options]
+    figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+    assert (figures["violation_count"], figures["violations"]) == (0, {})
+    assert figures["small_taken_over_record_count"] == 5000
+    assert figures["large_taken_over_record_count"] == 125_000
+    assert figures["takeover_max_seconds"] > 0
+    assert not list(tmp_path.iterdir())

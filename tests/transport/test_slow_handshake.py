@@ -1,0 +1,37 @@
+import asyncio
+
+import pytest
+
+from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.shard_messages import LookupResult, LookUpTags
+from bodega.protocol.topology import Topology
+from bodega.transport import router as router_module
+from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
+
+
+def test_call_timeout_does_not_restart_a_handshake(monkeypatch):
+    monkeypatch.setattr(router_module, "CALL_TIMEOUT_SECONDS", 0.01)
+
+    async def echo_tags(peer, request):
+        return LookupResult(request.tags)
+
+    async def run_scenario():
+        process, runtime = describe_process("p"), create_peer_runtime(MEMBER)
+        connect, may_connect, attempts = runtime.network.connect, asyncio.Event(), []
+
+        async def connect_slowly(*arguments):
+            attempts.append(arguments)
+            await may_connect.wait()
+            await connect(*arguments)
+
+        runtime.network.connect = connect_slowly
+        router = router_module.Router(runtime, Topology(1, {"p": process}, {"shard-0": ["p"]}))
+        async with serve_handlers(process, {LookUpTags: echo_tags}):
+            with pytest.raises(OutcomeUnknownError):
+                await router.call_process("p", LookUpTags(0, b""), 0.01)
+            may_connect.set()
+            assert (await router.call_process("p", LookUpTags(0, b"x"), 60)).states == b"x"
+            await router.close()
+        assert len(attempts) == 1
+
+    asyncio.run(run_scenario())
