@@ -12,26 +12,21 @@ def test_operations_match_a_dict(distribution, pool_size):
     generator = np.random.default_rng(pool_size)
     pool = generate_tags(distribution, pool_size, generator)
     table, expected = TagTable(seed=7), {}
-    for step in range(1, 300):
+    for _ in range(300):
         tags = view_unaligned(pool[generator.integers(pool_size, size=generator.integers(pool_size // 3))])
         keys = list_keys(tags)
-        operation = generator.integers(5)
-        if operation == 0:
+        operation = generator.integers(21)
+        if operation < 10:
             values = generator.integers(1, 2**64, size=len(tags), dtype=np.uint64)
             table.insert_values(tags, values)
             expected.update(zip(keys, values.tolist(), strict=True))
-        elif operation == 1:
-            first_value = step * 10_000 - len(expected)
-            assigned = [expected.setdefault(key, first_value + len(expected)) for key in keys]
-            assert table.insert_absent(tags, step * 10_000).tolist() == assigned
-        elif operation == 2:
+        elif operation < 20:
             table.combine_values(tags, 5, conflict_value=9)
             for key in keys:
                 expected[key] = 5 if expected.get(key, 5) == 5 else 9
         else:
-            table.delete_tags(tags)
-            for key in keys:
-                expected.pop(key, None)
+            table.clear()
+            expected.clear()
         assert len(table) == len(expected)
         assert table.lookup_values(pool).tolist() == [expected.get(key, 0) for key in list_keys(pool)]
 

@@ -58,7 +58,7 @@ async def run_step(harness, model, generator):
         model.granted_counts[await harness.open_session(generator.randint(1, 3))] = 0
     session_id = generator.choice(list(model.granted_counts))
     action = generator.choices(
-        ["claim", "accept", "expire", "elect", "save", "restore"], [20, 5, 2, 1, 1, 1]
+        ["claim", "accept", "expire", "elect", "save", "restore", "compact"], [20, 5, 2, 1, 1, 1, 2]
     )[0]
     if action == "claim":
         start = generator.randrange(TAG_COUNT - 60)
@@ -83,6 +83,9 @@ async def run_step(harness, model, generator):
         await harness.change_leader()
     elif action == "save":
         await generator.choice(harness.replicas).save_checkpoint()
+    elif action == "compact":
+        await harness.wait_until_saved()
+        harness.leader._leader.claim_table.compact_rows(harness.leader._storage.done.list_unflushed_tags())
     elif action == "restore":
         name = f"snapshot-{generator.getrandbits(64)}"
         (harness.directory / name).mkdir()
@@ -112,4 +115,4 @@ def test_answers_match_the_model(tmp_path, seed):
             has_more = page.has_more
         assert dict(enumerate(counts, 1)) == collections.Counter(model.done.values())
 
-    run_scenario(tmp_path, scenario, slice_tag_count=16)
+    run_scenario(tmp_path, scenario, slice_tag_count=16, checkpoint_log_bytes=160)

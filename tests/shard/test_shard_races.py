@@ -87,19 +87,42 @@ def test_nothing_is_granted_behind_an_uncommitted_expiry(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
-def test_takeover_survives_the_purge_of_the_released_claim(tmp_path):
+def test_compaction_keeps_takeovers_uncommitted_grants_and_unflushed_done_tags(tmp_path):
     async def scenario(harness):
         first, second = await harness.open_session(), await harness.open_session(2)
-        for number in range(200):
-            await harness.claim_tags(first, [number])
+        await harness.claim_tags(first, range(200))
+        await harness.claim_tags(second, [200])
+        await harness.accept_update(first, (0, 1), (5, 6))
+        await harness.leader.save_checkpoint()
+        await harness.accept_update(first, (7, 8))
         await harness.expire_session(first)
-        claim_table = harness.leader._leader.claim_table
-        assert (await harness.claim_tags(second, [199, 198])).states == [WON, WON]
-        assert claim_table.released_claims
-        await wait_until(lambda: not claim_table.released_claims)
-        assert await harness.lookup_tags([0, 197, 198, 199]) == [UNCLAIMED, UNCLAIMED, CONTESTED, CONTESTED]
+        assert (await harness.claim_tags(second, [199, 7, 5])).states == [WON, DONE, DONE]
+        harness.leadership.is_paused = True
+        uncommitted = asyncio.create_task(harness.claim_tags(second, [198]))
+        await run_ready_tasks()
+        assert harness.leader.get_metrics()["claim_table_compactions_total"] == 1
+        harness.leader._leader.claim_table.compact_rows(harness.leader._storage.done.list_unflushed_tags())
+        harness.leadership.resume_commits()
+        assert (await uncommitted).offsets == [2]
+        assert await harness.lookup_tags([0, 1, 7, 198, 199, 200]) == [
+            DONE,
+            UNCLAIMED,
+            DONE,
+            *[CONTESTED] * 3,
+        ]
 
     run_scenario(tmp_path, scenario, slice_tag_count=1)
+
+
+def test_refused_claims_do_not_accumulate_in_the_claim_table(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        for start in range(0, 2000, 100):
+            with pytest.raises(RequestRefusedError):
+                await harness.claim_tags(session, range(start, start + 100))
+        assert harness.leader._leader.claim_table.row_count == 100
+
+    run_scenario(tmp_path, scenario, max_open_tags_per_member=0, slice_tag_count=1)
 
 
 def test_claim_waits_for_a_session_that_the_feed_has_not_delivered(tmp_path):
@@ -307,13 +330,14 @@ def test_claim_that_arrives_while_the_term_ends_is_answered(tmp_path, step_count
     run_scenario(tmp_path, scenario)
 
 
-def test_claim_table_grows_in_a_thread_before_a_claim_has_to_resize_it(tmp_path):
+def test_claims_survive_the_growth_of_the_claim_table(tmp_path):
     async def scenario(harness):
-        first, second = await harness.open_session(), await harness.open_session(2)
-        table = harness.leader._leader.claim_table
-        for start in range(0, 100_000, 1000):
-            await harness.claim_tags(first, range(start, start + 1000))
-            await wait_until(lambda: not table.needs_growth())
-        assert (await harness.claim_tags(second, range(0, 100_000, 100))).states == [CONTESTED] * 1000
+        session = await harness.open_session()
+        batches = [range(start, start + 10_000) for start in range(0, 200_000, 10_000)]
+        for _ in range(2):
+            for numbers in batches:
+                assert (await harness.claim_tags(session, numbers)).offsets == list(numbers)
+            await wait_until(lambda: not harness.leader._leader.claim_table.needs_growth())
+            await harness.change_leader()
 
-    run_scenario(tmp_path, scenario)
+    run_scenario(tmp_path, scenario, checkpoint_log_bytes=160)

@@ -29,6 +29,14 @@ def compile_kernel(function: FunctionT) -> FunctionT:
     return cast(FunctionT, numba.njit(**options)(function))
 
 
+def compile_inner_kernel(function: FunctionT) -> FunctionT:
+    """Compile a function that kernels call per tag. It must neither allocate nor return an array.
+
+    Counting references to array arguments would take an atomic operation for each, 50 ns per call.
+    """
+    return cast(FunctionT, numba.njit(_nrt=False, forceinline=True, error_model="numpy")(function))
+
+
 def define_intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
     """Register a function that emits LLVM code. Only kernels can call the result."""
     return cast(Callable[..., Any], intrinsic(definition))

@@ -42,7 +42,7 @@ class TagIndex:
         self._flushed_chunk_count = 0  # Since `open`.
         self._unfrozen_tag_count = 0
         self._table_needs_growth = asyncio.Event()
-        self._are_lookups_enabled = False
+        self._are_lookups_enabled = self._is_memtable_hashed = False
         self._flush_lock = asyncio.Lock()
         self._mapped_filter_lock = asyncio.Lock()
         self._cold_reader = ColdReader(store.workers, store.counters, directory.settings)
@@ -78,6 +78,11 @@ class TagIndex:
         return self._unfrozen_tag_count
 
     @property
+    def unflushed_tag_count(self) -> int:
+        """The tags that are not in a run yet, including those being flushed."""
+        return self._memtable.tag_count
+
+    @property
     def tag_count(self) -> int:
         """Exact for DONE. For HOLDERS, a repeated tag may count several times."""
         run_entry_count = sum(run.descriptor.entry_count for run in self._store.run_set.runs)
@@ -94,30 +99,40 @@ class TagIndex:
         if len(tags):
             self._memtable.append_chunk(tags, value)
             self._unfrozen_tag_count += len(tags)
-            if self._are_lookups_enabled:
+            if self._is_memtable_hashed:
                 self._memtable.hash_chunks(len(tags))
                 if self._memtable.table.needs_growth(len(self._memtable.table)):
                     self._table_needs_growth.set()
 
-    async def enable_lookups(self) -> None:
-        """Hash the memtable and load the small filters. `run_maintenance` loads the large ones."""
+    async def enable_lookups(self, includes_memtable: bool = True) -> None:
+        """Hash the memtable and load the small filters. `run_maintenance` loads the large ones.
+
+        Without `includes_memtable`, lookups cover only the runs: the caller keeps its own table of
+        `list_unflushed_tags`.
+        """
         self._are_lookups_enabled = True
+        self._is_memtable_hashed = includes_memtable
         self._store.keep_filters(True)
         await self._store.load_filters()
         await self._grow_table()
-        while self._are_lookups_enabled and not self._memtable.hash_chunks(_HASH_SLICE_TAG_COUNT):
+        while self._is_memtable_hashed and not self._memtable.hash_chunks(_HASH_SLICE_TAG_COUNT):
             await asyncio.sleep(0)
 
     def disable_lookups(self) -> None:
         """Free the memory that lookups need. Pending and later lookups raise NotLeaderError."""
-        self._are_lookups_enabled = False
+        self._are_lookups_enabled = self._is_memtable_hashed = False
         self._store.keep_filters(False)
         self._memtable.drop_table()
 
     def lookup_recent(self, tags: TagArray) -> WordArray:
         """Return each tag's value among the tags that are not in a run yet, or 0."""
         self._require_lookups()
-        return self._memtable.lookup_values(tags)
+        return (
+            self._memtable.lookup_values(tags) if self._is_memtable_hashed else np.zeros(len(tags), np.uint64)
+        )
+
+    def list_unflushed_tags(self) -> list[TagArray]:
+        return [tags for tags, _ in self._memtable.chunks]
 
     async def lookup_values(self, tags: TagArray) -> WordArray:
         """Return each tag's value, or 0, as of the moment of return. Suspends only to read the disk."""
@@ -238,7 +253,7 @@ class TagIndex:
         return np.maximum(values, recent, out=values)
 
     async def _grow_table(self) -> None:
-        if self._are_lookups_enabled and self._memtable.table.needs_growth(self._memtable.tag_count):
+        if self._is_memtable_hashed and self._memtable.table.needs_growth(self._memtable.tag_count):
             await self._memtable.table.grow_in_thread(self._memtable.tag_count)
 
     async def _grow_table_on_demand(self) -> None:

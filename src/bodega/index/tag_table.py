@@ -1,6 +1,6 @@
 """An in-memory hash table from tag to non-zero integer, with batch operations.
 
-Open addressing with linear probing and backward-shift deletion. A slot is three words (the tag and
+Open addressing with linear probing. A slot is three words (the tag and
 its value) and, in a separate array, a control byte: 0 if the slot is empty, otherwise seven bits of
 the hash with the top bit set. Most absent tags are rejected by one load of eight control bytes.
 The home slot grows with the hash, so a resize reads and writes sequentially.
@@ -36,7 +36,7 @@ _PREFETCH_GROUP_SIZE = 128
 _LOW_BITS = np.uint64(0x0101010101010101)
 _HIGH_BITS = np.uint64(0x8080808080808080)
 
-_LOOKUP, _ASSIGN, _INSERT_ABSENT, _COMBINE, _DELETE = range(5)
+_LOOKUP, _ASSIGN, _COMBINE = range(3)
 
 
 @compile_kernel
@@ -80,7 +80,7 @@ def _apply_operation(
             for ahead in range(index, min(index + _PREFETCH_GROUP_SIZE, tag_count)):
                 prefetch(controls, np.int64(_compute_home(hashes[np.uint64(ahead)], slot_count)))
         slot = _compute_home(hashes[index], slot_count)
-        while operation != _DELETE:  # A deletion moves entries backwards, so it starts at the home.
+        while True:
             group = load_word(np.int64(controls.ctypes.data + slot))
             difference = group ^ ((hashes[index] & np.uint64(255)) * _LOW_BITS)
             stops = (~group | ((difference - _LOW_BITS) & ~difference)) & _HIGH_BITS
@@ -109,28 +109,13 @@ def _apply_operation(
         stored = slots[slot, 2] if controls[slot] != 0 else np.uint64(0)
         if operation == _LOOKUP:
             values[row] = stored
-        elif operation != _DELETE:
-            if operation == _INSERT_ABSENT:
-                values[row] = stored if stored != 0 else operand + np.uint64(change)
+        else:
             is_conflict = operation == _COMBINE and stored != 0 and stored != values[row]
             controls[slot] = control
             slots[slot, 0] = first_word
             slots[slot, 1] = second_word
             slots[slot, 2] = operand if is_conflict else values[row]
             change += stored == 0
-        elif stored != 0:
-            change -= 1
-            source = _get_next_slot(slot, slot_count)
-            while controls[source] != 0:
-                home = _compute_home(_compute_hash(slots[source, 0], slots[source, 1], seed), slot_count)
-                # Move the entry unless its home is in the cyclic interval (slot, source].
-                if (home <= slot) ^ (home > source) ^ (source < slot):
-                    controls[slot] = controls[source]
-                    for word in range(3):
-                        slots[slot, word] = slots[source, word]
-                    slot = source
-                source = _get_next_slot(source, slot_count)
-            controls[slot] = 0
     return change
 
 
@@ -207,14 +192,6 @@ class TagTable:
     def combine_values(self, tags: TagArray, values: WordArray | int, conflict_value: int) -> None:
         """Like `insert_values`, but a tag that has a different value gets `conflict_value`."""
         self._apply(_COMBINE, tags, self._prepare_insert(tags, values), conflict_value)
-
-    def insert_absent(self, tags: TagArray, first_value: int) -> WordArray:
-        """Give absent tags the values `first_value`, `first_value + 1`, ...; return every tag's value."""
-        return self._apply(_INSERT_ABSENT, tags, self._prepare_insert(tags, first_value), first_value)
-
-    def delete_tags(self, tags: TagArray) -> None:
-        """Remove the tags that are present."""
-        self._apply(_DELETE, tags, np.empty(0, np.uint64))
 
     def clear(self) -> None:
         """Remove all tags and keep the memory."""

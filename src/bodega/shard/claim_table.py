@@ -1,27 +1,29 @@
-"""The leader's view of which claim holds each tag, uncommitted grants included. It does no I/O.
+"""The leader's view of every tag that is claimed, or done but not yet in a run of the index.
 
-A tag's value is its claim's id, shifted, plus its position in that claim. A new claim has the highest
-id, so one pass over the table both finds the holders and numbers the won tags.
+It includes uncommitted grants. A claim's tags are consecutive rows, so accepting or releasing them is a
+fill of that range. A compaction drops the rows that are released or have reached a run.
 """
 
+import asyncio
 import collections
-import itertools
+import math
 from collections.abc import Callable
 
 import msgspec
 import numpy as np
+import numpy.typing as npt
 
-from bodega.index.kernel import WordArray, compile_kernel
-from bodega.index.tag_table import TagTable
-from bodega.protocol.limits import MAX_CLAIM_TAGS
-from bodega.protocol.shard_messages import TagState
+from bodega.index.kernel import WordArray, view_read_only
 from bodega.protocol.tags import TagArray, decode_tags
+from bodega.shard import claim_kernels as kernels
+from bodega.shard.claim_kernels import DONE_VALUE, POSITION_BITS, RELEASED_VALUE
 from bodega.shard.state import Claim, EventEffects, Session
 
-_POSITION_BITS = (MAX_CLAIM_TAGS - 1).bit_length()
-_POSITION_MASK = (1 << _POSITION_BITS) - 1
 _MIN_CLAIM_COST = 16  # A claim's own objects take about as much memory as this many tags.
-_WON, _CONTESTED, _DONE = int(TagState.WON), int(TagState.CONTESTED), int(TagState.DONE)
+_MIN_SLOT_COUNT = 64
+_MAX_LOAD = 0.75
+_EARLY_GROWTH_FACTOR = 1.125
+_EARLY_GROWTH_MIN_ROW_COUNT = 2**16
 
 
 class Decision(msgspec.Struct):
@@ -39,81 +41,43 @@ class SessionTail(msgspec.Struct):
     member_number: int
     granted_count: int
     first_offsets: dict[int, int] = {}  # Of its open claims, by id in ascending order.
-    costs: dict[int, int] = {}  # What each of them adds to the member's quota.
 
 
-@compile_kernel
-def _select_undone_tags(tags: TagArray, done_values: WordArray) -> TagArray:
-    selected = np.empty((len(tags), 2), np.uint64)
-    count = 0
-    for index in range(len(tags)):
-        selected[count, 0] = tags[index, 0]
-        selected[count, 1] = tags[index, 1]
-        count += done_values[index] == 0
-    return selected[:count]
-
-
-@compile_kernel
-def _classify_tags(
-    tags: TagArray, done_values: WordArray, values: WordArray, claim_ids: WordArray, first_offsets: WordArray
-) -> tuple[WordArray, WordArray, WordArray, TagArray]:
-    """Return states, offsets, contested claim ids and newly won tags.
-
-    `values` has the table's value of each tag that is not done. `claim_ids` lists the asking
-    session's claims in ascending order, ending with the new one.
-    """
-    states = np.empty(len(tags), np.uint8)
-    offsets = np.empty(len(values), np.uint32)
-    contested_ids = np.empty(len(values), np.uint64)
-    new_tags = np.empty((len(values), 2), np.uint64)
-    won_count = contested_count = new_count = 0
-    last = len(claim_ids) - 1
-    for index in range(len(tags)):
-        if done_values[index] != 0:
-            states[index] = _DONE
-            continue
-        value = values[won_count + contested_count]
-        claim_id = value >> np.uint64(_POSITION_BITS)
-        position = value & np.uint64(_POSITION_MASK)
-        own = last
-        if claim_id == claim_ids[last]:
-            new_tags[position, 0] = tags[index, 0]
-            new_tags[position, 1] = tags[index, 1]
-            new_count = max(new_count, int(np.int64(position)) + 1)
-        else:
-            own = int(np.searchsorted(claim_ids, claim_id))
-        if claim_ids[own] == claim_id:
-            states[index] = _WON
-            offsets[won_count] = first_offsets[own] + position
-            won_count += 1
-        else:
-            states[index] = _CONTESTED
-            contested_ids[contested_count] = claim_id
-            contested_count += 1
-    return states, offsets[:won_count], contested_ids[:contested_count], new_tags[:new_count]  # type: ignore[return-value]
+class _Rows(msgspec.Struct, gc=False):
+    start: int
+    count: int
+    first_offset: int  # Of the row at `start`.
 
 
 class ClaimTable:
-    def __init__(self, seed: int, sessions: dict[int, Session]) -> None:
-        """Pass each open claim of `sessions` to `restore_claim` before any other call."""
-        self._table = TagTable(seed, sum(session.open_tag_count for session in sessions.values()))
+    def __init__(self, seed: int, sessions: dict[int, Session], expected_row_count: int) -> None:
+        """Pass each open claim to `restore_claim`, and each unflushed done tag to `add_done_tags`, first."""
+        self._seed = np.uint64(seed)
         self._sessions = sessions
         self._tails: dict[int, SessionTail] = {}
+        self._claim_rows: dict[int, _Rows] = {}  # Of the open claims by id, in ascending order of rows.
+        self._slots = np.zeros(_MIN_SLOT_COUNT, np.uint64)
+        # Pages that are not written yet take no memory.
+        self._row_tags = np.empty((expected_row_count, 2), np.uint64)
+        self._row_values = np.empty(expected_row_count, np.uint64)
+        self.row_count = 0
+        self.open_row_count = 0  # Of `_claim_rows`.
         self.member_costs: collections.Counter[int] = collections.Counter()  # Open tags, for the quota.
-        # Claims of expired sessions are deleted from the table in slices. Until then their ids are here.
-        self.released_claims: collections.deque[Claim] = collections.deque()
-        self._released_ids = np.empty(0, np.uint64)
 
     @property
     def memory_bytes(self) -> int:
-        return self._table.memory_bytes
+        return self._slots.nbytes + self._row_tags.nbytes + self._row_values.nbytes
 
     def needs_growth(self) -> bool:
-        return self._table.needs_growth(len(self._table))
+        """Whether the table is near a resize whose page faults would stall the event loop."""
+        capacity = min(_MAX_LOAD * len(self._slots), len(self._row_values))
+        return _EARLY_GROWTH_FACTOR * self.row_count > max(capacity, _EARLY_GROWTH_MIN_ROW_COUNT)
 
-    async def grow_in_thread(self) -> None:
-        """Resize before an insert has to, which would take the page faults on the event loop."""
-        await self._table.grow_in_thread(len(self._table))
+    async def grow_in_thread(self, row_count: int = 0) -> None:
+        """Make room for more than `row_count` rows and than the present ones."""
+        required_count = math.ceil(_EARLY_GROWTH_FACTOR * max(row_count, self.row_count))
+        if required_count > _EARLY_GROWTH_MIN_ROW_COUNT:
+            self._move_to(*await asyncio.to_thread(self._allocate_arrays, required_count))
 
     def get_session_tail(self, session_id: int) -> SessionTail:
         tail = self._tails.get(session_id)
@@ -123,19 +87,23 @@ class ClaimTable:
         return tail
 
     def restore_claim(self, claim: Claim) -> None:
-        first_value = claim.claim_id << _POSITION_BITS
-        values = np.arange(first_value, first_value + claim.tag_count, dtype=np.uint64)
-        self._table.insert_values(
-            claim.select_open_rows(decode_tags(claim.tags)), claim.select_open_rows(values)
+        rows = _Rows(self.row_count, claim.tag_count, claim.first_offset)
+        first_value = claim.claim_id << POSITION_BITS
+        self._append_rows(
+            decode_tags(claim.tags), np.arange(first_value, first_value + rows.count, dtype=np.uint64)
         )
-        self._add_claim(
-            self.get_session_tail(claim.session_id), claim.claim_id, claim.first_offset, claim.tag_count
-        )
+        self._add_claim(self.get_session_tail(claim.session_id), claim.claim_id, rows)
+        self._mark_accepted_rows(claim)
 
-    def lookup_states(self, tags: TagArray, done_values: WordArray) -> bytes:
-        self._delete_released_tags(tags)
-        is_claimed = self._table.lookup_values(tags) != 0
-        return np.where(done_values != 0, _DONE, is_claimed * _CONTESTED).astype(np.uint8).tobytes()
+    def add_done_tags(self, tags: TagArray) -> None:
+        self._append_rows(tags, DONE_VALUE)
+
+    def lookup_states(self, tags: TagArray, done_values: WordArray) -> npt.NDArray[np.uint8]:
+        """Return a TagState per tag. `done_values` are the tags' values in the runs of the done index."""
+        states: npt.NDArray[np.uint8] = kernels.lookup_states(
+            self._slots, self._row_tags, self._row_values, self._seed, view_read_only(tags), done_values
+        )
+        return states
 
     def claim_tags(
         self,
@@ -143,64 +111,105 @@ class ClaimTable:
         claim_id: int,
         tags: TagArray,
         done_values: WordArray,
-        propose_grant: Callable[[bytes], None],
+        propose_grant: Callable[[memoryview], None],
     ) -> Decision:
-        """Give the unclaimed tags to `claim_id`. If `propose_grant` raises, nothing has changed."""
-        candidates = _select_undone_tags(tags, done_values)
-        self._delete_released_tags(candidates)
-        values = self._table.insert_absent(candidates, claim_id << _POSITION_BITS)
-        states, offsets, contested_ids, new_tags = _classify_tags(
-            tags,
-            done_values,
-            values,
-            np.array([*tail.first_offsets, claim_id], np.uint64),
-            np.array([*tail.first_offsets.values(), tail.granted_count], np.uint64),
+        """Give the unclaimed tags to `claim_id`. If `propose_grant` raises, they stay unclaimed."""
+        self._reserve_rows(len(tags))
+        start = self.row_count
+        own_claims = np.array(
+            [*tail.first_offsets, claim_id, *tail.first_offsets.values(), tail.granted_count], np.uint64
         )
-        if new_tag_count := len(new_tags):
+        states, offsets, contested_ids, new_tag_count = kernels.claim_tags(
+            self._slots, self._row_tags, self._row_values, self._seed, start, tags, done_values, own_claims
+        )
+        if new_tag_count:
+            self.row_count += new_tag_count
             try:
-                propose_grant(new_tags.tobytes())
+                propose_grant(self._row_tags[start : self.row_count].data)
             except BaseException:
-                self._table.delete_tags(new_tags)
+                self._row_values[start : self.row_count] = RELEASED_VALUE
                 raise
-            self._add_claim(tail, claim_id, tail.granted_count, new_tag_count)
+            self._add_claim(tail, claim_id, _Rows(start, new_tag_count, tail.granted_count))
             tail.granted_count += new_tag_count
         return Decision(states.tobytes(), offsets.tobytes(), contested_ids.tobytes(), new_tag_count)
 
     def apply_effects(self, effects: EventEffects) -> None:
-        for tags in effects.done_tags:
-            self._table.delete_tags(tags)
-        released = [claim for session in effects.expired_sessions.values() for claim in session.claims]
-        for claim in itertools.chain(effects.done_claims, released):
-            tail = self._tails[claim.session_id]
-            del tail.first_offsets[claim.claim_id]
-            self.member_costs[tail.member_number] -= tail.costs.pop(claim.claim_id)
-        for session_id in effects.expired_sessions:
+        for claim in effects.reduced_claims:
+            self._mark_accepted_rows(claim)
+        for claim in effects.done_claims:
+            self._remove_claim(claim).fill(DONE_VALUE)
+        for session_id, session in effects.expired_sessions.items():
+            for claim in session.claims:
+                values = self._remove_claim(claim)[-claim.tag_count :]
+                values[np.frombuffer(claim.open_mask, np.bool_) if claim.open_mask else ...] = RELEASED_VALUE
             self._tails.pop(session_id, None)
-        if released:
-            self.released_claims.extend(released)
-            self._released_ids = np.sort(
-                np.array([claim.claim_id for claim in self.released_claims], np.uint64)
-            )
 
-    def purge_released_claims(self, tag_count: int) -> None:
-        """Delete the tags of released claims from the table, about `tag_count` of them."""
-        parts = []
-        while self.released_claims and tag_count > 0:
-            claim = self.released_claims.popleft()
-            parts.append(claim.tags)
-            tag_count -= max(claim.tag_count, _MIN_CLAIM_COST)
-        self._delete_released_tags(decode_tags(b"".join(parts)))
-        if not self.released_claims:
-            self._released_ids = np.empty(0, np.uint64)
+    def compact_rows(self, unflushed_done_tags: list[TagArray]) -> None:
+        """Keep only the open claims and `unflushed_done_tags`."""
+        self.row_count = 0
+        for rows in self._claim_rows.values():
+            for array in (self._row_tags, self._row_values):
+                array[self.row_count : self.row_count + rows.count] = array[
+                    rows.start : rows.start + rows.count
+                ]
+            rows.start = self.row_count
+            self.row_count += rows.count
+        self._slots.fill(0)
+        kernels.index_rows(self._slots, self._row_tags, self._seed, 0, self.row_count)
+        for tags in unflushed_done_tags:
+            self.add_done_tags(tags)
 
-    def _add_claim(self, tail: SessionTail, claim_id: int, first_offset: int, tag_count: int) -> None:
-        tail.first_offsets[claim_id] = first_offset
-        tail.costs[claim_id] = cost = max(tag_count, _MIN_CLAIM_COST)
-        self.member_costs[tail.member_number] += cost
+    def _add_claim(self, tail: SessionTail, claim_id: int, rows: _Rows) -> None:
+        self._claim_rows[claim_id] = rows
+        tail.first_offsets[claim_id] = rows.first_offset
+        self.open_row_count += rows.count
+        self.member_costs[tail.member_number] += max(rows.count, _MIN_CLAIM_COST)
 
-    def _delete_released_tags(self, tags: TagArray) -> None:
-        """Delete those of `tags` whose entry names a released claim, not one that took them over."""
-        if len(self._released_ids):
-            claim_ids = self._table.lookup_values(tags) >> np.uint64(_POSITION_BITS)
-            nearest_ids = self._released_ids.take(np.searchsorted(self._released_ids, claim_ids), mode="clip")
-            self._table.delete_tags(tags.compress(nearest_ids == claim_ids, axis=0))
+    def _remove_claim(self, claim: Claim) -> WordArray:
+        """Return a view of the values of all of its rows."""
+        rows = self._claim_rows.pop(claim.claim_id)
+        tail = self._tails[claim.session_id]
+        del tail.first_offsets[claim.claim_id]
+        self.open_row_count -= rows.count
+        self.member_costs[tail.member_number] -= max(rows.count, _MIN_CLAIM_COST)
+        return self._row_values[rows.start : rows.start + rows.count]
+
+    def _mark_accepted_rows(self, claim: Claim) -> None:
+        rows = self._claim_rows[claim.claim_id]
+        open_start = rows.start + claim.first_offset - rows.first_offset
+        self._row_values[rows.start : open_start] = DONE_VALUE
+        if claim.open_mask:
+            self._row_values[open_start : rows.start + rows.count][
+                ~np.frombuffer(claim.open_mask, np.bool_)
+            ] = DONE_VALUE
+
+    def _append_rows(self, tags: TagArray, values: WordArray | int) -> None:
+        self._reserve_rows(len(tags))
+        start, self.row_count = self.row_count, self.row_count + len(tags)
+        self._row_tags[start : self.row_count] = tags
+        self._row_values[start : self.row_count] = values
+        kernels.index_rows(self._slots, self._row_tags, self._seed, start, self.row_count)
+
+    def _reserve_rows(self, row_count: int) -> None:
+        self._move_to(*self._allocate_arrays(self.row_count + row_count))
+
+    def _allocate_arrays(self, row_count: int) -> tuple[WordArray | None, TagArray | None, WordArray | None]:
+        """Return new slots, row tags and row values, each only if `row_count` rows need it. Any thread."""
+        slots = row_tags = row_values = None
+        if row_count > _MAX_LOAD * len(self._slots):
+            slots = np.full(1 << int(row_count / _MAX_LOAD).bit_length(), 0, np.uint64)
+        if row_count > len(self._row_values):
+            row_tags, row_values = np.empty((2 * row_count, 2), np.uint64), np.empty(2 * row_count, np.uint64)
+            row_tags[:row_count:256] = row_values[:row_count:512] = 0  # Takes the page faults.
+        return slots, row_tags, row_values
+
+    def _move_to(
+        self, slots: WordArray | None, row_tags: TagArray | None, row_values: WordArray | None
+    ) -> None:
+        if slots is not None and len(slots) > len(self._slots):
+            kernels.copy_slots(self._slots, slots)
+            self._slots = slots
+        if row_tags is not None and row_values is not None and len(row_values) > len(self._row_values):
+            row_tags[: self.row_count] = self._row_tags[: self.row_count]
+            row_values[: self.row_count] = self._row_values[: self.row_count]
+            self._row_tags, self._row_values = row_tags, row_values

@@ -9,7 +9,7 @@ import collections
 import functools
 import math
 from collections.abc import Awaitable
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -55,6 +55,7 @@ from bodega.shard.watch import ClaimWatchers
 from bodega.transport.service import ServiceContext
 
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
+_RESTORE_STEP_COST = 256  # The fixed cost of restoring one claim, in tags.
 _DISK_CHECK_SECONDS = 1.0
 _REFUSAL_RETRY_SECONDS = 1.0
 
@@ -76,7 +77,10 @@ class ShardLeader:
         self._state = storage.state
         self._leadership = leadership
         self._counters = counters
-        self.claim_table = ClaimTable(context.runtime.random.getrandbits(64), self._state.sessions)
+        expected_row_count = 2 * (settings.checkpoint_log_bytes // TAG_BYTES + self._state.open_tag_count)
+        self.claim_table = ClaimTable(
+            context.runtime.random.getrandbits(64), self._state.sessions, expected_row_count
+        )
         self.watchers = ClaimWatchers(self._state, settings)
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
@@ -89,7 +93,7 @@ class ShardLeader:
 
     async def run(self, feed: LedgerFeed) -> None:
         try:
-            await self._storage.done.enable_lookups()
+            await self._storage.done.enable_lookups(includes_memtable=False)
             await self._storage.holders.enable_lookups()
             await self._restore_claims()
             self.is_ready = True
@@ -97,7 +101,6 @@ class ShardLeader:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.watchers.run_wakeups())
-                tasks.create_task(self._purge_released_claims())
                 tasks.create_task(self._grow_claim_table())
                 await feed.run(self._state.progress, self._commit_events, self._leadership.resign_leadership)
         finally:
@@ -136,14 +139,16 @@ class ShardLeader:
         tags = self._decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
         done_values = await self._storage.done.lookup_values(tags)
         self._check_term()
-        states = self.claim_table.lookup_states(tags, done_values)
+        states = self.claim_table.lookup_states(tags, done_values).tobytes()
         await self._leadership.confirm_leadership()
         self._counters["done_answers_total"] += states.count(TagState.DONE)
         return LookupResult(states)
 
     async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
         tags = self._decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
-        is_undone = await self._storage.done.lookup_values(tags) == 0
+        done_values = await self._storage.done.lookup_values(tags)
+        self._check_term()
+        is_undone = self.claim_table.lookup_states(tags, done_values) != TagState.DONE.value
         undone_tags = tags.compress(is_undone, axis=0)
         holders = await self._storage.holders.lookup_values(undone_tags)
         is_foreign = holders != peer.member_number
@@ -170,6 +175,7 @@ class ShardLeader:
         done_values = await self._storage.done.lookup_values(tags)
 
         # From here on is one event-loop step, in which `done_values` is current.
+        self._compact_claim_table()
         self._last_commit = None
         outcomes: list[ClaimResult | BodegaError] = []
         stop = 0
@@ -198,10 +204,10 @@ class ShardLeader:
         if tail.member_number != claim.member_number:
             raise AccessDeniedError(f"session {session_id} belongs to another member")
 
-        def propose_grant(new_tags: bytes) -> None:
+        def propose_grant(new_tags: memoryview) -> None:
             self._check_grant_allowed(tail)
             self._last_commit = self._leadership.propose_command(
-                encode_command(GrantTags(session_id, new_tags))
+                encode_command(GrantTags(session_id, cast(bytes, new_tags)))
             )
 
         decision = self.claim_table.claim_tags(tail, claim_id, tags, done_values, propose_grant)
@@ -221,20 +227,29 @@ class ShardLeader:
 
     async def _restore_claims(self) -> None:
         """No command is applied meanwhile, because only this leader proposes and it is not ready."""
-        tag_count = 0
-        for session in self._state.sessions.values():
-            for claim in session.claims:
-                self.claim_table.restore_claim(claim)
-                tag_count += max(claim.tag_count, 256)
-                if tag_count >= self._settings.slice_tag_count:
-                    tag_count = 0
-                    await asyncio.sleep(0)
+        table = self.claim_table
+        await table.grow_in_thread(self._state.open_tag_count + self._storage.done.unflushed_tag_count)
+        claims = [claim for session in self._state.sessions.values() for claim in session.claims]
+        steps = [functools.partial(table.restore_claim, claim) for claim in claims]
+        steps += [
+            functools.partial(table.add_done_tags, tags) for tags in self._storage.done.list_unflushed_tags()
+        ]
+        yielded_cost = 0
+        for step_count, run_step in enumerate(steps):
+            run_step()
+            if (
+                cost := table.row_count + _RESTORE_STEP_COST * step_count
+            ) >= yielded_cost + self._settings.slice_tag_count:
+                yielded_cost = cost
+                await asyncio.sleep(0)
 
-    async def _purge_released_claims(self) -> None:
-        while True:
-            await self._progress_signal.wait_until(lambda: self.claim_table.released_claims)
-            self.claim_table.purge_released_claims(self._settings.slice_tag_count)
-            await asyncio.sleep(0)
+    def _compact_claim_table(self) -> None:
+        """Compact once two thirds of the rows are obsolete, which is normally right after a flush."""
+        table, done = self.claim_table, self._storage.done
+        live_count = table.open_row_count + done.unflushed_tag_count
+        if table.row_count > 3 * live_count + self._settings.slice_tag_count:
+            table.compact_rows(done.list_unflushed_tags())
+            self._counters["claim_table_compactions_total"] += 1
 
     async def _grow_claim_table(self) -> None:
         while True:

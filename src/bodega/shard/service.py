@@ -35,6 +35,7 @@ _COUNTER_NAMES = (
     "done_answers_total",
     "registered_tags_total",
     "refused_requests_total",
+    "claim_table_compactions_total",
 )
 
 

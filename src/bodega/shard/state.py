@@ -13,7 +13,6 @@ from typing import Protocol
 
 import msgspec
 import numpy as np
-import numpy.typing as npt
 
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionOpened, UpdateAccepted
@@ -54,10 +53,6 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def tag_count(self) -> int:
         return len(self.tags) // TAG_BYTES
 
-    def select_open_rows(self, rows: npt.NDArray[np.uint64]) -> npt.NDArray[np.uint64]:
-        """Of one row per tag, return those whose tags are not done."""
-        return rows.compress(np.frombuffer(self.open_mask, np.bool_), axis=0) if self.open_mask else rows
-
 
 class Session(msgspec.Struct, array_like=True):
     member_number: int
@@ -77,7 +72,7 @@ class Progress(msgspec.Struct):
 class EventEffects(msgspec.Struct):
     """What a batch of ledger events changed, for the leader's claim table and watchers."""
 
-    done_tags: list[TagArray] = []
+    reduced_claims: list[Claim] = []  # What remained open of claims that were accepted in part.
     done_claims: list[Claim] = []  # Claims that ended because their last tag became done.
     expired_sessions: dict[int, Session] = {}
 
@@ -168,6 +163,8 @@ class ShardState:
             accepted_parts.append(accepted_tags)
             if remainder is not None:
                 open_claims.append(remainder)
+                if accepted_tags:
+                    effects.reduced_claims.append(remainder)
             else:
                 del self.claim_owners[claim.claim_id]
                 effects.done_claims.append(claim)
@@ -180,7 +177,6 @@ class ShardState:
                 f"{event.session_id}, but only {len(tags)} of them are open"
             )
         self._done.add_tags(tags, event.update_number)
-        effects.done_tags.append(tags)
         session.open_tag_count -= len(tags)
         self.open_tag_count -= len(tags)
         self.progress.done_tag_count += len(tags)

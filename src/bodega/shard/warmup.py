@@ -10,4 +10,8 @@ from bodega.shard.claim_table import ClaimTable, SessionTail
 def compile_kernels() -> None:
     index_warmup.compile_kernels()
     tags = decode_tags(bytes(TAG_BYTES))
-    ClaimTable(0, {}).claim_tags(SessionTail(1, 0), 1, tags, np.zeros(1, np.uint64), lambda _: None)
+    done_values = np.zeros(1, np.uint64)
+    table = ClaimTable(0, {}, 0)
+    table.add_done_tags(np.zeros((64, 2), np.uint64))
+    table.lookup_states(tags, done_values)
+    table.claim_tags(SessionTail(1, 0), 1, tags, done_values, lambda _: None)

@@ -1,0 +1,158 @@
+"""The hash table under ClaimTable.
+
+Tags are appended to `row_tags`, with their states in `row_values`. A slot holds 32 bits of a tag's hash
+and its row plus one, so an insertion touches one random cache line, and a change of state touches none.
+Nothing is deleted. Probing is linear, and the slot count is a power of two.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from bodega.index.kernel import WordArray, compile_inner_kernel, compile_kernel, mix_word, prefetch
+from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.shard_messages import TagState
+from bodega.protocol.tags import TagArray
+
+# Any other value is that of a claimed tag: its claim's id, shifted, plus its position in the claim.
+RELEASED_VALUE = 0
+DONE_VALUE = 1
+POSITION_BITS = (MAX_CLAIM_TAGS - 1).bit_length()
+
+_HALF_BITS = np.uint64(32)
+_ROW_MASK = np.uint64(2**32 - 1)
+_ONE = np.uint64(1)
+_GROUP_SIZE = 64  # Slots that are prefetched together, one group ahead of their use.
+_UNCLAIMED, _WON, _CONTESTED, _DONE = (state.value for state in TagState)
+
+
+@compile_kernel
+def _compute_hashes(tags: TagArray, seed: np.uint64) -> WordArray:
+    hashes = np.empty(len(tags), np.uint64)
+    for index in range(len(tags)):
+        hashes[index] = mix_word(tags[index, 0] ^ mix_word(tags[index, 1] ^ seed)) >> _HALF_BITS
+    return hashes
+
+
+@compile_inner_kernel
+def _compute_home(slots: WordArray, hashed: Any) -> Any:
+    return (hashed * np.uint64(len(slots))) >> _HALF_BITS
+
+
+@compile_inner_kernel
+def _find_slot(slots: WordArray, row_tags: TagArray, tags: TagArray, hashes: WordArray, index: int) -> Any:
+    """Return the slot of `tags[index]`, or the empty one where it belongs. Call with `index` = 0, 1, ..."""
+    if index % _GROUP_SIZE == 0:
+        for ahead in range(index + _GROUP_SIZE if index else 0, min(index + 2 * _GROUP_SIZE, len(hashes))):
+            prefetch(slots, np.int64(_compute_home(slots, hashes[ahead])))
+    slot = _compute_home(slots, hashes[index])
+    while slots[slot] != 0:
+        if slots[slot] >> _HALF_BITS == hashes[index]:
+            row = (slots[slot] & _ROW_MASK) - _ONE
+            if row_tags[row, 0] == tags[index, 0] and row_tags[row, 1] == tags[index, 1]:
+                break
+        slot = (slot + _ONE) & np.uint64(len(slots) - 1)
+    return slot
+
+
+@compile_inner_kernel
+def _find_lower_bound(values: WordArray, value: Any) -> int:
+    start, stop = 0, len(values)
+    while start < stop:
+        middle = (start + stop) // 2
+        start, stop = (middle + 1, stop) if values[middle] < value else (start, middle)
+    return start
+
+
+@compile_kernel
+def index_rows(slots: WordArray, row_tags: TagArray, seed: np.uint64, start: int, stop: int) -> None:
+    tags = row_tags[start:stop]
+    hashes = _compute_hashes(tags, seed)
+    for index in range(len(tags)):
+        slot = _find_slot(slots, row_tags, tags, hashes, index)
+        slots[slot] = hashes[index] << _HALF_BITS | np.uint64(start + index + 1)
+
+
+@compile_kernel
+def copy_slots(source: WordArray, target: WordArray) -> None:
+    for content in source:
+        if content != 0:
+            slot = _compute_home(target, content >> _HALF_BITS)
+            while target[slot] != 0:
+                slot = (slot + _ONE) & np.uint64(len(target) - 1)
+            target[slot] = content
+
+
+@compile_kernel
+def lookup_states(
+    slots: WordArray,
+    row_tags: TagArray,
+    row_values: WordArray,
+    seed: np.uint64,
+    tags: TagArray,
+    done_values: WordArray,
+) -> Any:
+    hashes = _compute_hashes(tags, seed)
+    states = np.empty(len(tags), np.uint8)
+    for index in range(len(tags)):
+        content = slots[_find_slot(slots, row_tags, tags, hashes, index)]
+        value = row_values[(content & _ROW_MASK) - _ONE] if content != 0 else np.uint64(RELEASED_VALUE)
+        if done_values[index] != 0 or value == DONE_VALUE:
+            states[index] = _DONE
+        else:
+            states[index] = _UNCLAIMED if value == RELEASED_VALUE else _CONTESTED
+    return states
+
+
+@compile_kernel
+def claim_tags(
+    slots: WordArray,
+    row_tags: TagArray,
+    row_values: WordArray,
+    seed: np.uint64,
+    first_row: int,
+    tags: TagArray,
+    done_values: WordArray,
+    own_claims: WordArray,
+) -> tuple[Any, Any, WordArray, int]:
+    """Append the unclaimed tags at `first_row`; return states, offsets, contested claim ids and their count.
+
+    `own_claims` holds the ids of the asking session's claims in ascending order, ending with the new
+    one, and then their first offsets.
+    """
+    claim_ids, first_offsets = own_claims[: len(own_claims) // 2], own_claims[len(own_claims) // 2 :]
+    first_value = claim_ids[-1] << np.uint64(POSITION_BITS)
+    new_first_offset = first_offsets[-1]
+    hashes = _compute_hashes(tags, seed)
+    states = np.full(len(tags), _DONE, np.uint8)
+    offsets = np.empty(len(tags), np.uint32)
+    contested_ids = np.empty(len(tags), np.uint64)
+    won_count = contested_count = new_count = 0
+    for index in range(len(tags)):
+        slot = _find_slot(slots, row_tags, tags, hashes, index)
+        if done_values[index] != 0:
+            continue
+        content = slots[slot]
+        value = row_values[(content & _ROW_MASK) - _ONE] if content != 0 else np.uint64(RELEASED_VALUE)
+        if value == RELEASED_VALUE:
+            row = np.uint64(first_row + new_count)
+            slots[slot] = hashes[index] << _HALF_BITS | (row + _ONE)
+            row_tags[row, 0] = tags[index, 0]
+            row_tags[row, 1] = tags[index, 1]
+            row_values[row] = first_value + np.uint64(new_count)
+            states[index] = _WON
+            offsets[won_count] = new_first_offset + np.uint64(new_count)
+            won_count += 1
+            new_count += 1
+        elif value != DONE_VALUE:
+            claim_id = value >> np.uint64(POSITION_BITS)
+            own = _find_lower_bound(claim_ids, claim_id)
+            if claim_ids[own] == claim_id:
+                states[index] = _WON
+                offsets[won_count] = first_offsets[own] + value - (claim_id << np.uint64(POSITION_BITS))
+                won_count += 1
+            else:
+                states[index] = _CONTESTED
+                contested_ids[contested_count] = claim_id
+                contested_count += 1
+    return states, offsets[:won_count], contested_ids[:contested_count], new_count
