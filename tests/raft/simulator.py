@@ -284,9 +284,11 @@ class Simulation:
             ["crash", "disk", "disk", "pause", "isolate", "links", "heal", "heal", "members", "other"]
         ):
             case "crash":
-                for victim in nodes if self.random.random() < 0.15 else [node]:
-                    self.crash_node(victim)
-                    self.schedule_event(restart_delay_seconds * self.random.random(), self.start_node, victim)
+                for crashed_node in nodes if self.random.random() < 0.15 else [node]:
+                    self.crash_node(crashed_node)
+                    self.schedule_event(
+                        restart_delay_seconds * self.random.random(), self.start_node, crashed_node
+                    )
             case "disk":
                 lost_count = sum(other.has_lost_data for other in nodes if other is not node)
                 if lost_count < (self.min_voter_count - 1) // 2:

@@ -17,12 +17,12 @@ from tests.simulation.scripting import (
     ScriptedMember,
     count_log_lines,
     count_lost_leases,
+    create_texts,
     fail_over,
     get_host,
     get_replicas,
     get_verdicts,
     isolate_node,
-    make_texts,
     start_client,
     start_load,
     start_servers,
@@ -30,7 +30,7 @@ from tests.simulation.scripting import (
 )
 
 SCENARIOS = {}
-TEXTS = make_texts("record", 20)
+TEXTS = create_texts("record", 20)
 
 
 def register_scenario(**shape):
@@ -117,7 +117,7 @@ async def race_requests_against_expiry(cluster):
     async def race_request(kind, number):
         member = await ScriptedMember(cluster).open_session()
         expiry_time = cluster.scheduler.now + cluster.shape.lease_seconds
-        request = await member.prepare_update(make_texts(f"{kind} {number}", 2))
+        request = await member.prepare_update(create_texts(f"{kind} {number}", 2))
         await asyncio.sleep(expiry_time - 0.1 + 0.015 * number - cluster.scheduler.now)
         with contextlib.suppress(SessionExpiredError):
             if kind == "submit":
@@ -129,8 +129,10 @@ async def race_requests_against_expiry(cluster):
     kinds = ("renew", "claim", "submit")
     outcomes = await asyncio.gather(*(race_request(kind, number) for kind in kinds for number in range(30)))
     assert set(outcomes) == {(kind, has_won) for kind in kinds for has_won in (True, False)}
-    all_texts = [text for kind in kinds for number in range(30) for text in make_texts(f"{kind} {number}", 2)]
-    start_client(cluster, all_texts + make_texts("late", 30), delay_seconds_per_record=0)
+    all_texts = [
+        text for kind in kinds for number in range(30) for text in create_texts(f"{kind} {number}", 2)
+    ]
+    start_client(cluster, all_texts + create_texts("late", 30), delay_seconds_per_record=0)
 
 
 @register_scenario(progress_timeout_seconds=5.0)
@@ -358,17 +360,17 @@ async def race_and_kill_aggregators(cluster):
 
     async def interrupt_publication(inject_fault):
         """Stop whichever aggregator has written a version, before the ledger hears of it."""
-        victims = []
+        publishers = []
 
         def intercept_publication(source, destination, frame):
-            if b"PublishModelVersion" in frame and not victims:
-                victims.extend(cluster.get_node_servers(source))
+            if b"PublishModelVersion" in frame and not publishers:
+                publishers.extend(cluster.get_node_servers(source))
                 return False
             return True
 
         cluster.network.filter_frame = intercept_publication
-        await cluster.wait_until(lambda: victims)
-        inject_fault(victims[0])
+        await cluster.wait_until(lambda: publishers)
+        inject_fault(publishers[0])
         stalled_model = await cluster.router.call_leader(GetModelVersion())
         await asyncio.sleep(5)
         assert (await cluster.router.call_leader(GetModelVersion())).version > stalled_model.version

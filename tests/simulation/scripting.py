@@ -19,7 +19,7 @@ from bodega.transport.router import Router
 SHARD_GROUP = "shard-0"
 
 
-def make_texts(prefix, count):
+def create_texts(prefix, count):
     return [f"{prefix} {number}" for number in range(count)]
 
 
@@ -41,10 +41,10 @@ def start_client(cluster, texts, **profile):
 
 def start_load(cluster, seconds=20):
     """Start three clients that share half of their records, and each train for about `seconds`."""
-    shared_texts = make_texts("shared", 100)
+    shared_texts = create_texts("shared", 100)
     cluster.start_prober(shared_texts[:30])
     for number in range(3):
-        texts = make_texts(f"client {number}", 100) + shared_texts + shared_texts[:10]
+        texts = create_texts(f"client {number}", 100) + shared_texts + shared_texts[:10]
         start_client(cluster, texts, records_per_update=8, delay_seconds_per_record=seconds / 133)
 
 

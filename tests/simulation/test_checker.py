@@ -21,14 +21,14 @@ RECEIPT = shard.ClaimReceipt(1, b"")
 WON, CONTESTED, DONE, UNCLAIMED = TagState.WON, TagState.CONTESTED, TagState.DONE, TagState.UNCLAIMED
 
 
-def make_call(start, request, outcome, duration=0.1):
+def create_call(start, request, outcome, duration=0.1):
     call = Call("client", request, start)
     call.set_outcome(start + duration, outcome)
     return call
 
 
 def renew(start, session_id, error=None):
-    return make_call(
+    return create_call(
         start, ledger.RenewSession(session_id, 0), error or ledger.Lease(session_id, LEASE_SECONDS)
     )
 
@@ -40,22 +40,22 @@ def claim(start, session_id, state, offset=0, tag=TAG, duration=0.1):
         if state is None
         else shard.ClaimResult(bytes([state]), offsets, b"", RECEIPT, 0)
     )
-    return make_call(start, shard.ClaimTags(0, session_id, tag), outcome, duration)
+    return create_call(start, shard.ClaimTags(0, session_id, tag), outcome, duration)
 
 
 def look_up(start, state, duration=0.1):
-    return make_call(start, shard.LookUpTags(0, TAG), shard.LookupResult(bytes([state])), duration)
+    return create_call(start, shard.LookUpTags(0, TAG), shard.LookupResult(bytes([state])), duration)
 
 
 def accept(start, session_id, number, outcome=None):
     claims = [ledger.ShardClaims(0, np.array([0, 1], "<u4").tobytes(), RECEIPT)]
     request = ledger.AcceptUpdate(session_id, f"u{number}", 0, claims, bytes(32), [])
-    return make_call(start, request, outcome or ledger.Verdict(True, number, 7))
+    return create_call(start, request, outcome or ledger.Verdict(True, number, 7))
 
 
 def list_updates(*session_ids):
     updates = [ledger.AcceptedUpdate(n, key, f"u{n}", 1, 0, 1, b"") for n, key in enumerate(session_ids, 1)]
-    return make_call(999, ledger.ListUpdates(0), updates)
+    return create_call(999, ledger.ListUpdates(0), updates)
 
 
 def find_broken_promises(calls, outages=()):
@@ -70,7 +70,7 @@ LONG_WAIT = [
     claim(45, 2, WON),
     *(renew(t, 2) for t in range(5, 50, 5)),
 ]
-SAVED = make_call(3, shard.WaitUntilSaved(0, 7, 1.0), shard.SavedPosition(7))
+SAVED = create_call(3, shard.WaitUntilSaved(0, 7, 1.0), shard.SavedPosition(7))
 
 CASES = {
     "no operations": ([], ""),
@@ -84,7 +84,7 @@ CASES = {
         "",
     ),
     "takeover after close": (
-        [claim(1, 1, WON), make_call(2, ledger.CloseSession(1), None), claim(3, 2, WON)],
+        [claim(1, 1, WON), create_call(2, ledger.CloseSession(1), None), claim(3, 2, WON)],
         "",
     ),
     "timed-out claim took effect": ([claim(1, 1, None), claim(2, 2, CONTESTED)], ""),

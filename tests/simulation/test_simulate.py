@@ -35,7 +35,7 @@ def write_workload(directory, texts_by_client, events):
     (directory / "schedule.json").write_text(json.dumps(schedule))
 
 
-def make_event(at_seconds, target, action, name=None, **fields):
+def create_event(at_seconds, target, action, name=None, **fields):
     return {"at_seconds": at_seconds, "target": target, "action": action, "name": name, **fields}
 
 
@@ -45,21 +45,23 @@ def test_each_text_is_accepted_once_under_every_kind_of_event(tmp_path):
         "empty": []
     }
     events = [
-        *(make_event(0, "client", "join", name) for name in texts_by_client),
-        make_event(1, "client", "kill", "a", phase="update_in_flight"),
-        make_event(4, "client", "restart", "a", keep_local_state=False),
-        make_event(1, "client", "pause", "b", phase="training"),
-        make_event(5, "client", "resume", "b"),
-        make_event(3, "client", "disconnect", "server-1"),
-        make_event(6, "client", "reconnect", "server-1"),
-        make_event(2, "aggregator", "kill", "aggregator"),
-        make_event(3, "server", "kill", "server-1"),
-        make_event(3, "server", "wipe", "server-1"),
-        make_event(3, "server", "wipe", "server-2"),
-        make_event(4, "server", "restart", "server-1"),
-        make_event(7, "network", "partition", groups=[["server-2"], ["server-1", "server-3"]], one_way=True),
-        make_event(9, "network", "heal"),
-        make_event(9, "server", "pause", "server-3"),
+        *(create_event(0, "client", "join", name) for name in texts_by_client),
+        create_event(1, "client", "kill", "a", phase="update_in_flight"),
+        create_event(4, "client", "restart", "a", keep_local_state=False),
+        create_event(1, "client", "pause", "b", phase="training"),
+        create_event(5, "client", "resume", "b"),
+        create_event(3, "client", "disconnect", "server-1"),
+        create_event(6, "client", "reconnect", "server-1"),
+        create_event(2, "aggregator", "kill", "aggregator"),
+        create_event(3, "server", "kill", "server-1"),
+        create_event(3, "server", "wipe", "server-1"),
+        create_event(3, "server", "wipe", "server-2"),
+        create_event(4, "server", "restart", "server-1"),
+        create_event(
+            7, "network", "partition", groups=[["server-2"], ["server-1", "server-3"]], one_way=True
+        ),
+        create_event(9, "network", "heal"),
+        create_event(9, "server", "pause", "server-3"),
     ]
     write_workload(tmp_path, texts_by_client, events)
     result = run_bodega("simulate", tmp_path, "--output-directory", tmp_path / "out", "--json")
@@ -92,10 +94,10 @@ def test_demo_passes_on_given_files(tmp_path):
 @pytest.mark.parametrize(
     ("event", "expected_message"),
     [
-        (make_event(0, "client", "explode", "a"), "'explode'"),
-        (make_event(0, "client", "join", "nobody"), "unknown client 'nobody'"),
-        (make_event(0, "server", "kill", "server-9"), "unknown server 'server-9'"),
-        (make_event(-1, "client", "join", "a"), "at_seconds"),
+        (create_event(0, "client", "explode", "a"), "'explode'"),
+        (create_event(0, "client", "join", "nobody"), "unknown client 'nobody'"),
+        (create_event(0, "server", "kill", "server-9"), "unknown server 'server-9'"),
+        (create_event(-1, "client", "join", "a"), "at_seconds"),
     ],
 )
 def test_invalid_schedule_is_refused(tmp_path, event, expected_message):

@@ -174,7 +174,7 @@ def test_invalid_record_names_its_line_or_is_skipped_and_counted(tmp_path, name,
         read_texts(tmp_path / name, data)
     with closing(open_corpus(tmp_path / name, tmp_path / "state", skip_invalid=True)) as corpus:
         check_corpus(corpus, ["a", "b"])
-        assert corpus.skipped_record_count == 1
+        assert corpus.invalid_record_count == 1
 
 
 @pytest.mark.parametrize(("name", "template"), [("a.jsonl", b'{"text":"%s"}\n'), ("a.txt", b"%s\n")])

@@ -156,7 +156,7 @@ def test_truncated_or_damaged_cache_is_rebuilt(tmp_path, seed):
     for _ in range(12):
         with closing(open_corpus(tmp_path / "data", tmp_path / "state", skip_invalid=True)) as corpus:
             check_corpus(corpus, expected_texts)
-            assert corpus.skipped_record_count == 120
+            assert corpus.invalid_record_count == 120
         path = generator.choice(sorted(tmp_path.glob("state/*/*.log")))
         data = bytearray(path.read_bytes())
         offset = generator.randrange(generator.choice([64, len(data), len(data)]))

@@ -78,7 +78,7 @@ def report_overlap(
                 "record_count": len(states),
                 "distinct_record_count": await asyncio.to_thread(member.corpus.count_distinct_records),
                 **{f"{name}_record_count": states.count(value) for value, name in _STATE_NAMES.items()},
-                "invalid_record_count": member.corpus.skipped_record_count,
+                "invalid_record_count": member.corpus.invalid_record_count,
             }
             records = _iter_listed_records(member.corpus, np.frombuffer(states, np.uint8), listed_states)
             (_print_json_report if as_json else _print_text_report)(

@@ -23,9 +23,10 @@ from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
 from bodega.client.fake_training import run_fake_training
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
-from bodega.client.task_state import Delta, SubmitResult, Tensors
+from bodega.client.task_state import Delta, SubmitResult
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import cancel_tasks, unwrap_exception_group
 
 logger = logging.getLogger(__name__)

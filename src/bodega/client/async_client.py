@@ -187,7 +187,7 @@ class AsyncClient:
             statistics,
             fraction_read=corpus.fraction_read,
             cached_record_count=corpus.cached_record_count,
-            invalid_record_count=corpus.skipped_record_count,
+            invalid_record_count=corpus.invalid_record_count,
         )
 
     async def count_distinct_records(self) -> int:

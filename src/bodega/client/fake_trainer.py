@@ -7,11 +7,10 @@ the distinct records exactly (modulo 2**64) if and only if each was trained once
 import hashlib
 import itertools
 from collections.abc import Iterable
-from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 
+from bodega.protocol.tensors import Tensors
 from bodega.tagging.normalization import normalize_text
 
 FAKE_TENSOR_NAME = "record_sum"
@@ -21,11 +20,11 @@ _CHUNK_RECORD_COUNT = 1024
 _HASH_WORD_COUNT = 8
 
 
-def create_fake_model() -> dict[str, npt.NDArray[Any]]:
+def create_fake_model() -> Tensors:
     return {FAKE_TENSOR_NAME: np.zeros(FAKE_TENSOR_LENGTH, np.int64)}
 
 
-def compute_fake_delta(seed: bytes, texts: Iterable[str]) -> dict[str, npt.NDArray[Any]]:
+def compute_fake_delta(seed: bytes, texts: Iterable[str]) -> Tensors:
     """Return the sum of the vectors of `texts` after NFC. A repeated text counts each time."""
     keyed_hash = hashlib.blake2b(key=hashlib.blake2b(seed).digest())
     # Each word of a record's keyed hash is expanded to 16 elements by an odd multiplier and a shift.

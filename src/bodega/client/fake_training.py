@@ -8,8 +8,9 @@ from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
 from bodega.client.task import DEFAULT_BATCH_SIZE, AsyncTask
-from bodega.client.task_state import SubmitResult, Tensors
+from bodega.client.task_state import SubmitResult
 from bodega.protocol.errors import InputError
+from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import unwrap_exception_group
 
 

@@ -23,7 +23,7 @@ async def register_tags(router: Router, shard_count: int, tags: TagArray) -> npt
     async def call_shard(shard: int, data: bytes) -> bytes:
         return (await router.call_leader(RegisterTags(shard, data))).sharing
 
-    return await _ask_shards(router, shard_count, tags, MAX_REGISTER_TAGS, call_shard)
+    return await _ask_shards(shard_count, tags, MAX_REGISTER_TAGS, call_shard)
 
 
 async def look_up_tags(router: Router, shard_count: int, tags: TagArray) -> npt.NDArray[np.uint8]:
@@ -32,11 +32,10 @@ async def look_up_tags(router: Router, shard_count: int, tags: TagArray) -> npt.
     async def call_shard(shard: int, data: bytes) -> bytes:
         return (await router.call_leader(LookUpTags(shard, data))).states
 
-    return await _ask_shards(router, shard_count, tags, MAX_CLAIM_TAGS, call_shard)
+    return await _ask_shards(shard_count, tags, MAX_CLAIM_TAGS, call_shard)
 
 
 async def _ask_shards(
-    router: Router,
     shard_count: int,
     tags: TagArray,
     max_tag_count: int,

@@ -7,8 +7,9 @@ from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
 from bodega.client.batch import Batch, UnfinishedBatchWarning
-from bodega.client.task_state import Delta, SubmitResult, TaskState, Tensors
+from bodega.client.task_state import Delta, SubmitResult, TaskState
 from bodega.protocol.errors import InputError
+from bodega.protocol.tensors import Tensors
 
 ResultT = TypeVar("ResultT")
 

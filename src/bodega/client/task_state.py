@@ -17,11 +17,10 @@ from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import Rejection, Verdict
-from bodega.protocol.tensors import decode_tensors, encode_update, validate_update
+from bodega.protocol.tensors import Tensors, decode_tensors, encode_update, validate_update
 
 logger = logging.getLogger(__name__)
 
-Tensors: TypeAlias = dict[str, npt.NDArray[Any]]
 Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
 
 _SALT_BYTES = 16

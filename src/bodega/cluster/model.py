@@ -2,14 +2,11 @@
 
 import asyncio
 import logging
-from typing import Any
-
-import numpy.typing as npt
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import NotFoundError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ModelVersion
-from bodega.protocol.tensors import decode_tensors
+from bodega.protocol.tensors import Tensors, decode_tensors
 from bodega.transport.blobs import download_blob
 from bodega.transport.router import Router
 
@@ -19,7 +16,7 @@ _LEDGER_TIMEOUT_SECONDS = 10.0
 _AGGREGATION_WAIT_SECONDS = 20.0
 
 
-async def fetch_model(cluster: ClusterDirectory) -> dict[str, npt.NDArray[Any]]:
+async def fetch_model(cluster: ClusterDirectory) -> Tensors:
     return decode_tensors((await fetch_model_file(cluster))[1])
 
 

@@ -22,13 +22,12 @@ from bodega.client.blocking_client import Client
 from bodega.client.model_cache import ModelCache
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.task import Task
-from bodega.client.task_state import Tensors
 from bodega.integrations.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.tensors import decode_tensors, encode_tensors
+from bodega.protocol.tensors import Tensors, decode_tensors, encode_tensors
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 

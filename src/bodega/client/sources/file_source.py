@@ -30,8 +30,8 @@ from bodega.client.sources.payloads import (
 from bodega.client.sources.plain_text import read_text_file, read_text_lines
 from bodega.client.sources.range_reads import read_ranges
 from bodega.client.sources.records import (
-    ENTRY_TYPE,
-    EntryArray,
+    INDEX_ENTRY_DTYPE,
+    IndexEntries,
     RecordBlock,
     ScanProgress,
     SourcePosition,
@@ -126,7 +126,7 @@ class FileSource:
         payloads = block.payloads[first_index:]
         rejections = [rejection for rejection in block.rejections if rejection[0] > start_line]
         lengths = list(map(len, payloads))
-        entries = np.zeros(len(payloads), ENTRY_TYPE)
+        entries = np.zeros(len(payloads), INDEX_ENTRY_DTYPE)
         entries["line"] = block.lines[first_index:]
         entries["length"] = lengths
         entries["file_index"] = file_index
@@ -159,7 +159,7 @@ class FileSource:
         )
 
     def read_batch(
-        self, entries: EntryArray, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
+        self, entries: IndexEntries, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
     ) -> FileBatch:
         file_indexes = entries["file_index"]
         offsets = entries["offset"] + np.where(self._is_in_place[file_indexes], 0, spool_offsets)

@@ -19,10 +19,10 @@ logger = logging.getLogger(__name__)
 _MAX_LOGGED_REJECTIONS = 10
 
 # Locates and authenticates one record. `offset` is in the record's file, or else in the spool.
-ENTRY_TYPE = np.dtype(
+INDEX_ENTRY_DTYPE = np.dtype(
     [("offset", "<i8"), ("checksum", "<u8"), ("line", "<i8"), ("length", "<u4"), ("file_index", "<u4")]
 )
-EntryArray: TypeAlias = npt.NDArray[np.void]
+IndexEntries: TypeAlias = npt.NDArray[np.void]
 
 
 class SourcePosition(msgspec.Struct, frozen=True, array_like=True):
@@ -30,15 +30,15 @@ class SourcePosition(msgspec.Struct, frozen=True, array_like=True):
 
     file_index: int = 0
     line: int = 0
-    skipped_record_count: int = 0
+    invalid_record_count: int = 0
 
 
 @dataclass(frozen=True)
 class RecordBlock:
     texts: list[bytes]  # Normalized UTF-8.
     spooled_payloads: list[bytes]  # Empty for a record that can be read in place.
-    entries: EntryArray
-    skipped_counts: npt.NDArray[np.int64]  # Of invalid records in the source before each record.
+    entries: IndexEntries
+    invalid_counts: npt.NDArray[np.int64]  # Of invalid records in the source before each record.
 
     def __len__(self) -> int:
         return len(self.texts)
@@ -48,7 +48,7 @@ class RecordBlock:
             self.texts[selection],
             self.spooled_payloads[selection],
             self.entries[selection],
-            self.skipped_counts[selection],
+            self.invalid_counts[selection],
         )
 
 
@@ -56,8 +56,8 @@ def concatenate_blocks(blocks: Sequence[RecordBlock]) -> RecordBlock:
     return RecordBlock(
         list(chain.from_iterable(block.texts for block in blocks)),
         list(chain.from_iterable(block.spooled_payloads for block in blocks)),
-        np.frombuffer(bytearray().join(block.entries.tobytes() for block in blocks), ENTRY_TYPE),
-        np.concatenate([block.skipped_counts for block in blocks]),
+        np.frombuffer(bytearray().join(block.entries.tobytes() for block in blocks), INDEX_ENTRY_DTYPE),
+        np.concatenate([block.invalid_counts for block in blocks]),
     )
 
 
@@ -67,7 +67,7 @@ def compute_checksums(values: Sequence[bytes]) -> npt.NDArray[np.uint64]:
 
 @dataclass
 class ScanProgress:
-    skipped_record_count: int = 0
+    invalid_record_count: int = 0
     fraction_read: float = 0.0
 
     def reject_records(
@@ -77,18 +77,18 @@ class ScanProgress:
         valid_lines: npt.NDArray[np.int64],
         skip_invalid: bool,
     ) -> npt.NDArray[np.int64]:
-        """Raise for the first rejection, or count them. Return the skipped count before each valid line."""
+        """Raise for the first rejection, or count them. Return the invalid count before each valid line."""
         rejections = sorted(rejections)
         if rejections and not skip_invalid:
             line, reason = rejections[0]
             raise InputError(f"{name}:{line}: {reason} (--skip-invalid skips invalid records)")
-        for line, reason in rejections[: max(_MAX_LOGGED_REJECTIONS - self.skipped_record_count, 0)]:
+        for line, reason in rejections[: max(_MAX_LOGGED_REJECTIONS - self.invalid_record_count, 0)]:
             logger.warning("skipping %s:%d: %s", name, line, reason)
-        skipped_counts = (
-            np.searchsorted([line for line, _ in rejections], valid_lines) + self.skipped_record_count
+        invalid_counts = (
+            np.searchsorted([line for line, _ in rejections], valid_lines) + self.invalid_record_count
         )
-        self.skipped_record_count += len(rejections)
-        return skipped_counts.astype(np.int64)
+        self.invalid_record_count += len(rejections)
+        return invalid_counts.astype(np.int64)
 
 
 class RecordSource(Protocol):
@@ -104,7 +104,7 @@ class RecordSource(Protocol):
         """Yield the valid records after `start`, updating `progress`. A block may be empty."""
 
     def read_batch(
-        self, entries: EntryArray, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
+        self, entries: IndexEntries, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
     ) -> RecordBatch:
         """Read and verify records. A spooled record's offset is relative to its `spool_offsets` element."""
 

@@ -16,8 +16,8 @@ from bodega.client.sources.payloads import (
     normalize_texts,
 )
 from bodega.client.sources.records import (
-    ENTRY_TYPE,
-    EntryArray,
+    INDEX_ENTRY_DTYPE,
+    IndexEntries,
     RecordBlock,
     ScanProgress,
     SourcePosition,
@@ -79,20 +79,20 @@ class SequenceSource:
                     texts.append(text)
                     lines.append(line)
             encoded_texts = list(map(str.encode, normalize_texts(texts)))
-            entries = np.zeros(len(texts), ENTRY_TYPE)
+            entries = np.zeros(len(texts), INDEX_ENTRY_DTYPE)
             entries["line"] = lines
             entries["length"] = list(map(len, encoded_texts))
             entries["checksum"] = compute_checksums(encoded_texts)
             skip_invalid = self._options.skip_invalid
-            skipped_counts = progress.reject_records(
+            invalid_counts = progress.reject_records(
                 self.get_name(0), rejections, entries["line"], skip_invalid
             )
             progress.fraction_read = indexes.stop / self._record_count
-            yield RecordBlock(encoded_texts, [b""] * len(texts), entries, skipped_counts)
+            yield RecordBlock(encoded_texts, [b""] * len(texts), entries, invalid_counts)
         progress.fraction_read = 1.0
 
     def read_batch(
-        self, entries: EntryArray, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
+        self, entries: IndexEntries, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
     ) -> SequenceBatch:
         try:
             rows = self._get_rows((entries["line"] - 1).tolist())

@@ -15,7 +15,7 @@ import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
 from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.records import EntryArray
+from bodega.client.sources.records import IndexEntries
 from bodega.client.sources.source import Source, open_source
 from bodega.client.tag_cache.distinct_count import count_distinct_keys
 from bodega.client.tag_cache.frame_log import open_private_file
@@ -52,7 +52,7 @@ class CachedCorpus:
     ) -> None:
         self.tagged_record_count = 0  # Including `cached_record_count`.
         self.cached_record_count = 0  # Records whose keys were already in the cache.
-        self.skipped_record_count = 0
+        self.invalid_record_count = 0
         self.fraction_read = 0.0  # Of the input, up to the last tagged record.
         self._tagger = tagger
         self._run_salt = tag_manifest.run_salt
@@ -137,7 +137,7 @@ class CachedCorpus:
         self.tagged_record_count += window.record_count
         untagged_count = sum(len(untagged_texts.get(digest, ())) for digest in window.chunk_digests)
         self.cached_record_count += window.record_count - untagged_count
-        self.skipped_record_count = window.end.skipped_record_count
+        self.invalid_record_count = window.end.invalid_record_count
         self.fraction_read = window.fraction_read
         self._progress_signal.notify_waiters()
 
@@ -164,7 +164,7 @@ class CachedCorpus:
     def _derive_window_tags(self, window: Window) -> TagArray:
         return derive_tags(self._read_window_keys(window), self._run_salt)
 
-    def _read_entries(self, record_indexes: npt.ArrayLike) -> tuple[EntryArray, npt.NDArray[Any]]:
+    def _read_entries(self, record_indexes: npt.ArrayLike) -> tuple[IndexEntries, npt.NDArray[Any]]:
         indexes = np.asarray(record_indexes, np.int64)
         if len(indexes) and (largest_index := indexes.view(np.uint64).max()) >= self._yielded_record_count:
             raise InvariantError(

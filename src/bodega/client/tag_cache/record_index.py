@@ -14,7 +14,7 @@ import numpy.typing as npt
 import xxhash
 
 from bodega.client.sources.range_reads import read_equal_ranges
-from bodega.client.sources.records import ENTRY_TYPE, EntryArray, SourcePosition
+from bodega.client.sources.records import INDEX_ENTRY_DTYPE, IndexEntries, SourcePosition
 from bodega.client.tag_cache.chunking import Chunk
 from bodega.client.tag_cache.frame_log import FrameBody, FrameLog
 from bodega.protocol.errors import CorruptionError
@@ -42,7 +42,7 @@ class RecordIndex:
         self._record_count = 0
         # A copy of the entries, which saves one of a record's two reads. Dropped as soon as the
         # record count, extrapolated to the whole source, exceeds its capacity.
-        self._resident_entries: EntryArray | None = np.empty(max_resident_entries, ENTRY_TYPE)
+        self._resident_entries: IndexEntries | None = np.empty(max_resident_entries, INDEX_ENTRY_DTYPE)
 
     def get_spool_descriptor(self) -> int:
         return self._log.get_descriptor()
@@ -65,7 +65,7 @@ class RecordIndex:
 
     def append_window(self, window: Window, chunks: list[Chunk]) -> None:
         entries = np.frombuffer(
-            bytearray().join(chunk.records.entries.tobytes() for chunk in chunks), ENTRY_TYPE
+            bytearray().join(chunk.records.entries.tobytes() for chunk in chunks), INDEX_ENTRY_DTYPE
         )
         payloads = [payload for chunk in chunks for payload in chunk.records.spooled_payloads]
         spool = b"".join(payloads)
@@ -77,7 +77,7 @@ class RecordIndex:
         self._register_window(window, self._log.append_frame(window, body))
 
     def _register_window(self, window: Window, body: FrameBody) -> None:
-        spool_offset = body.offset + window.record_count * ENTRY_TYPE.itemsize
+        spool_offset = body.offset + window.record_count * INDEX_ENTRY_DTYPE.itemsize
         column = [[self._record_count], [body.offset], [spool_offset]]
         self._window_table = np.append(self._window_table, column, axis=1)
         start, self._record_count = self._record_count, self._record_count + window.record_count
@@ -88,19 +88,21 @@ class RecordIndex:
             self._resident_entries = None
         else:
             data = self._log.read_bytes(body.offset, spool_offset - body.offset)
-            self._resident_entries[start : self._record_count] = np.frombuffer(data, ENTRY_TYPE)
+            self._resident_entries[start : self._record_count] = np.frombuffer(data, INDEX_ENTRY_DTYPE)
 
-    def read_entries(self, record_indexes: npt.NDArray[np.int64]) -> tuple[EntryArray, npt.NDArray[Any]]:
+    def read_entries(self, record_indexes: npt.NDArray[np.int64]) -> tuple[IndexEntries, npt.NDArray[Any]]:
         """Return the entries, and the spool offset of each one's window."""
         first_indexes, entry_offsets, spool_offsets = self._window_table
         windows = first_indexes.searchsorted(record_indexes, "right") - 1
         if (resident_entries := self._resident_entries) is not None:
             return resident_entries.take(record_indexes), spool_offsets[windows]
-        offsets = entry_offsets[windows] + (record_indexes - first_indexes[windows]) * ENTRY_TYPE.itemsize
-        data = read_equal_ranges(self._log.get_descriptor(), offsets, ENTRY_TYPE.itemsize)
-        if len(data) != len(offsets) * ENTRY_TYPE.itemsize:
+        offsets = (
+            entry_offsets[windows] + (record_indexes - first_indexes[windows]) * INDEX_ENTRY_DTYPE.itemsize
+        )
+        data = read_equal_ranges(self._log.get_descriptor(), offsets, INDEX_ENTRY_DTYPE.itemsize)
+        if len(data) != len(offsets) * INDEX_ENTRY_DTYPE.itemsize:
             raise CorruptionError(f"{self._log.path} was truncated while in use; restart to rebuild it")
-        return np.frombuffer(data, ENTRY_TYPE), spool_offsets[windows]
+        return np.frombuffer(data, INDEX_ENTRY_DTYPE), spool_offsets[windows]
 
     def close(self) -> None:
         self._log.close()

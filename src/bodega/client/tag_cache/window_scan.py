@@ -41,14 +41,14 @@ def iter_windows(
             return
         start, fraction_read = window.end, window.fraction_read
 
-    progress = ScanProgress(start.skipped_record_count, fraction_read)
+    progress = ScanProgress(start.invalid_record_count, fraction_read)
 
     def store_window(chunks: list[Chunk], *, is_last: bool) -> ScannedWindow:
         if is_last:
-            end = SourcePosition(skipped_record_count=progress.skipped_record_count)
+            end = SourcePosition(invalid_record_count=progress.invalid_record_count)
         else:
-            entry, skipped_count = chunks[-1].records.entries[-1], chunks[-1].records.skipped_counts[-1]
-            end = SourcePosition(int(entry["file_index"]), int(entry["line"]), int(skipped_count))
+            entry, invalid_count = chunks[-1].records.entries[-1], chunks[-1].records.invalid_counts[-1]
+            end = SourcePosition(int(entry["file_index"]), int(entry["line"]), int(invalid_count))
         window = Window(
             [chunk.digest for chunk in chunks],
             sum(len(chunk.records) for chunk in chunks),

@@ -1,4 +1,4 @@
-"""What a history proves about each session's lifetime and each update's fate."""
+"""What a history proves about each session's lifetime and each update's outcome."""
 
 import dataclasses
 import math
@@ -38,7 +38,7 @@ class SessionBounds:
 
 
 @dataclasses.dataclass
-class UpdateFate:
+class UpdateOutcome:
     request: AcceptUpdate
     first_start: float
     ledger_position: int | None = None  # Known if the client saw the acceptance.
@@ -81,15 +81,17 @@ def check_sessions(history: list[Call], report: CheckReport) -> dict[int, Sessio
 
 def check_verdicts(
     history: list[Call], sessions: dict[int, SessionBounds], report: CheckReport
-) -> list[UpdateFate]:
+) -> list[UpdateOutcome]:
     """Compare the verdicts that clients got with the ledger's list, which ends the history."""
     listed_updates = {(update.session_id, update.update_id): update for update in get_listed_updates(history)}
-    fates: dict[tuple[int, str], UpdateFate] = {}
+    outcomes: dict[tuple[int, str], UpdateOutcome] = {}
     for call in history:
         if not isinstance(request := call.request, AcceptUpdate):
             continue
         key = (request.session_id, request.update_id)
-        fate = fates.setdefault(key, UpdateFate(request, call.start, is_accepted=key in listed_updates))
+        outcome = outcomes.setdefault(
+            key, UpdateOutcome(request, call.start, is_accepted=key in listed_updates)
+        )
         if not call.has_succeeded:
             continue
         listed_number = listed_updates[key].update_number if key in listed_updates else 0
@@ -100,19 +102,21 @@ def check_verdicts(
             f"update {key} got {call.response}, but the ledger lists it under number {listed_number}",
         )
         if call.response.accepted:
-            fate.is_accepted = True
-            fate.ledger_position = call.response.ledger_position
+            outcome.is_accepted = True
+            outcome.ledger_position = call.response.ledger_position
 
     for key in listed_updates:
-        report.require(Promise.P1, key in fates, f"the ledger lists update {key}, which no client submitted")
-    accepted_fates = [fate for fate in fates.values() if fate.is_accepted]
-    for fate in accepted_fates:
+        report.require(
+            Promise.P1, key in outcomes, f"the ledger lists update {key}, which no client submitted"
+        )
+    accepted_outcomes = [outcome for outcome in outcomes.values() if outcome.is_accepted]
+    for outcome in accepted_outcomes:
         report.require(
             Promise.P2,
-            fate.first_start <= sessions[fate.request.session_id].first_expired_end,
-            f"update {fate.request.update_id} was accepted after its session had expired",
+            outcome.first_start <= sessions[outcome.request.session_id].first_expired_end,
+            f"update {outcome.request.update_id} was accepted after its session had expired",
         )
-    return accepted_fates
+    return accepted_outcomes
 
 
 def get_listed_updates(history: list[Call]) -> list[AcceptedUpdate]:

@@ -22,7 +22,7 @@ from bodega.simulation.history.operations import (
     number_groups,
 )
 from bodega.simulation.history.report import CheckReport, Promise
-from bodega.simulation.history.sessions import SessionBounds, UpdateFate
+from bodega.simulation.history.sessions import SessionBounds, UpdateOutcome
 
 TAKEOVER_LIMIT_SECONDS = 30.0
 
@@ -32,7 +32,7 @@ class TagChecker:
         self,
         history: list[Call],
         sessions: dict[int, SessionBounds],
-        updates: list[UpdateFate],
+        updates: list[UpdateOutcome],
         report: CheckReport,
     ) -> None:
         self._sessions = sessions
@@ -94,7 +94,7 @@ class TagChecker:
         self._add_result(Promise.P2, is_renumbered, wins, "a session got two offsets for one tag")
         return holds
 
-    def _match_updates(self, history: list[Call], updates: list[UpdateFate]) -> tuple[Column, Column]:
+    def _match_updates(self, history: list[Call], updates: list[UpdateOutcome]) -> tuple[Column, Column]:
         """Return, per hold, when its accepted update was first sent and when it was known to be saved."""
         holds = self._holds
         range_rows = []

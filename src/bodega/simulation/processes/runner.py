@@ -77,10 +77,10 @@ class ScheduleRunner:
         self._start_time = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             monitor = tasks.create_task(self._monitor_cluster())
-            lanes: dict[str | None, list[Event]] = {}
+            event_sequences: dict[str | None, list[Event]] = {}
             for event in sorted(self.schedule.events, key=lambda event: event.at_seconds):
-                lanes.setdefault(event.name if event.target == "client" else None, []).append(event)
-            await asyncio.gather(*map(self._play_events, lanes.values()))
+                event_sequences.setdefault(event.name if event.target == "client" else None, []).append(event)
+            await asyncio.gather(*map(self._play_events, event_sequences.values()))
             if self.servers.is_in_outage:
                 self._log_event("the schedule ends without a majority, so all servers are restored")
                 self.servers.restore_all_nodes()
