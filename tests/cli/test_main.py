@@ -2,9 +2,11 @@
 
 import json
 
+import click
 import pytest
 import safetensors.numpy
 
+from bodega.cli.main import main
 from tests.cluster.commands import run_command
 
 
@@ -36,3 +38,9 @@ def test_demo_takes_the_options_that_its_errors_suggest(tmp_path, monkeypatch):
     assert "pass --format" in run_command("demo", tmp_path / "records", expected_exit_code=2).stderr
     result = run_command("demo", tmp_path / "records", "--format", "csv", expected_exit_code=2)
     assert "--text-field" in result.stderr
+
+
+@pytest.mark.parametrize("name", main.list_commands(click.Context(main)))
+def test_each_listed_command_loads(name):
+    assert f"\n  {name} " in run_command("--help").stdout
+    assert f"bodega {name} " in run_command(name, "--help").stdout

@@ -8,27 +8,28 @@ import click
 
 from bodega.protocol.errors import BodegaError, InputError
 
+# Name -> (function under bodega.cli, summary). The summaries let --help import no command.
 _COMMANDS = {
-    "demo": "bodega.cli.demo:run_demo",
-    "init": "bodega.cli.init:init_cluster",
-    "up": "bodega.cli.lifecycle:start_cluster",
-    "down": "bodega.cli.lifecycle:stop_cluster",
-    "serve": "bodega.cli.lifecycle:serve_node",
-    "status": "bodega.cli.status:show_status",
-    "dashboard": "bodega.cli.dashboard:show_dashboard",
-    "member": "bodega.cli.member:manage_members",
-    "key": "bodega.cli.key:manage_keys",
-    "node": "bodega.cli.node:manage_nodes",
-    "audit": "bodega.cli.audit:run_audit",
-    "model": "bodega.cli.model:manage_models",
-    "bench": "bodega.cli.bench:run_benchmark",
-    "train": "bodega.cli.train:train_records",
-    "overlap": "bodega.cli.overlap:report_overlap",
-    "lookup": "bodega.cli.lookup:look_up_records",
-    "simulate": "bodega.cli.simulate:run_simulation",
-    "workload": "bodega.cli.simulate:write_workload",
-    "simulate-seeds": "bodega.cli.seeds:run_seeds",
-    "check": "bodega.cli.simulate:check_history_file",
+    "demo": ("demo:run_demo", "Run the main job on a temporary cluster, with faults."),
+    "init": ("init:init_cluster", "Write a cluster's configuration and keys."),
+    "up": ("lifecycle:start_cluster", "Start every local process that is not running."),
+    "down": ("lifecycle:stop_cluster", "Stop every local process."),
+    "serve": ("lifecycle:serve_node", "Run one machine's share of the cluster."),
+    "status": ("status:show_status", "Print health and progress."),
+    "dashboard": ("dashboard:show_dashboard", "Serve a read-only page about the run."),
+    "member": ("member:manage_members", "Admit, list and revoke members."),
+    "key": ("key:manage_keys", "Back up or install the tag key."),
+    "node": ("node:manage_nodes", "Change the machines of a running cluster."),
+    "audit": ("audit:run_audit", "Check that the stored state is consistent."),
+    "model": ("model:manage_models", "Read the trained model."),
+    "bench": ("bench:run_benchmark", "Measure a temporary cluster under load."),
+    "train": ("train:train_records", "Train the records that no member has trained."),
+    "overlap": ("overlap:report_overlap", "Count unique, shared and done records."),
+    "lookup": ("lookup:look_up_records", "Tell whether a record has been trained."),
+    "simulate": ("simulate:run_simulation", "Run a workload and check every promise."),
+    "workload": ("simulate:write_workload", "Generate a workload for simulate."),
+    "simulate-seeds": ("seeds:run_seeds", "Run the deterministic simulator."),
+    "check": ("simulate:check_history_file", "Check a recorded history."),
 }
 
 
@@ -39,7 +40,11 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in _COMMANDS:
             return None
-        return cast(click.Command, pkgutil.resolve_name(_COMMANDS[cmd_name]))
+        return cast(click.Command, pkgutil.resolve_name(f"bodega.cli.{_COMMANDS[cmd_name][0]}"))
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl([(name, summary) for name, (_, summary) in _COMMANDS.items()])
 
     def invoke(self, ctx: click.Context) -> Any:
         as_json = "--json" in ctx.args  # The subcommand's own parser may fail before it reads the flag.
