@@ -4,7 +4,8 @@ import asyncio
 
 import click
 
-from bodega.cli.options import cluster_argument, json_option, print_json
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import json_option, print_json
 from bodega.cluster.audit import audit_cluster
 from bodega.cluster.directory import ClusterDirectory
 

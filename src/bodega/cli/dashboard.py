@@ -5,7 +5,7 @@ import contextlib
 
 import click
 
-from bodega.cli.options import cluster_argument
+from bodega.cli.operator_options import cluster_argument
 from bodega.cluster.dashboard.server import serve_dashboard
 from bodega.cluster.directory import ClusterDirectory
 

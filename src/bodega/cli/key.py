@@ -4,7 +4,8 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import PATH, cluster_argument, output_option, print_progress
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import PATH, output_option, print_progress
 from bodega.cluster import tag_keys
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.manifest import TagScheme

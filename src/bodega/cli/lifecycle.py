@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import PATH, cluster_argument, enable_progress_log, print_progress
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import PATH, enable_progress_log, print_progress
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.node.supervisor import Supervisor

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.member_options import credentials_option, json_option
+from bodega.cli.member_options import credentials_option
+from bodega.cli.options import json_option
 from bodega.client.opening import load_credentials, open_tagger
 from bodega.client.outage_monitor import log_outages
 from bodega.client.queries import look_up_tags

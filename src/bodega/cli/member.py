@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import cluster_argument, json_option, output_option, print_json, print_progress
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import json_option, output_option, print_json, print_progress
 from bodega.cluster import revocation
 from bodega.cluster.directory import ClusterDirectory
 

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 import click
 
+from bodega.cli.options import PATH
 from bodega.client.sources.options import SourceFormat
 
 CommandT = TypeVar("CommandT", bound=Callable[..., Any])
@@ -13,11 +14,10 @@ CommandT = TypeVar("CommandT", bound=Callable[..., Any])
 credentials_option = click.option(
     "--credentials",
     required=True,
-    type=click.Path(path_type=Path),
+    type=PATH,
     metavar="FILE",
     help="The member's credentials, from `bodega member add`.",
 )
-json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
 
 
 def add_format_options(command: CommandT) -> CommandT:

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import cluster_argument, output_option, print_progress
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import output_option, print_progress
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.model import fetch_model_file
 from bodega.protocol.errors import InputError

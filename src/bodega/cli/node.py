@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from bodega.cli.options import PATH, cluster_argument, print_progress
+from bodega.cli.operator_options import cluster_argument
+from bodega.cli.options import PATH, print_progress
 from bodega.cluster import nodes, recovery, renewal
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT

@@ -1,4 +1,4 @@
-"""Arguments and output that the operator's commands share."""
+"""Arguments and output that all commands share."""
 
 import logging
 from pathlib import Path
@@ -6,13 +6,8 @@ from pathlib import Path
 import click
 import msgspec
 
-from bodega.cluster.directory import ClusterDirectory
-
 PATH = click.Path(path_type=Path)
 
-cluster_argument = click.argument(
-    "cluster", metavar="DIR", type=PATH, callback=lambda context, parameter, path: ClusterDirectory(path)
-)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON value.")
 output_option = click.option(
     "--output", "output_path", required=True, type=PATH, metavar="FILE", help="The file to write."

@@ -17,7 +17,8 @@ from typing import Any, TypeAlias, cast
 import click
 import msgspec
 
-from bodega.cli.member_options import add_source_options, credentials_option, json_option
+from bodega.cli.member_options import add_source_options, credentials_option
+from bodega.cli.options import json_option
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch

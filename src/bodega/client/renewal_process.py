@@ -21,6 +21,7 @@ from bodega.client.lease import LEASE_STATE_BYTES, PROCESS_RENEWAL_FRACTION, Lea
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.topology import Topology
+from bodega.runtime.subprocesses import start_module
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 
@@ -60,13 +61,8 @@ class RenewalProcess:
     async def start(self) -> None:
         """Return once the process is able to renew."""
         self._shared_memory[_READY_OFFSET] = False
-        self._process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__],
-            stdin=self._file,
-            stdout=subprocess.DEVNULL,
-            env=os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))},
-            start_new_session=True,  # Keeps the terminal's SIGINT away even before `main` ignores it.
-        )
+        # The new session keeps the terminal's SIGINT away even before `main` ignores it.
+        self._process = start_module(__name__, stdin=self._file.fileno(), start_new_session=True)
         deadline = time.monotonic() + _START_TIMEOUT_SECONDS
         while not self._shared_memory[_READY_OFFSET]:
             if self._process.poll() is not None or time.monotonic() > deadline:

@@ -6,12 +6,12 @@ import logging
 import os
 import socket
 import subprocess
-import sys
 
 import msgspec
 
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.manifest import TagScheme
+from bodega.runtime.subprocesses import start_module
 from bodega.tagging.oprf import load_suite
 from bodega.tagging.worker import LENGTH_HEADER, BlindJob, FinalizeJob, encode_message, run_job
 
@@ -83,12 +83,8 @@ class _Worker:
         self._connection, child_connection = socket.socketpair()
         self._connection.setblocking(False)
         with child_connection:
-            # -P and PYTHONPATH give the worker this process's modules, whatever the working directory has.
-            self.process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "bodega.tagging.worker", scheme, str(os.getpid())],
-                stdin=child_connection.fileno(),
-                stdout=subprocess.DEVNULL,
-                env={**os.environ, "PYTHONPATH": os.pathsep.join(map(str, sys.path))},
+            self.process = start_module(
+                "bodega.tagging.worker", scheme, str(os.getpid()), stdin=child_connection.fileno()
             )
 
     async def run_job(self, job: BlindJob | FinalizeJob) -> list[bytes]:
