@@ -1,6 +1,7 @@
 """The entry point: loads one command's module on demand and maps errors to exit codes."""
 
 import json
+import os
 import pkgutil
 from typing import Any, cast
 
@@ -48,6 +49,9 @@ class _LazyGroup(click.Group):
 
     def invoke(self, ctx: click.Context) -> Any:
         as_json = "--json" in ctx.args  # The subcommand's own parser may fail before it reads the flag.
+        if not any(argument.startswith("--trainer") for argument in ctx.args):
+            # Only a user's trainer needs BLAS, whose threads spin on every core while NumPy is imported.
+            os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         try:
             return super().invoke(ctx)
         except (click.exceptions.Exit, click.Abort):
