@@ -59,6 +59,9 @@ growing: a process that stays silent becomes inactive, and one that responds bec
   started from old credentials could not: it asked only registries. It now falls back to key services and aggregators.
 - Growing from one node to three, `node add` said "Done" while the model was on one store of three, because no replica
   had to retire. An audit right afterwards found it. The command now waits for the blobs and for the new voters.
+- A removed node's certificate could read every pending update and set the topology for two more years; the guide only
+  said to erase it. The topology now lists `removed_nodes`, and each process refuses them. Refusing every node that is not
+  in the topology was rejected: a process with an old topology would then ignore the new voters that it needs.
 
 ## Rebuild rate
 

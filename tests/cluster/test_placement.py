@@ -124,6 +124,16 @@ def test_a_retiring_process_leaves_only_after_its_data():
     assert list_node_processes(finish_all_moves(moved), "server-1") == []
 
 
+def test_a_node_is_listed_as_removed_from_its_last_process_until_it_is_added_again():
+    topology = create_topology(4)
+    retiring = changes.retire_nodes(topology, ["server-1"])
+    moved = changes.finish_moves(retiring, list(retiring.retiring_replicas), are_blobs_copied=False)
+    removed = finish_all_moves(moved)
+    processes = [topology.processes[name] for name in list_node_processes(topology, "server-1")]
+    assert (moved.removed_nodes, removed.removed_nodes) == ([], ["server-1"])
+    assert changes.add_processes(removed, processes).removed_nodes == []
+
+
 @pytest.mark.parametrize(("node", "role"), [("server-1", "registry"), ("aggregator", "aggregator")])
 def test_removal_that_lowers_redundancy_is_refused(node, role):
     with pytest.raises(InputError, match=f"role {role}"):

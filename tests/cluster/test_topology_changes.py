@@ -8,7 +8,14 @@ import signal
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.cluster.launcher import launch_cluster, start_cluster
 from bodega.cluster.recovery import plan_forced_recovery
+from bodega.node import layout
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
+from bodega.protocol.config import NodeConfig
+from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.store_messages import ReadBlobs
+from bodega.runtime.config_file import read_config_file
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
 from tests.cluster.commands import (
     check_model,
     create_client,
@@ -137,6 +144,26 @@ def test_a_dead_node_is_replaced_by_the_spare_and_returns(start_new_cluster):
         lambda: get_status(cluster).is_healthy and set(count_replicas_by_node(cluster).values()) == {3}
     )
     check_model(cluster, texts)
+
+
+def test_the_certificate_of_a_removed_node_is_refused(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", node_count=4, shard_count=1, settings=FAST_SETTINGS)
+    config = read_config_file(layout.get_config_path(cluster.get_node_directory("server-4")), NodeConfig)
+
+    async def call_store():
+        router = Router(create_runtime(config.tls), config.topology)
+        try:
+            return await router.call_process("server-1-store", ReadBlobs([]), 60.0)
+        except RequestRefusedError as error:
+            return str(error)
+        finally:
+            await router.close()
+
+    wait_until(lambda: asyncio.run(call_store()) == [])
+    run_command("node", "remove", cluster.path, "server-4")
+    wait_until(lambda: asyncio.run(call_store()) == "node server-4 has been removed")
+    train_texts(cluster, "library", CORPORA[0][:100])
+    check_model(cluster, CORPORA[0][:100])
 
 
 def test_forced_recovery_needs_consent(start_new_cluster):

@@ -40,7 +40,10 @@ def add_processes(topology: Topology, processes: list[ProcessInfo]) -> Topology:
         process.name for process in processes if process.role in DATA_ROLES
     ]
     all_processes = topology.processes | {process.name: process for process in processes}
-    return _exclude_stores(replace(topology, processes=all_processes, inactive_processes=inactive))
+    removed_nodes = sorted(set(topology.removed_nodes) - {process.node for process in processes})
+    return _exclude_stores(
+        replace(topology, processes=all_processes, inactive_processes=inactive, removed_nodes=removed_nodes)
+    )
 
 
 def retire_nodes(topology: Topology, nodes: Collection[str]) -> Topology:
@@ -75,9 +78,12 @@ def finish_moves(topology: Topology, moved_groups: Collection[str], are_blobs_co
     if not are_blobs_copied:
         needed.update(topology.retiring_stores)
     gone = set(topology.retiring_processes) - needed
+    processes = {name: process for name, process in topology.processes.items() if name not in gone}
+    empty_nodes = {topology.processes[name].node for name in gone} - {p.node for p in processes.values()}
     return replace(
         topology,
-        processes={name: process for name, process in topology.processes.items() if name not in gone},
+        processes=processes,
+        removed_nodes=sorted({*topology.removed_nodes, *empty_nodes}),
         retiring_replicas=retiring_replicas,
         retiring_stores=[name for name in topology.retiring_stores if name not in gone],
         inactive_processes=[name for name in topology.inactive_processes if name not in gone],

@@ -38,6 +38,8 @@ class Topology(msgspec.Struct, frozen=True):
     inactive_processes: list[str] = []
     # Processes that leave the topology as soon as their data has moved.
     retiring_processes: list[str] = []
+    # Nodes that have left. Their certificates are refused unless a node of that name is added again.
+    removed_nodes: list[str] = []
 
     def get_process_names(self, role: ProcessRole) -> list[str]:
         return [process.name for process in self.processes.values() if process.role == role]
