@@ -43,3 +43,5 @@ Otherwise a hung trainer would win its own records back every hour.
   child process"), and a transport outlived its loop. `Popen`, a flag in the shared file and polling have neither problem.
 - A client certificate from another authority, or an expired one, was retried for ever. Under TLS 1.3 the server refuses it after the
   client's handshake has finished, which looks like a lost connection. The client now checks its own certificate first.
+- A client with every tag cached waited for the key service, only to tag the test record for `OpenSession`. It now sends the manifest's
+  test tag. That is as safe, because the tagger checks every batch against the same tag before it is used or cached.

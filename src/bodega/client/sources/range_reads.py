@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-_MAX_GAP_BYTES = 8192  # Copying this much from the page cache costs less than another call.
+_MAX_GAP_BYTES = 2048  # Copying this much from the page cache costs less than another call.
 _MIN_RANGES_PER_SPAN = 2  # On average. Below this, slicing the spans costs more than merging saves.
 
 
