@@ -61,13 +61,16 @@ class LedgerLeader:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
         loop = asyncio.get_running_loop()
         last_tick_time = loop.time()
+        pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead and shorten leases.
         try:
             while True:
                 await asyncio.sleep(last_tick_time + self._settings.tick_seconds - loop.time())
-                elapsed_seconds = min(loop.time() - last_tick_time, self._settings.max_tick_advance_seconds)
-                last_tick_time = loop.time()
+                now = loop.time()
+                pending_ms += 1000 * min(now - last_tick_time, self._settings.max_tick_advance_seconds)
+                elapsed_ms, pending_ms = divmod(pending_ms, 1)
+                last_tick_time = now
                 if self._live.sessions or self._lease_requests or self._feed_cursors:
-                    await self._commit_tick(round(elapsed_seconds * 1000))
+                    await self._commit_tick(int(elapsed_ms))
         finally:
             self._is_leading = False
             self._answer_lease_requests(
