@@ -225,16 +225,19 @@ def test_second_publication_of_a_version_loses(with_ledger):
     with_ledger(run_scenario)
 
 
-def test_lack_of_file_descriptors_is_not_reported_as_damage(with_ledger):
+@pytest.mark.parametrize(
+    "limit", [resource.RLIMIT_NOFILE, resource.RLIMIT_FSIZE], ids=["descriptors", "size"]
+)
+def test_an_exhausted_resource_is_not_reported_as_damage(with_ledger, limit):
     async def run_scenario(ledger, session_id):
         await ledger.call(build_update(session_id, "a", 0, 1))
-        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        limits = resource.getrlimit(limit)
+        resource.setrlimit(limit, (0, limits[1]))
         try:
             with pytest.raises(OSError, check=is_resource_error):
                 await ledger.service.save_checkpoint()
         finally:
-            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+            resource.setrlimit(limit, limits)
         await ledger.service.save_checkpoint()
         assert len(await ledger.call(messages.ListUpdates(0), NODE)) == 1
 

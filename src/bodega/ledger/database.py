@@ -36,6 +36,7 @@ _SCAN_ROW_COUNT = 4096
 # The SQLite errors that leave the file intact. SQLite does not expose errno, so this is the usual cause.
 _ERRNOS = {
     sqlite3.SQLITE_FULL: errno.ENOSPC,
+    sqlite3.SQLITE_IOERR_WRITE: errno.EDQUOT,  # The transaction was rolled back.
     sqlite3.SQLITE_IOERR_SHMSIZE: errno.ENOSPC,
     sqlite3.SQLITE_CANTOPEN: errno.EMFILE,
     sqlite3.SQLITE_BUSY: errno.ETIMEDOUT,
