@@ -37,7 +37,7 @@ def run_demo(files: tuple[Path, ...], as_json: bool, **source_options: Any) -> N
     view = _ProgressView(len(set().union(*client_texts)))
     console = Console(stderr=True)
     console.print(f"Starting 3 servers, a key service and {len(client_texts)} clients.", highlight=False)
-    if not console.is_terminal:
+    if not console.is_interactive:
         enable_progress_log()
     with (
         tempfile.TemporaryDirectory(prefix="bodega-demo-") as name,
@@ -47,7 +47,7 @@ def run_demo(files: tuple[Path, ...], as_json: bool, **source_options: Any) -> N
         summary = asyncio.run(
             simulate_workload(Path(name), Path(name) / "output", ClusterOptions(), view.set_runner)
         )
-    if console.is_terminal:
+    if console.is_interactive:
         console.print("\n".join(summary.events), style="dim", highlight=False)
     report_summary(summary, as_json)
 
