@@ -1,6 +1,7 @@
 import asyncio
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -110,3 +111,10 @@ def test_serve_restarts_a_killed_process_and_stops_on_sigterm(create_cluster):
     aggregator_supervisor.communicate(timeout=60)
     assert not any(get_pids(cluster).values())
     assert server_supervisor.returncode == 0
+
+
+def test_status_names_the_loss_of_every_replica(create_cluster):
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key")
+    shutil.rmtree(cluster.get_node_directory("server-1") / "data")
+    run_command("up", cluster.path, "--detach", "--timeout-seconds", 0, expected_exit_code=1)
+    wait_until(lambda: "no replica has opened any data" in run_command("status", cluster.path).stdout)

@@ -77,7 +77,7 @@ class Diagnosis:
         )
 
     def _check_groups(self) -> Iterator[Problem]:
-        blocked, electing, recovering = [], [], []
+        blocked, empty, electing, recovering = [], [], [], []
         missing_names: dict[str, None] = {}
         for group, voters in self._topology.replicas.items():
             silent = [n for n in self._topology.get_group_hosts(group) if n not in self._survey.statuses]
@@ -90,6 +90,8 @@ class Diagnosis:
             elif silent and self._is_quorum_missing(group):
                 blocked.append(group)
                 missing_names |= dict.fromkeys(silent)
+            elif not any(replica.status.last_index for replica in self._survey.get_replicas(group)):
+                empty.append(group)
             else:
                 electing.append(group)
         if blocked:
@@ -98,6 +100,11 @@ class Diagnosis:
                 "A restarted replica does not vote until it has heard from enough of its peers.",
                 "Bring those processes back, with an empty disk if need be (`bodega node replace`). As a "
                 "last resort, see `bodega node force-recovery --help`.",
+            )
+        if empty:
+            yield Problem(
+                f"No leader for {_format_names(empty)}: no replica has opened any data.",
+                "If it lasts, every copy is lost. Restore one node's data/, or start a new run.",
             )
         if electing:
             yield Problem(
