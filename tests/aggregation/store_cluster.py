@@ -28,6 +28,7 @@ from bodega.transport.blobs import download_blob, upload_blob
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
+from tests.waiting import wait_until
 
 SMALL_ELEMENT_COUNT = 128
 LARGE_ELEMENT_COUNT = 300_000  # Three chunks.
@@ -36,12 +37,6 @@ RECEIPT_KEY = b"r" * 32
 TIMEOUT_SECONDS = 60
 
 both_sizes = pytest.mark.parametrize("element_count", [SMALL_ELEMENT_COUNT, LARGE_ELEMENT_COUNT])
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_SECONDS):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 def create_chunk(name, data, offset=0):

@@ -7,7 +7,8 @@ import numpy as np
 
 from bodega.protocol.tensors import encode_update
 from bodega.transport.blobs import upload_blob
-from tests.aggregation.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks, wait_until
+from tests.aggregation.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks
+from tests.waiting import wait_until
 
 
 async def submit_updates(cluster, prefix, update_count):

@@ -17,8 +17,8 @@ from tests.aggregation.store_cluster import (
     create_chunk,
     run_scenario,
     send_chunks,
-    wait_until,
 )
+from tests.waiting import wait_until
 
 
 async def upload_model(cluster, version):

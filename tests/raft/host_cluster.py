@@ -14,6 +14,7 @@ from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+from tests.waiting import wait_until
 
 GROUP = "group"
 SMALL_SETTINGS = RaftSettings(
@@ -92,13 +93,6 @@ class ListStateMachine:
 
     async def close(self):
         assert self.leadership is None
-
-
-async def wait_until(predicate, timeout_seconds=60):
-    async with asyncio.timeout(timeout_seconds):
-        while not (result := predicate()):
-            await asyncio.sleep(0.005)
-    return result
 
 
 class HostCluster:

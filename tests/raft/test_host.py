@@ -20,7 +20,8 @@ from bodega.raft.settings import MAX_COMMAND_BYTES
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
-from tests.raft.host_cluster import GROUP, HostCluster, wait_until
+from tests.raft.host_cluster import GROUP, HostCluster
+from tests.waiting import wait_until
 
 
 def run_async(test):

@@ -91,9 +91,3 @@ class KeyCluster:
 
 def create_texts(count):
     return [f"record {index}".encode() for index in range(count)]
-
-
-async def wait_until(predicate, timeout_seconds=120):
-    async with asyncio.timeout(timeout_seconds):
-        while not predicate():
-            await asyncio.sleep(0.005)

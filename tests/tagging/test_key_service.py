@@ -23,8 +23,9 @@ from bodega.runtime.disk import Disk
 from bodega.tagging import ristretto255
 from bodega.tagging.key_service import QUOTA_FILE_NAME
 from bodega.tagging.quota import QUOTA_FORMAT_VERSION, EvaluationQuota
-from tests.tagging.key_cluster import KeyCluster, wait_until
+from tests.tagging.key_cluster import KeyCluster
 from tests.transport.loopback import MEMBER
+from tests.waiting import wait_until
 
 OTHER_MEMBER = Peer(Role.MEMBER, "archive", 2)
 ELEMENT = ristretto255.blind_digests(bytes(32)).elements

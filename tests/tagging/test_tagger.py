@@ -13,7 +13,8 @@ from bodega.tagging import normalization, ristretto255
 from bodega.tagging.keys import compute_digests, generate_tag_key
 from bodega.tagging.oprf import split_batch
 from bodega.tagging.tagger import Tagger, TaggerSettings
-from tests.tagging.key_cluster import KeyCluster, create_texts, wait_until
+from tests.tagging.key_cluster import KeyCluster, create_texts
+from tests.waiting import wait_until
 
 SMALL_BATCHES = TaggerSettings(min_batch_records=24, max_batch_records=24)
 TEXTS = create_texts(100)

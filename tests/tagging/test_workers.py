@@ -10,7 +10,8 @@ import pytest
 
 from bodega.protocol.errors import BodegaError
 from bodega.tagging.tagger import TaggerSettings
-from tests.tagging.key_cluster import KeyCluster, create_texts, wait_until
+from tests.tagging.key_cluster import KeyCluster, create_texts
+from tests.waiting import wait_until
 
 SETTINGS = TaggerSettings(min_batch_records=8, max_inline_records=100, min_records_per_worker=50)
 TEXTS = create_texts(300)

@@ -115,7 +115,7 @@ def _apply_total(values: NDArray[Any], total: NDArray[Any], model_dtype: np.dtyp
     if values.dtype.kind not in "biu":
         limit = float(np.nextafter(model_dtype.type(np.inf), model_dtype.type(0)))
         previous = values.astype(total.dtype)
-        # An initial model may hold infinities on purpose, in an attention mask for example.
+        # Saturation must not turn an infinity of the previous version into a finite value.
         values[:] = np.where(np.isfinite(previous), np.clip(previous + total, -limit, limit), previous)
     elif total.dtype == values.dtype:
         values += total

@@ -28,7 +28,6 @@ class RunResult(msgspec.Struct):
     failures: list[str]  # Violated promises and invariants, crashes and stalls.
     report: CheckReport
     counters: dict[str, int]  # Injected faults, and log statements by their format string.
-    simulated_seconds: float
     callback_count: int  # Equal between two runs only if they took the same path.
 
 
@@ -65,7 +64,7 @@ def run_scenario(
             except InvariantError as error:
                 scheduler.failures.append(str(error))
     failures = scheduler.failures + report.describe_violations()
-    return RunResult(seed, failures, report, dict(cluster.counters), scheduler.now, scheduler.callback_count)
+    return RunResult(seed, failures, report, dict(cluster.counters), scheduler.callback_count)
 
 
 @contextlib.contextmanager
