@@ -187,7 +187,7 @@ def main():
     run.add_argument("--start-time", type=float, required=True, help="Unix time, after all have connected")
     run.add_argument("--output", type=Path, required=True)
     run.add_argument("--sessions", type=int, default=4000, help="of all machines")
-    run.add_argument("--workers", type=int, default=6, help="load processes per machine")
+    run.add_argument("--workers", type=int, default=8, help="load processes per machine")
     run.add_argument("--update-size", type=int, default=10_000)
     run.add_argument("--duration", type=float, default=25.0, help="seconds per phase")
     run.add_argument(

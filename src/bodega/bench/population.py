@@ -8,7 +8,7 @@ import logging
 import math
 import resource
 import time
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import NamedTuple, Self
 
 import msgspec
@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 DEFAULT_SESSION_COUNT = 4000
 
 _CONNECT_TIMEOUT_SECONDS = 60.0
-_CONNECT_CONCURRENCY = 12
+_MAX_CONCURRENT_HANDSHAKES = 100  # Per load process.
 _PEAK_DURATION_FRACTION = 0.4
 _QUIET_DURATION_FRACTION = 0.7
 _RAMP_DURATION_FRACTION = 0.2
@@ -48,7 +48,7 @@ async def connect_shards(router: Router) -> None:
     await asyncio.gather(*(router.call_leader(WaitUntilSaved(s, 0, 0.0)) for s in range(shard_count)))
 
 
-async def open_sessions(sessions: Iterable[tuple[Session, Router]], process_names: list[str]) -> None:
+async def open_sessions(sessions: list[tuple[Session, Router]], process_names: list[str]) -> None:
     """Open a few sessions at a time, and connect each to every shard's leader and to `process_names`."""
     remaining_sessions = iter(sessions)
 
@@ -60,7 +60,8 @@ async def open_sessions(sessions: Iterable[tuple[Session, Router]], process_name
                 *(router.call_process(n, GetTopology(), _CONNECT_TIMEOUT_SECONDS) for n in process_names),
             )
 
-    await asyncio.gather(*(open_remaining_sessions() for _ in range(_CONNECT_CONCURRENCY)))
+    task_count = math.ceil(_MAX_CONCURRENT_HANDSHAKES / len(sessions[0][1].topology.processes))
+    await asyncio.gather(*(open_remaining_sessions() for _ in range(task_count)))
     # A real client's heap holds one session. Scanning thousands would add pauses that no client has.
     gc.freeze()
     gc.set_threshold(50_000)
