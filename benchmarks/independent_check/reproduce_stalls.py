@@ -85,10 +85,12 @@ class Testbed(contextlib.ExitStack):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"member {name} did not claim record {record_id} within 60 s")
 
-    def time_member(self, process: subprocess.Popen, limit_seconds: float) -> bool:
+    def time_member(
+        self, process: subprocess.Popen, limit_seconds: float, timeout_seconds: float = 120
+    ) -> bool:
         start_time = time.monotonic()
         with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(2 * limit_seconds)
+            process.wait(timeout_seconds)
         seconds = time.monotonic() - start_time
         print(f"exit code {process.returncode} after {seconds:.1f} s; the limit is {limit_seconds} s")
         print(self.run_command("status", self.cluster))

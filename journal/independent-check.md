@@ -1,0 +1,87 @@
+# The independent check
+
+The simulator and the history checker were written with the system, and share its assumptions. This check was
+written from the documents, with its own load, recorder and checker: [benchmarks/independent_check/](../benchmarks/independent_check/README.md).
+
+## What is promised, and how it was checked
+
+| Promise | Evidence from the clients' record | Result |
+|---|---|---|
+| P1: done only after acceptance; accepted is in the model once | No done answer precedes its update. Verdicts equal the ledger's list. Every model that a client loaded is a prefix sum of the accepted deltas. | Held |
+| P2: a tag is in one update; no training without a lease | Offsets map to tags one to one. No tag or record is in two updates. A pause excuses one batch. | Held |
+| P3: every record of a live client is trained once | No job finishes before its records were submitted. The final model equals the sum over all distinct records. | Held once faults ended; stalls 1 to 4 |
+| P4: takeover within 30 s | From the holder's last renewal to the waiter's win, without outages | Held in the run; stalls 2, 5 and 6 |
+| P5: linearizable tags; a confirmed lease is not cut short | Claims, registrations, and lookups sent to every replica four times a second | Held |
+| P6: never granted twice | Of two winners, one could have expired before the other won | Held |
+| P7: only keyed tags | A marker in every text, and five unkeyed hashes, in the servers' files; the hashes against the sent tags | Held; traffic was not captured |
+| A group serves while a majority of its voters reach each other | Gaps between a group's answers | **Broken**: stalls 1, 2 and 4 |
+| A server failure stalls claims at most 3 s, and costs no healthy lease | The same gaps; leases lost by running clients | Held (at most 2.1 s) except for stalls 1 and 2, far below peak load |
+| Power loss everywhere, and an old, empty or corrupted disk, recover unattended | The run went on | Held; 17 and 18 s from `serve` to the last group's answer |
+| A dead node moves to a spare; `node replace` brings it back | Topology versions that the clients saw | Held |
+
+The size, capacity, cost and latency targets are not part of this check.
+
+## Design
+
+- **Two kinds of client.** Raw text through the default OPRF reaches about 4,000 records/s here, too few for
+  checkpoints, merges and snapshots. So a third of the clients bring ready tags, through `AsyncClient.from_parts`.
+- **Sampling by tag.** Linearizability composes, so the record keeps every call for one tag in 16 (text) or 256 (bulk).
+  The model sum and the audit cover all tags. The record of 19 minutes is 53 MB compressed, and is checked in a minute.
+- **Every killed client returns**, after 0 to 70 s and half the time without its state. The expected model then
+  follows from the seeds alone, and trusts neither the ledger nor a client.
+- **Clocks.** Times from one machine are compared exactly, and from two with a tolerance of 0.25 s.
+
+## The run (commit f19b509, seed 101)
+
+Eight virtual machines: four servers of 4 cores, a key node, an aggregator and two client machines with 15 clients each.
+Settings were the defaults, except `healing.failure_timeout_seconds = 60`. The load lasted 1,150 s.
+
+Faults, in order: power loss on the ledger's leader; it is isolated, cut from its peers only, and cut one way; a
+follower is cut one way; the leader is paused for 38 s; power loss on every server, the key node and the aggregator;
+the clients lose one server; a split into halves; one link cut; a disk restored from a copy 200 s old; loss, duplication
+and reordering; a clock a day ahead; 12 files corrupted; the leader destroyed, healed onto the spare and replaced;
+power loss on one server, and on all while replicas move; a full disk; every server paused for 35 s; the aggregator
+down while a server is wiped.
+
+| | |
+|---|---|
+| Jobs, kills, pauses, sessions | 911, 180, 104, 1,125 |
+| Record occurrences; distinct; distinct from raw text | 120,483,198; 63,029,680; 4,702,490 |
+| Updates accepted; not accepted | 6,953; 57 |
+| Sampled tags; answers; tags won by several sessions | 521,994; 3,996,165; 23,066 |
+| Takeover delay: median, p99, maximum | 0.15 s, 1.39 s, 24.4 s (the full disk) |
+| Leases lost by running clients | 11, all on the side of the split that lacked the ledger's majority |
+| Violations; audit findings; leaks in 10 GB | 0; 0; 0 |
+
+The model was exact. The servers' logs, which are not synced, kept little from before each power loss, and the
+destroyed disk was searched for the marker only.
+
+## The checker can fail
+
+`check_mutations.py` makes 14 edits to a passing record, and each triggers its rule. Three bugs planted in a copy of
+the product were caught in 30 s runs on one host:
+
+| Planted bug | Rules that fired |
+|---|---|
+| The ledger expires a session at 40% of its lease | P5, P6 |
+| One claim in 50 ignores the done index | P1, P2, P3, P5, P6 |
+| The aggregator folds one update twice | P1, P3 |
+
+A blind spot: P4 excuses the time in which a group does not answer, so a needless outage passes. Stall 1 was found only
+by comparing the printed outages with the faults. Do that after every run.
+
+## Stalls
+
+None gives a wrong answer. Each was reproduced on one host at commit d65677f.
+
+| | Scenario | Measured | Cause |
+|---|---|---|---|
+| 1 | `reproduce_tcp_backoff.py` | After a partition of 30 s or 60 s had healed, half of the shards stayed down for 25 s or 49 s. In the run, a shard was down for 28.5 s although two of its voters were connected. | Raft messages are notifications, and only a call's timeout resets a connection. Between two processes that exchange no calls, TCP's retransmission backoff (up to 120 s) decides. No simulated network backs off. |
+| 2 | `low-disk` | With one server of three low on space, a third of the records are never trained. In the run, a takeover waited until the disk was freed. | The shard's leader refuses grants and keeps its leadership. |
+| 3 | `holder-without-stores` | A member that cannot reach the stores keeps its claims for ever, past the progress timeout. A healthy member with the same records never finishes, and `status` says healthy. | Waiting for any service call counts as progress, without a bound. |
+| 4 | `unreachable-leader` | A member that reaches two servers of three cannot open a session. In the run, no update was accepted for the 45 s of that partition. | Only renewals are relayed to a leader. |
+| 5 | `slow-sync` | With 0.8 s per fsync, a killed holder's records were trained after 82 s and 86 s, against a lease of 30 s plus 30 s. | One tick is in the log at a time and adds at most 0.3 s, so ledger time runs at 0.3 s per commit. |
+| 6 | `cold-queue` | A record in a live member's cold queue is still unclaimed 35 s after its holder's expiry. | Only contested records are watched. The guarantee says so; the original requirement covered the whole cold queue. |
+
+For stall 1, a copy with `TCP_USER_TIMEOUT` of 5 s on every connection finished the same job 2.3 s after the 60 s
+partition, instead of 48.7 s.
