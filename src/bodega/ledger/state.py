@@ -46,6 +46,7 @@ from bodega.protocol.manifest import RunManifest
 from bodega.protocol.topology import ControlState, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
+_MAX_CLOCK_DRIFT = 0.005  # How much faster than a client's clock the leader's may run.
 _MAX_BATCH_EVENTS = 4096
 _MAX_BATCH_RANGE_BYTES = 2**19
 
@@ -102,7 +103,7 @@ class LedgerState:
         self.live = live
         self._history = history
         self._lease_seconds = manifest.lease_seconds
-        self._lease_ms = round(manifest.lease_seconds * 1000) + _LEASE_MARGIN_MS
+        self._lease_ms = round(manifest.lease_seconds * 1000 * (1 + _MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
         self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
 
     def apply_command(self, index: int, command: Command) -> object:
