@@ -154,3 +154,12 @@ def test_placement_stays_even_through_random_changes(seed):
         for group in topology.replicas:
             assert set(changed.get_group_hosts(group)) >= set(topology.get_group_hosts(group))
         topology = finish_all_moves(changed) if generator.random() < 0.7 else changed
+
+
+def test_ledger_of_a_large_cluster_keeps_processes_of_its_own():
+    topology = create_topology(10, process_count=6)
+    for placed in (topology, add_active_servers(topology, describe_server("new", process_count=6))):
+        shard_voters = [voters for group, voters in placed.replicas.items() if group != LEDGER_GROUP]
+        assert placed.replicas[LEDGER_GROUP] == topology.replicas[LEDGER_GROUP]
+        assert set(placed.replicas[LEDGER_GROUP]).isdisjoint(name for v in shard_voters for name in v)
+        assert len({voters[0] for voters in shard_voters}) == len(shard_voters) == 55

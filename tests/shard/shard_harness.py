@@ -119,6 +119,7 @@ class ShardHarness:
         self.members = {}
         settings = {
             "feed_interval_seconds": 0.0,
+            "max_feed_polls_per_second": float("inf"),
             "batch_interval_seconds": 0.0,
             "readiness_timeout_seconds": 30.0,
             **settings,

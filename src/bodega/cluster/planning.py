@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 
 from bodega.cluster.machines import Machine, validate_machines
-from bodega.node.placement import place_replicas
+from bodega.node.placement import count_shard_processes, place_replicas
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
@@ -31,14 +31,14 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def plan_topology(machines: list[Machine], shard_count: int | None = None) -> Topology:
-    """Place `shard_count` shards, by default one per registry process, and the ledger."""
+    """Place `shard_count` shards, by default one per process that may hold them, and the ledger."""
     validate_machines(machines)
     processes = [process for machine in machines for process in machine.describe_processes()]
     for role in (ProcessRole.REGISTRY, ProcessRole.STORE, ProcessRole.AGGREGATOR):
         if not any(process.role == role for process in processes):
             raise InputError(f"no machine has the role {role}")
     registries = [process for process in processes if process.role == ProcessRole.REGISTRY]
-    groups = [LEDGER_GROUP, *map(format_shard_group, range(shard_count or len(registries)))]
+    groups = [LEDGER_GROUP, *map(format_shard_group, range(shard_count or count_shard_processes(registries)))]
     replicas = place_replicas({group: [] for group in groups}, registries)
     return Topology(1, {process.name: process for process in processes}, replicas)
 

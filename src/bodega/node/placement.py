@@ -12,6 +12,8 @@ from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
 
 SHARD_REPLICA_COUNT = 3
 _LARGE_LEDGER_REPLICA_COUNT = 5
+# The ledger's work grows with the cluster. From here its processes hold no shards (journal/scale-out.md).
+_MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER = 60
 
 
 def count_replicas(group: str, node_count: int) -> int:
@@ -22,15 +24,30 @@ def count_replicas(group: str, node_count: int) -> int:
 
 def place_replicas(current: dict[str, list[str]], registries: list[ProcessInfo]) -> dict[str, list[str]]:
     """Return each group's voters among `registries`, the preferred leader first."""
+    ledger = _Placement({LEDGER_GROUP: current[LEDGER_GROUP]}, registries)
+    ledger.place_ledger()
+    others = [process for process in registries if process.name not in ledger.replicas[LEDGER_GROUP]]
+    has_same_nodes = {process.node for process in others} == {process.node for process in registries}
+    if len(registries) >= _MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER and has_same_nodes:
+        return _place_groups(current, others) | ledger.replicas
+    return _place_groups(current, registries)
+
+
+def count_shard_processes(registries: list[ProcessInfo]) -> int:
+    """Return how many of `registries` may hold shards."""
+    if len(registries) < _MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER:
+        return len(registries)
+    return len(registries) - count_replicas(LEDGER_GROUP, len({process.node for process in registries}))
+
+
+def _place_groups(current: dict[str, list[str]], registries: list[ProcessInfo]) -> dict[str, list[str]]:
     placement = _Placement(current, registries)
     shard_groups = [group for group in current if group != LEDGER_GROUP]
     for group in shard_groups:
         placement.resize_group(group)
     while placement.move_one_replica(shard_groups):
         pass
-    placement.resize_group(LEDGER_GROUP)
-    while placement.move_one_replica([LEDGER_GROUP]):
-        pass
+    placement.place_ledger()
     while placement.shift_one_leader(shard_groups):
         pass
     return placement.replicas
@@ -50,6 +67,11 @@ class _Placement:
             for name in names:
                 if name in self._processes:
                     self._add_replica(group, name)
+
+    def place_ledger(self) -> None:
+        self.resize_group(LEDGER_GROUP)
+        while self.move_one_replica([LEDGER_GROUP]):
+            pass
 
     def resize_group(self, group: str) -> None:
         names = self.replicas[group]

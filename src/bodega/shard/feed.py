@@ -16,10 +16,13 @@ logger = logging.getLogger(__name__)
 class LedgerFeed:
     """Outlives terms of leadership, so that the resignation timeout backs off across them."""
 
-    def __init__(self, router: Router, shard: int, settings: ShardSettings) -> None:
+    def __init__(self, router: Router, shard: int, shard_count: int, settings: ShardSettings) -> None:
         self._router = router
         self._shard = shard
         self._settings = settings
+        self._interval_seconds = max(
+            settings.feed_interval_seconds, shard_count / settings.max_feed_polls_per_second
+        )
         self._stale_seconds = settings.min_stale_feed_seconds
 
     async def run(
@@ -45,7 +48,7 @@ class LedgerFeed:
                     commit_time = loop.time()
                 except RetryableError as error:
                     logger.debug("shard %d could not commit ledger events: %s", self._shard, error)
-            await asyncio.sleep(max(0.0, poll_time + settings.feed_interval_seconds - loop.time()))
+            await asyncio.sleep(max(0.0, poll_time + self._interval_seconds - loop.time()))
 
     async def _read_batch(self, position: int) -> EventBatch | None:
         """Return None if the ledger gave no batch within the staleness timeout."""

@@ -47,7 +47,7 @@ class ShardService:
         self._shard = shard
         self._settings = settings
         self._storage = storage
-        self._feed = LedgerFeed(context.router, shard, settings)
+        self._feed = LedgerFeed(context.router, shard, context.config.manifest.shard_count, settings)
         self._leader: ShardLeader | None = None
         self._counters = collections.Counter(dict.fromkeys(_COUNTER_NAMES, 0))
 
