@@ -285,13 +285,22 @@ async def damage_preferred_leader(cluster, **damage_options):
         await asyncio.sleep(10)
         await cluster.wait_until(lambda: cluster.find_leader(group) is server)
         await cluster.wait_until(list_files)
+        commit_index = get_host(server).get_status()[group].commit_index
         server.kill()
+        segment_sizes = {path: path.stat().st_size for path in list_files() if path.suffix == ".segment"}
         for path in list_files() * 8:  # A single flip may hit unused space.
             if path.stat().st_size:
                 damage_file(path, cluster.random, **damage_options)
         repair_count = count_log_lines(cluster, "repaired from its peers")
+        is_truncated = any(path.stat().st_size < size for path, size in segment_sizes.items())
         server.start()
-        await cluster.wait_until(lambda: count_log_lines(cluster, "repaired from its peers") > repair_count)
+        if is_truncated and len(segment_sizes) == 1:  # It may be a valid older log, which needs no repair.
+            await cluster.wait_until(lambda: cluster.find_leader(group) is server)
+            assert get_host(server).get_status()[group].last_index > commit_index
+        else:
+            await cluster.wait_until(
+                lambda: count_log_lines(cluster, "repaired from its peers") > repair_count
+            )
 
     await damage_files(SHARD_GROUP, "state/**/done-*")
     await damage_files(SHARD_GROUP, "log/0*")
