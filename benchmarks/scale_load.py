@@ -2,11 +2,13 @@
 
 Each load machine runs `run` with a copy of the cluster directory, its own --machine-index and the same
 --start-time. `summarize` adds up their result files and compares them with the shards and the model.
-`scenario` runs a scenario of `bodega bench` against the cluster from one load machine.
+Meanwhile one more machine may run `scenario`: the racers, victims or joiners of a `bodega bench` scenario,
+whose bystanders are the sessions of `run`. Pass its result file to `summarize` too.
 """
 
 import argparse
 import asyncio
+import contextlib
 import json
 import logging
 import os
@@ -22,20 +24,48 @@ from bodega.bench.hot_tags import measure_hot_tags
 from bodega.bench.join_storm import measure_join_storm
 from bodega.bench.load import LoadConfig, SteadyLoad
 from bodega.bench.options import BenchOptions
-from bodega.bench.population import BackgroundLoad
+from bodega.bench.population import DEFAULT_SESSION_COUNT, BackgroundLoad
 from bodega.bench.steady import run_phase
 from bodega.bench.stranded import measure_stranded
 from bodega.bench.testbed import Testbed
 from bodega.bench.workers import start_workers
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+from bodega.client.settings import ClientSettings
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.model import fetch_model
 from bodega.cluster.status import survey_cluster
 from bodega.protocol.ledger_messages import GetLedgerSummary
 
 SCENARIOS = {"hot-tags": measure_hot_tags, "stranded": measure_stranded, "join-storm": measure_join_storm}
-LATENCY_BOUNDS_SECONDS = np.geomspace(1e-4, 100, 600)
 SETTLE_SECONDS = 15.0  # Between the end of one phase and the start of the next.
+MIN_STALL_SECONDS = 1.0
+QUIET_SECONDS = (10.0, 25.0)  # After the start time. The scenario begins at the end.
+
+
+class RemotePopulation:
+    """Stands in for the bystanders that other machines run, and notes when each phase took place."""
+
+    def __init__(self, start_time):
+        self._start_time = start_time
+        self._intervals = {"quiet": [start_time + seconds for seconds in QUIET_SECONDS]}
+
+    async def start_load(self):
+        logging.info("%.1f s before the load", self._start_time - time.time())
+        await sleep_until(self._intervals["quiet"][1])
+
+    @contextlib.contextmanager
+    def measure_interval(self, name):
+        logging.info("phase %s", name)
+        start_time = time.time()
+        yield
+        self._intervals[name] = [start_time, time.time()]
+
+    async def finish_load(self, logs, violations):
+        return {
+            **msgspec.to_builtins(check_answers(logs)),
+            "violations": violations,
+            "intervals": self._intervals,
+        }
 
 
 async def sleep_until(wall_clock_time):
@@ -73,7 +103,12 @@ async def measure_stalls(testbed, start_time, end_time):
     await sleep_until(start_time)
     async with start_stall_probe(testbed) as probe:
         await sleep_until(end_time)
-        return probe.compute_stall_seconds(0.0)
+        stalls = [sample for sample in probe.probes if sample.latency_seconds > MIN_STALL_SECONDS]
+        offset_seconds = time.time() - time.monotonic() - start_time
+        longest = {}  # By the second of the phase in which the stall began.
+        for sample in sorted(stalls, key=lambda sample: sample.latency_seconds):
+            longest[int(sample.send_time + offset_seconds)] = round(sample.latency_seconds, 2)
+        return {"max": probe.compute_stall_seconds(0.0), "by_second": dict(sorted(longest.items()))}
 
 
 async def run_load(testbed, arguments):
@@ -96,16 +131,21 @@ async def run_load(testbed, arguments):
             if is_first_machine:
                 observers["server_cores"] = measure_server_cpu(testbed, start_time + 2, end_time)
                 if arguments.probe:
-                    observers["stall_max_seconds"] = measure_stalls(testbed, start_time, end_time)
+                    observers["stall_seconds"] = measure_stalls(testbed, start_time, end_time)
             observations = asyncio.gather(*observers.values())
             await sleep_until(start_time)
             claim_rate = rate * 1e6 / options.claim_size / arguments.machine_count
             totals = await run_phase(workers, end_time - time.time(), claim_rate or None)
             latencies = np.concatenate([result.claim_latencies for result in totals.results])
+            due_times = np.concatenate([result.claim_start_times for result in totals.results])
             phases.append(
                 {
                     "elapsed_seconds": time.time() - start_time,
-                    "latency_counts": np.histogram(latencies, LATENCY_BOUNDS_SECONDS)[0].tolist(),
+                    "start_time": start_time,
+                    "due_ms": (1e3 * (due_times - time.monotonic() + time.time() - start_time))
+                    .astype(int)
+                    .tolist(),
+                    "latency_ms": (1e3 * latencies).round(1).tolist(),
                     "load_cores": totals.sum_field("cpu_seconds") / totals.elapsed_seconds / len(workers),
                     "counts": {
                         name: totals.sum_field(f"{name}_count")
@@ -134,15 +174,24 @@ async def run_load(testbed, arguments):
 
 def summarize_results(paths):
     results = [json.loads(path.read_text()) for path in paths]
-    for phases in zip(*(result["phases"] for result in results), strict=True):
+    intervals = {}
+    for scenario in (result for result in results if "intervals" in result):
+        intervals = scenario.pop("intervals")
+        print({name: round(end - start, 1) for name, (start, end) in intervals.items()}, scenario)
+    for phases in zip(*(result["phases"] for result in results if "phases" in result), strict=True):
         elapsed_seconds = max(phase["elapsed_seconds"] for phase in phases)
         figures = {"elapsed_seconds": round(elapsed_seconds, 1)}
         for name in phases[0]["counts"]:
             figures[f"{name}_per_second"] = round(sum(p["counts"][name] for p in phases) / elapsed_seconds)
-        counts = np.sum([phase["latency_counts"] for phase in phases], axis=0).cumsum()
-        for percentile in (50, 99, 100):
-            bound = LATENCY_BOUNDS_SECONDS[1 + counts.searchsorted(counts[-1] * percentile / 100)]
-            figures[f"claim_p{percentile}_ms"] = round(1000 * float(bound), 1)
+        due_times, latencies = (
+            np.concatenate([p[name] for p in phases]) for name in ("due_ms", "latency_ms")
+        )
+        due_times = phases[0]["start_time"] + due_times / 1e3
+        # The last 3 s of a phase are left out, in which every session submits what it holds.
+        for name, (start_time, end_time) in {"claim": (0, due_times.max(initial=0) - 3), **intervals}.items():
+            samples = latencies[(start_time <= due_times) & (due_times < end_time)]
+            if len(samples):
+                figures[f"{name}_p50_p99_max_ms"] = np.percentile(samples, [50, 99, 100]).round(1).tolist()
         figures["max_load_cores"] = round(max(phase["load_cores"] for phase in phases), 2)
         for phase in phases:
             figures |= phase["observations"]
@@ -161,6 +210,18 @@ def summarize_results(paths):
     raise SystemExit(not all(checks.values()))
 
 
+async def run_scenario(testbed, arguments):
+    options = BenchOptions(
+        client_cpus=2 * sorted(os.sched_getaffinity(0)),  # The first half is for local bystanders.
+        lease_seconds=testbed.cluster.read_config().plan.manifest.lease_seconds,
+        client=msgspec.json.decode(arguments.client_settings, type=ClientSettings),
+    )
+    testbed.create_members(DEFAULT_SESSION_COUNT)  # Their numbers are those of the bystanders.
+    population = contextlib.nullcontext(RemotePopulation(arguments.start_time))
+    figures = await SCENARIOS[arguments.name](testbed, options, lambda *_: population)
+    arguments.output.write_text(json.dumps(figures))
+
+
 async def run_command(arguments):
     cluster = ClusterDirectory(arguments.cluster_directory)
     async with cluster.connect_as_operator() as router:
@@ -169,23 +230,22 @@ async def run_command(arguments):
             await run_load(testbed, arguments)
         else:
             await wait_until_balanced(testbed)
-            options = BenchOptions(
-                client_cpus=sorted(os.sched_getaffinity(0)),
-                lease_seconds=cluster.read_config().plan.manifest.lease_seconds,
-                client=msgspec.json.decode(arguments.client_settings, type=type(BenchOptions().client)),
-            )
-            print(json.dumps(await SCENARIOS[arguments.name](testbed, options)))
+            await run_scenario(testbed, arguments)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run")
-    run.add_argument("cluster_directory", type=Path)
+    scenario = commands.add_parser("scenario")
+    for command in (run, scenario):
+        command.add_argument("cluster_directory", type=Path)
+        command.add_argument(
+            "--start-time", type=float, required=True, help="Unix time, after all have connected"
+        )
+        command.add_argument("--output", type=Path, required=True)
     run.add_argument("--machine-index", type=int, required=True)
     run.add_argument("--machine-count", type=int, required=True)
-    run.add_argument("--start-time", type=float, required=True, help="Unix time, after all have connected")
-    run.add_argument("--output", type=Path, required=True)
     run.add_argument("--sessions", type=int, default=4000, help="of all machines")
     run.add_argument("--workers", type=int, default=8, help="load processes per machine")
     run.add_argument("--update-size", type=int, default=10_000)
@@ -194,8 +254,6 @@ def main():
         "--rates", type=float, nargs="+", default=[0], help="million records/s per phase; 0 is a closed loop"
     )
     run.add_argument("--probe", action="store_true", help="measure stalls, for faults injected meanwhile")
-    scenario = commands.add_parser("scenario")
-    scenario.add_argument("cluster_directory", type=Path)
     scenario.add_argument("name", choices=SCENARIOS)
     scenario.add_argument("--client-settings", default="{}", help="JSON")
     commands.add_parser("summarize").add_argument("results", type=Path, nargs="+")

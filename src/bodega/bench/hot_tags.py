@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from bodega.bench.contenders import Action, ContenderPool, Operation, start_contenders
 from bodega.bench.contention import check_contention
 from bodega.bench.options import BenchOptions
-from bodega.bench.population import get_session_count, split_client_cpus, start_population
+from bodega.bench.population import PopulationStarter, get_session_count, split_client_cpus, start_population
 from bodega.bench.testbed import Testbed
 from bodega.cluster.status import survey_cluster
 
@@ -19,13 +19,15 @@ _MIN_RACER_COUNT = 24  # More than two generations of winners.
 _WAKE_SPREAD_SECONDS = 1.0
 
 
-async def measure_hot_tags(testbed: Testbed, options: BenchOptions) -> dict[str, object]:
+async def measure_hot_tags(
+    testbed: Testbed, options: BenchOptions, start_bystanders: PopulationStarter = start_population
+) -> dict[str, object]:
     racer_count = max(_MIN_RACER_COUNT, get_session_count(options) // 2)
     racers = set(range(racer_count))
     bystander_options, racer_options = split_client_cpus(options)
     async with (
         start_contenders(testbed, racer_options, racer_count) as pool,
-        start_population(testbed, bystander_options, racer_count) as population,
+        start_bystanders(testbed, bystander_options, racer_count) as population,
     ):
         loser_entry_count = await _count_loser_log_entries(testbed, pool, racers)
         await population.start_load()

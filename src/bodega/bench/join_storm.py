@@ -10,6 +10,7 @@ from bodega.bench.joiners import JoinerConfig, JoinerWorker, JoinPlan, JoinResul
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import (
     DEFAULT_SESSION_COUNT,
+    PopulationStarter,
     get_session_count,
     split_client_cpus,
     start_population,
@@ -26,7 +27,9 @@ _STORM_JOINERS = list(range(3, 13))
 _MEMORY_POLL_SECONDS = 0.5
 
 
-async def measure_join_storm(testbed: Testbed, options: BenchOptions) -> dict[str, object]:
+async def measure_join_storm(
+    testbed: Testbed, options: BenchOptions, start_bystanders: PopulationStarter = start_population
+) -> dict[str, object]:
     tag_count = _JOIN_TAG_COUNT * get_session_count(options) // DEFAULT_SESSION_COUNT
     members = list(enumerate(testbed.create_members(_STORM_JOINERS[-1] + 1)))
     # The aggressive joiner has its own process, because it uses all of its CPU time.
@@ -35,7 +38,7 @@ async def measure_join_storm(testbed: Testbed, options: BenchOptions) -> dict[st
     bystander_options, joiner_options = split_client_cpus(options)
     async with (
         start_workers(JoinerWorker, configs, joiner_options.choose_client_cpus()) as workers,
-        start_population(testbed, bystander_options, len(members)) as population,
+        start_bystanders(testbed, bystander_options, len(members)) as population,
     ):
         logger.info("preloading the index")
         preload_log = await workers[0].call_method(JoinerWorker.preload_index, _PRELOADER)

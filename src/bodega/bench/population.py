@@ -8,7 +8,7 @@ import logging
 import math
 import resource
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple, Self
 
 import msgspec
@@ -167,6 +167,9 @@ class Population:
 
     def _compute_worker_rate(self, peak_fraction: float) -> float:
         return peak_fraction * self._peak_rate / self._options.claim_size / len(self.workers)
+
+
+PopulationStarter = Callable[[Testbed, BenchOptions, int], contextlib.AbstractAsyncContextManager[Population]]
 
 
 def get_session_count(options: BenchOptions) -> int:

@@ -7,7 +7,13 @@ import time
 from bodega.bench.contenders import Action, ContenderPool, Operation, start_contenders
 from bodega.bench.contention import check_contention
 from bodega.bench.options import BenchOptions
-from bodega.bench.population import Population, get_session_count, split_client_cpus, start_population
+from bodega.bench.population import (
+    Population,
+    PopulationStarter,
+    get_session_count,
+    split_client_cpus,
+    start_population,
+)
 from bodega.bench.testbed import Testbed
 
 _SMALL_CLAIM_COUNT = 5000
@@ -17,7 +23,9 @@ _PAUSE_MARGIN_SECONDS = 1.0
 _CHURN_SPREAD_FRACTION = 0.3  # Of the lease.
 
 
-async def measure_stranded(testbed: Testbed, options: BenchOptions) -> dict[str, object]:
+async def measure_stranded(
+    testbed: Testbed, options: BenchOptions, start_bystanders: PopulationStarter = start_population
+) -> dict[str, object]:
     victim_count = max(1, get_session_count(options) // 10)
     churn_count = max(3, get_session_count(options) // 25)
     own_records = range(victim_count * _HOT_QUEUE_LENGTH)
@@ -31,7 +39,7 @@ async def measure_stranded(testbed: Testbed, options: BenchOptions) -> dict[str,
     async with (
         start_contenders(testbed, victim_options, 3 * victim_count) as pool,
         start_contenders(testbed, victim_options, 2 * churn_count, max_worker_count=1) as churn_pool,
-        start_population(testbed, bystander_options, 3 * victim_count + 2 * churn_count) as population,
+        start_bystanders(testbed, bystander_options, 3 * victim_count + 2 * churn_count) as population,
     ):
         await pool.run_actions(_divide_records(successors, own_records))
         await population.start_load()
