@@ -37,7 +37,7 @@ $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
 $(EXTRAS_INSTALLED): pyproject.toml requirements-extras.txt | $(EXTRAS_BIN)/pip
-	$(EXTRAS_BIN)/pip install --quiet --disable-pip-version-check --no-compile -r requirements-extras.txt \
+	$(EXTRAS_BIN)/pip install --quiet --disable-pip-version-check -r requirements-extras.txt \
 		-e '.[pytorch,huggingface,flower]'
 	touch $@
 
