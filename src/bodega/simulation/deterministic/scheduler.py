@@ -132,7 +132,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
     def create_future(self) -> asyncio.Future[Any]:
         return _Future(loop=self)
 
-    def create_task(self, coro: Coroutine[Any, Any, Any], **options: Any) -> asyncio.Task[Any]:  # type: ignore[override]
+    def create_task(self, coro: Coroutine[Any, Any, Any], **options: Any) -> asyncio.Task[Any]:  # type: ignore[override, unused-ignore]
         task = _Task(coro, loop=self, **options)
         self.tasks[task] = None
         task.add_done_callback(self.tasks.pop)
