@@ -37,7 +37,7 @@ from bodega.runtime.checked_file import read_checked_file
 from bodega.shard.storage import CHECKPOINT_FILE_NAME, FORMAT_VERSION, Checkpoint
 
 PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
-FAILOVER_DELAY_SECONDS, FAILOVER_SECONDS = 2, 8
+FAILOVER_DELAY_SECONDS, FAILOVER_SECONDS = 2, 12
 FAILED_NODE = "server-2"
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -123,13 +123,14 @@ def measure_disk_reads(paths, thread_count=4, duration_seconds=1.5):
 
 
 async def wait_until_loaded(testbed):
-    """Return the shards' metrics once every shard has a leader with all of its filters in memory."""
+    """Return the shards' metrics once every shard has a leader that has loaded its filters and prefetched."""
     while True:
         survey = await survey_cluster(testbed.router)
         metrics = testbed.sum_shard_metrics(survey)
         leaders = [survey.find_leader(group) for group in testbed.shard_groups]
         is_led = all(leader and leader.metrics.get("claim_table_bytes") for leader in leaders)
-        if is_led and not sum_index_metric(metrics, "unloaded_filter_count"):
+        pending_names = ("unloaded_filter_count", "pending_prefetch_bytes")
+        if is_led and not any(sum_index_metric(metrics, name) for name in pending_names):
             return metrics
         await asyncio.sleep(0.1)
 

@@ -18,6 +18,7 @@ SMALL_SETTINGS = IndexSettings(
     scrub_interval_seconds=0.01,
     large_run_entry_count=2000,
     filter_step_bytes=1024,
+    sequential_bytes_per_read=0,
 )
 
 

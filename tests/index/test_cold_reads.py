@@ -41,7 +41,10 @@ async def write_index(directory, kind, settings):
 @pytest.mark.parametrize("filter_step_bytes", [64, 2**20], ids=["mapped_filter", "resident_filter"])
 def test_concurrent_cold_lookups_are_correct(tmp_path, kind, direct_reads, filter_step_bytes):
     settings = IndexSettings(
-        eviction_entry_count=1, filter_step_bytes=filter_step_bytes, direct_reads=direct_reads
+        eviction_entry_count=1,
+        filter_step_bytes=filter_step_bytes,
+        direct_reads=direct_reads,
+        sequential_bytes_per_read=0,
     )
 
     async def run_scenario():
@@ -81,6 +84,18 @@ def test_cold_lookup_in_a_truncated_run_raises_an_error_instead_of_sigbus(tmp_pa
         os.truncate(tmp_path / manifest.file_names[0], 0)
         with pytest.raises(CorruptionError, match="cannot read"):
             await index.lookup_values(TAGS[:3000])
+        await index.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_only_a_large_lookup_waits_for_the_filters(tmp_path):
+    async def run_scenario():
+        settings = IndexSettings(filter_step_bytes=64, sequential_bytes_per_read=64)
+        index, _ = await write_index(tmp_path, IndexKind.DONE, settings)
+        for tag_count, unloaded_filter_count in ((10, 2), (1000, 0)):
+            assert (await index.lookup_values(TAGS[:tag_count]) == 1).all()
+            assert index.get_metrics()["unloaded_filter_count"] == unloaded_filter_count
         await index.close()
 
     asyncio.run(run_scenario())

@@ -41,6 +41,8 @@ class IndexSettings(msgspec.Struct, frozen=True):
     large_run_entry_count: int = 2**26
     # Filter bytes read per step. `enable_lookups` waits for one step; maintenance does the rest.
     filter_step_bytes: int = 16 * 2**20
+    # A lookup waits for the filters if that takes fewer bytes than this per line that it would read instead.
+    sequential_bytes_per_read: int = 32 * 2**10
     # A new leader reads its evicted buckets back sequentially if they fit in this fraction of the unused RAM.
     prefetch_memory_fraction: float = 0.5
     # Lookups that read the disk at once. More only lengthen the queue that the Raft log's writes wait in.

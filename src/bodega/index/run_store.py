@@ -64,7 +64,7 @@ class RunStore:
         self._generation = generation
         self._last_run_number = max((run.descriptor.number for run in runs), default=0)
         self._keeps_filters = False
-        self._evicted_bytes: dict[Run, int] = {}  # Of each run's buckets, what a leader has yet to prefetch.
+        self.evicted_bytes: dict[Run, int] = {}  # Of each run's buckets, what a leader has yet to prefetch.
         self._merges: dict[int, _Merge] = {}  # In progress, by tier.
         self._flush_buffers = ScratchBuffer(), ScratchBuffer()
         self._merge_lock = asyncio.Lock()
@@ -96,15 +96,13 @@ class RunStore:
         self.filters = {
             run: self.filters.get(run) or ResidentFilter(run) for run in runs if self._keeps_filters
         }
-        self._evicted_bytes = {
-            run: count for run, count in self._evicted_bytes.items() if run in self.filters
-        }
+        self.evicted_bytes = {run: count for run, count in self.evicted_bytes.items() if run in self.filters}
         self.run_set = RunSet(runs, self.filters, self._directory.seed)
         self._has_work.set()
 
     def keep_filters(self, is_enabled: bool) -> None:
         self._keeps_filters = is_enabled
-        self._evicted_bytes = {
+        self.evicted_bytes = {
             run: run.bucket_bytes
             for run in self.run_set.runs
             if run.descriptor.entry_count >= self._settings.eviction_entry_count
@@ -138,18 +136,24 @@ class RunStore:
             self.replace_runs([], [])
             return True
 
+    def is_loading_cheaper(self, tag_count: int) -> bool:
+        """Whether loading the rest of the filters costs less than reading the lines of `tag_count` tags."""
+        pending = [resident for resident in self.filters.values() if not resident.is_loaded]
+        byte_count = sum(resident.lines[resident.loaded_line_count :].nbytes for resident in pending)
+        return byte_count < tag_count * len(pending) * self._settings.sequential_bytes_per_read
+
     async def prefetch_buckets(self) -> bool:
         """Read one step of the evicted buckets, newest run first. Return False if none are left to read."""
-        if not self._evicted_bytes:
+        if not self.evicted_bytes:
             return False
         max_bytes = self._settings.prefetch_memory_fraction * psutil.virtual_memory().free
-        if sum(self._evicted_bytes.values()) > max_bytes:
-            self._evicted_bytes.clear()
+        if sum(self.evicted_bytes.values()) > max_bytes:
+            self.evicted_bytes.clear()
             return False
-        run, remaining_bytes = self._evicted_bytes.popitem()
+        run, remaining_bytes = self.evicted_bytes.popitem()
         step_bytes = min(remaining_bytes, self._settings.filter_step_bytes)
         if remaining_bytes > step_bytes:
-            self._evicted_bytes[run] = remaining_bytes - step_bytes
+            self.evicted_bytes[run] = remaining_bytes - step_bytes
         await self.workers.run_function(run.cache_buckets, run.bucket_bytes - remaining_bytes, step_bytes)
         self.counters["prefetched_bytes"] += step_bytes
         return True
@@ -168,6 +172,12 @@ class RunStore:
             # A cancelled step may still be running, so its writer must not be used again.
             merge = self._merges.pop(tier)
             if run := await self.workers.run_function(merge.advance, self._should_evict(merge.reader)):
+                resident = ResidentFilter(
+                    run
+                )  # Loaded first, because its lines may have left the page cache.
+                while self._keeps_filters and not resident.is_loaded:
+                    await self.workers.run_function(resident.load_lines, self._settings.filter_step_bytes)
+                self.filters[run] = resident
                 self.replace_runs(merge.inputs, [run])
                 self.counters.update(merge_count=1, merged_bytes=run.size_bytes)
             else:

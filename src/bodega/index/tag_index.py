@@ -139,6 +139,8 @@ class TagIndex:
         if not self._store.run_set.is_loaded:
             # Such a lookup may read a line per tag and run. Several at once would starve the filter loader.
             async with self._mapped_filter_lock:
+                while self._store.is_loading_cheaper(len(tags)):
+                    await self._store.load_filters()
                 if not self._store.run_set.is_loaded:
                     return await self._search_runs(tags)
         return await self._search_runs(tags)
@@ -219,6 +221,7 @@ class TagIndex:
             "disk_bytes": sum(run.size_bytes for run in (*store.run_set.runs, *store.retired_runs)),
             "filter_bytes": sum(resident.lines.nbytes for resident in store.filters.values()),
             "unloaded_filter_count": sum(not resident.is_loaded for resident in store.filters.values()),
+            "pending_prefetch_bytes": sum(store.evicted_bytes.values()),
         } | {name: store.counters[name] for name in counter_names}
 
     async def close(self) -> None:
