@@ -4,6 +4,7 @@ import pytest
 
 from bodega.node.admission import Admission, AdmissionSettings
 from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.ledger_messages import AcceptUpdate, RenewSession
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimResult, ClaimTags, RegisterTags, WaitUntilSaved
 from tests.shard.shard_harness import create_member, run_ready_tasks
 
@@ -142,5 +143,16 @@ def test_refusal_is_delayed_only_for_a_member_with_queued_requests():
         assert first.exception().retry_after_seconds == 1e3
         assert not repeated.done()
         assert server.admission.get_metrics()["bulk_lane_refused_requests_total"] == 2
+
+    asyncio.run(scenario())
+
+
+def test_renewal_passes_queued_updates():
+    async def scenario():
+        server = BlockedServer(max_running_update_count=1)
+        update = AcceptUpdate(1, "update", 0, [], bytes(32), [])
+        for member, request in enumerate([update, update, RenewSession(1, 0)]):
+            await server.start_request(member, request)
+        assert server.started_members == [0, 2]
 
     asyncio.run(scenario())

@@ -1,8 +1,8 @@
-"""Decides when a process starts work on each shard request.
+"""Decides when a process starts work on each request of a member.
 
-Claims and bulk requests (registration and lookup) have separate lanes. A lane runs a bounded number
-of tags at once and queues the rest, fairly between members. Long polls, consensus and ledger traffic
-never queue.
+Claims, bulk requests (registration and lookup) and updates have separate lanes. A lane runs a bounded
+amount at once and queues the rest, fairly between members. Renewals, long polls, consensus and the
+ledger's feed never queue.
 
 Priority alone cannot protect a claim: it needs several iterations of the event loops of three replicas,
 and each is as long as the other work in it. So while claims are being won, bulk requests and claims that
@@ -20,6 +20,7 @@ import msgspec
 
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.identity import Peer
+from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.request import Request
 from bodega.protocol.shard_messages import ClaimResult, ClaimTags, LookUpTags, RegisterTags
 from bodega.protocol.tags import TAG_BYTES
@@ -44,6 +45,10 @@ class AdmissionSettings(msgspec.Struct, frozen=True):
     max_queued_cost_per_member: int = 140_000
     retry_after_seconds: float = 0.1
     bulk_retry_after_seconds: float = 1.0
+    # Of the ledger's leader. The queue holds about a second of work, far less than a call's timeout.
+    max_running_update_count: int = 192
+    max_queued_update_count: int = 4096
+    update_retry_after_seconds: float = 0.5
     is_fair: bool = True  # False serves each lane in arrival order, to measure what fair queuing gains.
 
 
@@ -91,7 +96,7 @@ class _Lane:
         is_over_quota = member.cost >= self._settings.max_queued_cost_per_member
         if is_full or (is_over_quota and self._settings.is_fair):
             self.refused_count += 1
-            message = f"the {self.name} queue is full: {self.queued_cost} tags, {member.cost} of this member"
+            message = f"the {self.name} queue is full: cost {self.queued_cost}, {member.cost} of this member"
             if member.cost:  # Enforces the delay on a member that may ignore it and resend at once.
                 await asyncio.sleep(self._retry_after_seconds)
             raise RequestRefusedError(message, retry_after_seconds=self._retry_after_seconds)
@@ -144,6 +149,13 @@ class Admission:
             settings.bulk_retry_after_seconds,
             settings,
         )
+        self._update_lane = _Lane(
+            "update",
+            settings.max_running_update_count,
+            settings.max_queued_update_count,
+            settings.update_retry_after_seconds,
+            settings,
+        )
         self._win_time = -math.inf
         # The times at which the paced work that was admitted so far is paid for.
         self._bulk_time = -math.inf
@@ -153,14 +165,14 @@ class Admission:
     async def run_request(self, peer: Peer, request: Request[Any], handler: Handler) -> Any:
         """Return `await handler(peer, request)`, or raise RequestRefusedError if the queue is full."""
         if isinstance(request, ClaimTags):
-            lane = self._claim_lane
+            lane, cost = self._claim_lane, self._compute_cost(request.tags)
         elif isinstance(request, RegisterTags | LookUpTags):
-            lane = self._bulk_lane
+            lane, cost = self._bulk_lane, self._compute_cost(request.tags)
+            self._resize_bulk_lane()
+        elif isinstance(request, AcceptUpdate):
+            lane, cost = self._update_lane, 1
         else:
             return await handler(peer, request)
-        cost = self._settings.request_cost + len(request.tags) // TAG_BYTES
-        if lane is self._bulk_lane:
-            self._resize_bulk_lane()
         if not lane.try_acquire(cost):
             await lane.acquire(peer.member_number, cost)
         try:
@@ -172,6 +184,9 @@ class Admission:
         if lane is self._claim_lane:
             self._account_claim(result, cost)
         return result
+
+    def _compute_cost(self, tags: bytes) -> int:
+        return self._settings.request_cost + len(tags) // TAG_BYTES
 
     def _are_claims_running(self, now: float) -> bool:
         return now - self._win_time <= self._settings.claim_activity_seconds
@@ -207,7 +222,7 @@ class Admission:
 
     def get_metrics(self) -> dict[str, float]:
         metrics: dict[str, float] = {"claim_backoffs_total": self._backoff_count}
-        for lane in (self._claim_lane, self._bulk_lane):
+        for lane in (self._claim_lane, self._bulk_lane, self._update_lane):
             metrics[f"{lane.name}_lane_running_cost"] = lane.running_cost
             metrics[f"{lane.name}_lane_queued_cost"] = lane.queued_cost
             metrics[f"{lane.name}_lane_queued_requests_total"] = lane.queued_count

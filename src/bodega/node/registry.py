@@ -14,6 +14,7 @@ from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.identity import Peer
 from bodega.protocol.latency import LatencyHistogram
+from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.process_messages import (
     DeliverRaftPayload,
     ForceRecovery,
@@ -58,10 +59,11 @@ class RegistryService:
         )
 
     def get_handlers(self) -> Handlers:
-        shard_handler: Handler = functools.partial(self._admission.run_request, handler=self._call_group)
+        admitted_handler: Handler = functools.partial(self._admission.run_request, handler=self._call_group)
         return {
             **dict.fromkeys(ledger_service.REQUEST_TYPES, self._call_group),
-            **dict.fromkeys(shard_service.REQUEST_TYPES, shard_handler),
+            **dict.fromkeys(shard_service.REQUEST_TYPES, admitted_handler),
+            AcceptUpdate: admitted_handler,
             ClaimTags: self._claim_tags,
             GetStateDigest: self._compute_state_digest,
             ForceRecovery: self._force_recovery,
