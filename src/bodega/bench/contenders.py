@@ -123,7 +123,7 @@ class _Contender(Session):
         return ClientState(
             len(self._claimer.hot_queue) * is_alive,
             self._missed_deadline or deadline,
-            is_alive and self._claimer.is_progressing(),
+            is_alive and self._is_claiming(),
         )
 
     def get_lease_record(self) -> LeaseRecord:
@@ -158,6 +158,10 @@ class _Contender(Session):
         await asyncio.gather(self._pipeline, return_exceptions=True)
         await self.router.close()
 
+    def _is_claiming(self) -> bool:
+        """Unlike `Claimer.is_progressing`, this includes shards that are slow to answer."""
+        return bool(self._claimer.calls.calls or any(self._backlog.total_counts))
+
     async def _pause(self, seconds_after_deadline: float) -> None:
         self.router.is_running.clear()
         deadline = self.get_state().lease_deadline
@@ -173,7 +177,7 @@ class _Contender(Session):
         claimer, chunks, count = self._claimer, [], 0
         while count < max_count:
             await self._backlog.changed.wait_until(
-                lambda: claimer.hot_queue or not claimer.is_progressing() or self.has_ended
+                lambda: claimer.hot_queue or not self._is_claiming() or self.has_ended
             )
             if not claimer.hot_queue:
                 break
@@ -194,7 +198,7 @@ class _Contender(Session):
                 return
             else:
                 watcher.set_client_idle(True)
-                await self._backlog.changed.wait_until(lambda: claimer.is_progressing() or self.has_ended)
+                await self._backlog.changed.wait_until(lambda: self._is_claiming() or self.has_ended)
                 watcher.set_client_idle(False)
 
     async def _submit_entries(self, entries: Entries) -> None:
