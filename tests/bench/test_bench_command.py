@@ -12,3 +12,20 @@ def test_steady_scenario_settles_records_and_removes_its_cluster(tmp_path):
     assert figures["server_cpu_seconds_per_million"] > 0
     assert figures["claim_p99_ms"] >= figures["claim_p50_ms"] > 0
     assert not list(tmp_path.iterdir())
+
+
+def test_unknown_setting_is_reported_as_bad_input(tmp_path):
+    command = [
+        sys.executable,
+        "-m",
+        "bodega",
+        "bench",
+        "--directory",
+        str(tmp_path),
+        "--set",
+        "raft.unknown=1",
+    ]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2
+    assert "unknown keys ['unknown']" in result.stderr
+    assert not list(tmp_path.iterdir())

@@ -124,8 +124,7 @@ async def start_testbed(options: BenchOptions) -> AsyncIterator[Testbed]:
             await preload_cluster(cluster, options)
         try:
             logger.info("starting a cluster in %s", directory)
-            pids = launcher.start_cluster(cluster, cpus=options.server_cpus)
-            await launcher.wait_until_serving(cluster, process_names=list(pids))
+            pids = await launcher.launch_cluster(cluster, cpus=options.server_cpus)
             async with cluster.connect_as_operator() as router:
                 testbed = Testbed(cluster, router, pids)
                 if (filesystem_type := testbed.get_filesystem_type()) in ("tmpfs", "ramfs"):
@@ -134,4 +133,16 @@ async def start_testbed(options: BenchOptions) -> AsyncIterator[Testbed]:
                     )
                 yield testbed
         finally:
+            _report_server_warnings(cluster)
             launcher.stop_cluster(cluster)
+
+
+def _report_server_warnings(cluster: ClusterDirectory) -> None:
+    """The logs are deleted with the cluster, and may explain an outlier or a failure."""
+    for process in cluster.list_local_processes():
+        with contextlib.suppress(OSError):
+            lines = cluster.get_local_process(process).log_path.read_text(errors="replace").splitlines()
+            if warnings := [line for line in lines if '"INFO"' not in line]:
+                logger.warning(
+                    "%s logged %d warning lines, ending: %s", process.name, len(warnings), warnings[-1]
+                )

@@ -77,12 +77,16 @@ async def launch_cluster(
     cluster: ClusterDirectory,
     timeout_seconds: float = SERVING_TIMEOUT_SECONDS,
     nodes: Collection[str] | None = None,
-) -> None:
-    """Start what is not running and wait until it serves. If a process exits, stop the others started."""
+    cpus: Collection[int] | None = None,
+) -> dict[str, int]:
+    """Start what is not running and wait until it serves. If a process exits, stop the others started.
+
+    Return the started pids by process name.
+    """
     processes = {
         process.name: cluster.get_local_process(process) for process in cluster.list_local_processes()
     }
-    pids = start_cluster(cluster, nodes=nodes)
+    pids = start_cluster(cluster, cpus=cpus, nodes=nodes)
     serving = asyncio.ensure_future(wait_until_serving(cluster, timeout_seconds, list(pids)))
     try:
         while not serving.done():
@@ -97,6 +101,7 @@ async def launch_cluster(
     finally:
         serving.cancel()
     await deliver_revocations(cluster)
+    return pids
 
 
 async def supervise_cluster(cluster: ClusterDirectory) -> None:
