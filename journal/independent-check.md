@@ -85,3 +85,14 @@ None gives a wrong answer. Each was reproduced on one host at commit d65677f.
 
 For stall 1, a copy with `TCP_USER_TIMEOUT` of 5 s on every connection finished the same job 2.3 s after the 60 s
 partition, instead of 48.7 s.
+
+## What was done about the stalls
+
+| | Change | After it |
+|---|---|---|
+| 1 | `TCP_USER_TIMEOUT` of 5 s on outgoing connections. The simulators missed this because neither has TCP's backoff. | The job ends 1.6 s after a 30 s partition heals |
+| 2 | A leader that refuses work for lack of space resigns, after leading for at least 3 s. | 4.3 s |
+| 3 | Being blocked counts as progress for one progress timeout, not for ever: a client cannot tell its own firewall from an outage. The price is that a store outage of over two hours discards each member's pending update. A test had asserted the unbounded behaviour; it now blocks for longer than timeout plus lease, but within the bound, and a new scenario covers the bound. | 22.9 s, with a timeout of 10 s and a lease of 5 s |
+| 4 | Not changed. P6 allows claims to wait during a partition, and change 3 bounds what such a member can hold. docs/guarantees.md now says what reachable means. | |
+| 5 | One tick may advance ledger time by a tenth of the lease, not a fixed 0.3 s. | 32.6 s, with a lease of 30 s |
+| 6 | Not changed; journal/ledger-and-shards.md has the cost of telling every client about every freed tag. | |

@@ -116,8 +116,8 @@ def test_deadline_counts_from_when_the_renewal_was_sent():
     assert lease.age_seconds == 0.25
 
 
-@simulate(progress_timeout_seconds=3.0)
-async def test_waiting_for_the_service_counts_as_progress(harness):
+@simulate(progress_timeout_seconds=10.0)
+async def test_waiting_for_the_service_counts_as_progress_for_one_timeout(harness):
     async with harness.create_client(TEXTS) as client:
         training = asyncio.create_task(harness.train_all(client))
         for request_name in (b"GetModelVersion", b"UploadChunk"):

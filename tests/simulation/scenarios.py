@@ -144,6 +144,35 @@ async def renew_without_training(cluster):
     idler.kill()
 
 
+@register_scenario(progress_timeout_seconds=5.0)
+async def block_holder_from_stores(cluster):
+    holder = start_client(cluster, TEXTS)
+    cluster.network.filter_frame = lambda source, _, frame: (
+        source != holder.name or b"UploadChunk" not in frame
+    )
+    await asyncio.sleep(2)
+    successor = start_client(cluster, TEXTS)
+    await cluster.wait_until(lambda: successor.has_settled, timeout_seconds=30)
+
+
+@register_scenario(lease_seconds=30.0)
+async def slow_down_every_commit(cluster):
+    await (await ScriptedMember(cluster).open_session()).claim_texts(TEXTS)
+    waiter = start_client(cluster, TEXTS)
+    while not waiter.has_settled:
+        for server in cluster.servers.values():
+            server.endpoint.loop.thread_stall_end = cluster.scheduler.now + 0.79
+        await asyncio.sleep(0.79)
+        assert cluster.scheduler.now < 60
+
+
+@register_scenario()
+async def run_leader_low_on_disk(cluster):
+    cluster.find_leader(SHARD_GROUP).disk.get_free_bytes = lambda directory: 2**20
+    client = start_client(cluster, TEXTS)
+    await cluster.wait_until(lambda: client.has_settled, timeout_seconds=15)
+
+
 # Replies and reads
 
 

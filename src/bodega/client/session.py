@@ -65,7 +65,6 @@ class Session:
         self._process = RenewalProcess(renewal_identity, router.topology) if renewal_identity else None
         self._lease = self._process.lease if self._process else LeaseState(asyncio.get_running_loop().time)
         self._receipts: dict[int, ClaimReceipt] = {}
-        self._submission_count = 0
         self._tasks: list[asyncio.Task[None]] = []
         self._ended = asyncio.Event()
         self._end_cause: BodegaError = SessionExpiredError("the session was closed")
@@ -149,30 +148,26 @@ class Session:
         ]
         blob_name = format_update_blob_name(self.session_id, update_id)
         request = None
-        self._submission_count += 1
-        try:
-            while True:
-                try:
-                    blob = await upload_blob(self._router, blob_name, update)
-                    request = AcceptUpdate(
-                        self.session_id, update_id, base_version, claims, blob.digest, blob.receipts
-                    )
-                except SessionExpiredError as error:
-                    self._mark_ended(error)
-                if request is None:  # Once the ledger has been asked, only it knows the verdict.
-                    return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
-                try:
-                    verdict = await self._router.call_leader(request)
-                except ConflictError:
-                    await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
-                    await self._router.refresh_topology()
-                    continue
-                if verdict.rejection == Rejection.SESSION_EXPIRED:
-                    self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
-                return verdict
-        finally:
-            self._submission_count -= 1
+        while True:
+            try:
+                blob = await upload_blob(self._router, blob_name, update)
+                request = AcceptUpdate(
+                    self.session_id, update_id, base_version, claims, blob.digest, blob.receipts
+                )
+            except SessionExpiredError as error:
+                self._mark_ended(error)
+            if request is None:  # Once the ledger has been asked, only it knows the verdict.
+                return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
+            try:
+                verdict = await self._router.call_leader(request)
+            except ConflictError:
+                await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
+                await self._router.refresh_topology()
+                continue
+            if verdict.rejection == Rejection.SESSION_EXPIRED:
+                self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
             self.report_progress()
+            return verdict
 
     async def close(self, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS) -> None:
         """Release every claim. If the ledger does not answer in time, the lease expires by itself."""
@@ -189,7 +184,7 @@ class Session:
 
     async def _renew_lease(self) -> None:
         def prepare_renewal() -> bool:
-            if self._submission_count or self._is_waiting():
+            if self._is_waiting():
                 self.report_progress()
             return True
 

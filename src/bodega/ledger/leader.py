@@ -60,13 +60,17 @@ class LedgerLeader:
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
         loop = asyncio.get_running_loop()
+        max_advance_seconds = max(
+            2 * self._settings.tick_seconds,
+            self._settings.max_tick_advance_lease_fraction * self._config.manifest.lease_seconds,
+        )
         last_tick_time = loop.time()
         pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead and shorten leases.
         try:
             while True:
                 await asyncio.sleep(last_tick_time + self._settings.tick_seconds - loop.time())
                 now = loop.time()
-                pending_ms += 1000 * min(now - last_tick_time, self._settings.max_tick_advance_seconds)
+                pending_ms += 1000 * min(now - last_tick_time, max_advance_seconds)
                 elapsed_ms, pending_ms = divmod(pending_ms, 1)
                 last_tick_time = now
                 if self._live.sessions or self._lease_requests or self._feed_cursors:
@@ -193,7 +197,9 @@ class LedgerLeader:
     ) -> messages.BlobRetention:
         await self._leadership.confirm_leadership()
         expired_session_ids = list(filter(self._state.has_expired, request.session_ids))
-        return messages.BlobRetention(self._live.model, self._live.update_count, expired_session_ids)
+        live = self._live
+        owners = {key: s.member_number for key, s in live.sessions.items() if key > request.after_session_id}
+        return messages.BlobRetention(live.model, live.update_count, expired_session_ids, owners)
 
     # The event feed and control
 

@@ -57,6 +57,7 @@ from bodega.transport.service import ServiceContext
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
 _RESTORE_STEP_COST = 256  # The fixed cost of restoring one claim, in tags.
 _DISK_CHECK_SECONDS = 1.0
+_MIN_LOW_DISK_TERM_SECONDS = 3.0  # Bounds the rate of elections while every replica is low on space.
 _REFUSAL_RETRY_SECONDS = 1.0
 
 
@@ -90,6 +91,7 @@ class ShardLeader:
         self._expiring_session_ids: set[int] = set()  # Their expiry is in the log but not applied.
         self._free_disk_bytes = 0
         self._disk_check_time = -math.inf
+        self._low_disk_resignation_time = asyncio.get_running_loop().time() + _MIN_LOW_DISK_TERM_SECONDS
 
     async def run(self, feed: LedgerFeed) -> None:
         try:
@@ -311,6 +313,8 @@ class ShardLeader:
         if (now := asyncio.get_running_loop().time()) - self._disk_check_time >= _DISK_CHECK_SECONDS:
             self._free_disk_bytes, self._disk_check_time = self._storage.get_free_bytes(), now
         if self._free_disk_bytes < self._settings.min_free_disk_bytes:
+            if now >= self._low_disk_resignation_time:  # Another replica may have space.
+                self._leadership.resign_leadership()
             raise self._create_refusal(
                 f"{self._context.process_name} is low on disk space: {self._free_disk_bytes} bytes are free, "
                 f"and min_free_disk_bytes is {self._settings.min_free_disk_bytes}"

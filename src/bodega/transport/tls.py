@@ -6,6 +6,7 @@ import errno
 import os
 import pkgutil
 import random
+import socket
 import ssl
 import tempfile
 
@@ -22,6 +23,8 @@ from bodega.runtime.network import Listener, ProtocolFactory
 RUNTIME_HOOK_VARIABLE = "BODEGA_RUNTIME_HOOK"
 
 _LISTEN_BACKLOG = 4096
+# Without it, TCP's backoff keeps a connection silent for about as long again as a partition lasted.
+_UNACKNOWLEDGED_TIMEOUT_MS = 5000
 _TCP_CONNECT_TIMEOUT_SECONDS = 5.0
 _TLS_RECORD_BYTES = 16_384
 
@@ -105,6 +108,7 @@ class TlsNetwork:
             if tcp_transport.is_closing():
                 raise ConnectionResetError(errno.ECONNRESET, os.strerror(errno.ECONNRESET))
             tcp_socket = tcp_transport.get_extra_info("socket").dup()
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
         try:
             await loop.create_connection(
                 lambda: _BufferedReceiver(protocol_factory()),

@@ -63,6 +63,8 @@ class Engine:
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
         self._max_update_records = 0
         self._is_trainer_waiting = False
+        self._progress_timeout_seconds = credentials.manifest.progress_timeout_seconds
+        self._unblocked_time = asyncio.get_running_loop().time()
 
         self.is_stopping = False
         self.read_record_count = 1  # The size of the next read, adapted to the length of the texts.
@@ -125,6 +127,7 @@ class Engine:
         self._service_calls.append(task)
         try:
             await self.wait_until(task.done)
+            self._unblocked_time = asyncio.get_running_loop().time()
             return task.result()
         finally:
             self._service_calls.remove(task)
@@ -188,6 +191,7 @@ class Engine:
     def record_acceptance(self, record_count: int, shards: Iterable[int], ledger_position: int) -> None:
         self._trained_record_count += record_count
         self._accepted_update_count += 1
+        self._unblocked_time = asyncio.get_running_loop().time()
         for shard in shards:
             self._required_positions[shard] = max(self._required_positions[shard], ledger_position)
 
@@ -297,13 +301,16 @@ class Engine:
                 self._set_demand(0)  # Leave the records to others until the trainer asks again.
 
     def _is_waiting(self) -> bool:
-        claimer = self._claimer
-        return bool(
-            not claimer
-            or not claimer.held_record_count
-            or self._service_calls
-            or (not claimer.session.is_lease_valid and not claimer.session.lacks_progress)
-        )
+        """Being blocked counts for one progress timeout, since the fault may be this member's alone."""
+        claimer, now = self._claimer, asyncio.get_running_loop().time()
+        if not claimer or not claimer.held_record_count:
+            self._unblocked_time = now
+            return True
+        lacks_lease = not claimer.session.is_lease_valid and not claimer.session.lacks_progress
+        if not (self._service_calls or self._submissions or lacks_lease):
+            self._unblocked_time = now
+            return False
+        return now - self._unblocked_time < self._progress_timeout_seconds
 
     def _describe_outage(self) -> str | None:
         claimer = self._claimer
