@@ -28,7 +28,7 @@ from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
-NODE_COUNT = 3
+SERVER_COUNT = 3
 
 _IDLE_CHECKPOINT_SECONDS = 1.0  # So that the memtables that a load leaves are flushed within its measurement.
 _POLL_SECONDS = 0.2
@@ -109,9 +109,9 @@ async def start_testbed(options: BenchOptions) -> AsyncIterator[Testbed]:
         **options.settings.get("shard", {}),
     }
     cluster_options = ClusterOptions(
-        node_count=NODE_COUNT,
+        node_count=SERVER_COUNT,
         shard_count=options.shard_count,
-        registry_process_count=max(1, len(options.server_cpus) // NODE_COUNT)
+        registry_process_count=max(1, len(options.server_cpus) // SERVER_COUNT)
         if options.server_cpus
         else None,
         key_process_count=1,
