@@ -125,6 +125,7 @@ async def run_load(testbed, arguments):
     await wait_until_balanced(testbed)
     async with start_workers(BackgroundLoad, configs, None) as workers:
         start_time = arguments.start_time
+        await asyncio.gather(*(worker.call_method(BackgroundLoad.refresh_connections) for worker in workers))
         for rate in arguments.rates:
             logging.info("%.1f s before the next phase", start_time - time.time())
             observers, end_time = {}, start_time + arguments.duration

@@ -42,10 +42,12 @@ class Interval(NamedTuple):
     end_time: float
 
 
-async def connect_shards(router: Router) -> None:
-    """Find each shard's leader, as a client does when it registers its records."""
-    shard_count = len(router.topology.replicas) - 1
-    await asyncio.gather(*(router.call_leader(WaitUntilSaved(s, 0, 0.0)) for s in range(shard_count)))
+async def connect_router(router: Router, process_names: list[str]) -> None:
+    """Connect to each shard's leader, as a client does when it registers, and to `process_names`."""
+    await asyncio.gather(
+        *(router.call_leader(WaitUntilSaved(s, 0, 0.0)) for s in range(len(router.topology.replicas) - 1)),
+        *(router.call_process(name, GetTopology(), _CONNECT_TIMEOUT_SECONDS) for name in process_names),
+    )
 
 
 async def open_sessions(sessions: list[tuple[Session, Router]], process_names: list[str]) -> None:
@@ -55,10 +57,7 @@ async def open_sessions(sessions: list[tuple[Session, Router]], process_names: l
     async def open_remaining_sessions() -> None:
         for session, router in remaining_sessions:
             await session.open()
-            await asyncio.gather(
-                connect_shards(router),
-                *(router.call_process(n, GetTopology(), _CONNECT_TIMEOUT_SECONDS) for n in process_names),
-            )
+            await connect_router(router, process_names)
 
     task_count = math.ceil(_MAX_CONCURRENT_HANDSHAKES / len(sessions[0][1].topology.processes))
     await asyncio.gather(*(open_remaining_sessions() for _ in range(task_count)))
@@ -71,15 +70,20 @@ class BackgroundLoad(SteadyLoad):
     """A worker class: the steady load, in a phase that lasts until it is stopped."""
 
     async def __aenter__(self) -> Self:
-        stores = self._sessions[0].router.topology.get_process_names(ProcessRole.STORE)
-        await open_sessions([(load.session, load.router) for load in self._sessions], stores)
+        self._stores = self._sessions[0].router.topology.get_process_names(ProcessRole.STORE)
+        await open_sessions([(load.session, load.router) for load in self._sessions], self._stores)
         return self
+
+    async def refresh_connections(self) -> None:
+        """Use every connection, so that no server closes it as idle."""
+        for load in self._sessions:
+            await connect_router(load.router, self._stores)
 
     async def reconnect_sessions(self) -> None:
         for load in self._sessions:
             for name in load.router.topology.processes:
                 load.router.reset_connection(name)
-        await asyncio.gather(*(connect_shards(load.router) for load in self._sessions))
+        await asyncio.gather(*(connect_router(load.router, []) for load in self._sessions))
 
     async def start_phase(self, claims_per_second: float) -> None:
         self._phase = LoadPhase(time.monotonic(), math.inf, claims_per_second)
