@@ -49,6 +49,9 @@ They now wait until each crash or repair has happened, and fail otherwise.
 | Found by | Bug | Cause and fix |
 |---|---|---|
 | 34 of the first 400 seeds | A store exited when an fsync failed or the disk was full during start-up, and `up --detach` does not restart processes. | Only the write path handled disk errors. Loading now retries, after dropping the pages that failed to sync. |
+| Seed 2997 of 3,000 | **One corrupted disk destroyed all three replicas of a shard.** | A snapshot hard-linked the run files, and its chunk checksums were computed from the bytes as read, so damage that no lookup or scrub had found yet was copied to a peer. Each repair then fetched another damaged copy. A replica now verifies every file before it exports, which reads the state once more. |
+| Seeds 2938 and 3691 | A closed router still opened connections for calls that were being cancelled. | It now refuses them. |
+| Seed 2997, which passed when replayed | A second source of nondeterminism. | The index's hash seed derives from the receipt key, which was random, so a flipped bit hit another bucket. The simulator now fixes that key. |
 | The first `bodega demo` | No client could start its renewal process. | It cast the whole shared file to doubles, including the configuration after the lease. |
 
 ## Real processes without root

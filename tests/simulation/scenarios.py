@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import traceback
 
@@ -9,7 +10,7 @@ from bodega.protocol.errors import RetryableError, SessionExpiredError
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.topology import LEDGER_GROUP
-from bodega.simulation.deterministic.cluster import ClusterShape
+from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from tests.simulation.scripting import (
@@ -335,6 +336,25 @@ async def damage_preferred_leader(cluster, **damage_options):
     await damage_files(SHARD_GROUP, "log/0*")
     await damage_files(SHARD_GROUP, "log/metadata")
     await damage_files(LEDGER_GROUP, "state/*")
+
+
+@register_scenario(settings=SMALL_SETTINGS | {"index": {"scrub_interval_seconds": 60.0}})
+async def request_snapshot_from_damaged_leader(cluster):
+    """Damage that no read or scrub has found yet must not spread to another replica."""
+    start_load(cluster, seconds=5)
+    await cluster.wait_until(lambda: all(client.has_settled for client in cluster.clients))
+    await asyncio.sleep(10)
+    leader, follower, _ = get_replicas(cluster, SHARD_GROUP)
+    for path in (leader.data_directory / "groups" / SHARD_GROUP).glob("state/holders-*"):
+        with path.open("r+b") as run_file:
+            run_file.seek(-100, os.SEEK_END)
+            run_file.write(b"damage")
+    follower.kill()
+    shutil.rmtree(follower.data_directory)
+    follower.start()
+    await asyncio.sleep(150)
+    assert get_host(leader).get_status()[SHARD_GROUP].damage_count == 1
+    assert get_host(follower).get_status()[SHARD_GROUP].damage_count == 0
 
 
 async def restart_with_lost_writes(cluster, replace_data):

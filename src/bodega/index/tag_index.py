@@ -19,7 +19,7 @@ from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
 from bodega.index.memtable import Memtable
 from bodega.index.merge_policy import plan_merges
-from bodega.index.run_file import RunDirectory, RunReader
+from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_set import RunSet
 from bodega.index.run_store import RunStore, open_runs
 from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
@@ -174,6 +174,13 @@ class TagIndex:
         directory.mkdir(parents=True, exist_ok=True)
         for name in manifest.file_names:
             os.link(self._directory.path / name, directory / name)
+
+    async def verify_files(self, manifest: IndexManifest) -> None:
+        """Read every run of `manifest`, under the same condition as `link_files`. Raises CorruptionError."""
+        run_function = self._store.workers.run_function
+        reader = await run_function(lambda: RunReader([Run(self._directory, run) for run in manifest.runs]))
+        for prefixes in audit.split_prefixes(reader.entry_count, self._directory.settings.step_entry_count):
+            await run_function(reader.read_entries, *prefixes)
 
     async def run_maintenance(self) -> None:
         """Load filters, merge and scrub until cancelled. Raises CorruptionError for a damaged run."""

@@ -81,14 +81,18 @@ class LedgerService:
 
     async def export_snapshot(self, directory: Path) -> int:
         applied_index = await self.save_checkpoint()
+        await self._verify_database()  # Damage that no read has found yet would spread to the receiver.
         await self._database.copy_to(directory)
         return applied_index
 
     async def run_maintenance(self) -> None:
         while True:
-            await self._database.check_structure()
-            await self.compute_state_digest()
+            await self._verify_database()
             await asyncio.sleep(self._settings.scrub_interval_seconds)
+
+    async def _verify_database(self) -> None:
+        await self._database.check_structure()
+        await self.compute_state_digest()
 
     async def run_leader(self, leadership: Leadership) -> None:
         while self._state.live.control is None:

@@ -106,12 +106,17 @@ class ShardStorage:
         return progress.applied_index
 
     async def export_snapshot(self, directory: Path) -> int:
+        """Verify every file first: damage that no read has found yet would spread to the receiver."""
         if self._saved_manifests[0] is None:
             await self.save_checkpoint()
         os.link(self._directory / CHECKPOINT_FILE_NAME, directory / CHECKPOINT_FILE_NAME)
         for index, manifest in zip((self.done, self.holders), self._saved_manifests, strict=True):
             if manifest is not None:
                 index.link_files(manifest, directory)
+                await index.verify_files(manifest)
+        await asyncio.to_thread(
+            read_checked_file, directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION
+        )
         return self._saved_index
 
     async def compute_state_digest(self) -> tuple[int, bytes]:

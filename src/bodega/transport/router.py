@@ -36,6 +36,7 @@ class Router:
         self.runtime = runtime
         self.topology = topology
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
+        self._is_closed = False
         self._channels: dict[str, Channel] = {}
         self._leaders: dict[str, str] = {}
         self._refresh_task: asyncio.Task[None] | None = None
@@ -67,7 +68,7 @@ class Router:
                 return
 
     def send_notification(self, process_name: str, request: Request[None]) -> None:
-        if process_name in self.topology.processes:
+        if process_name in self.topology.processes and not self._is_closed:
             self._get_channel(process_name).send_notification(request)
 
     def reset_connection(self, process_name: str) -> None:
@@ -113,6 +114,7 @@ class Router:
         return task
 
     async def close(self) -> None:
+        self._is_closed = True
         for task in self._background_tasks:
             task.cancel()
         await asyncio.gather(*self._background_tasks, return_exceptions=True)
@@ -197,9 +199,11 @@ class Router:
     ) -> asyncio.Future[ResponseT]:
         """Send at once, as `call_process` does. Cancel the future to give up."""
         loop = asyncio.get_running_loop()
-        if process_name not in self.topology.processes:
+        if process_name not in self.topology.processes or self._is_closed:
             refusal: asyncio.Future[ResponseT] = loop.create_future()
-            refusal.set_exception(RequestRefusedError(f"{process_name} is not in the cluster"))
+            refusal.set_exception(
+                RequestRefusedError(f"{process_name} is not in the cluster, or the router is closed")
+            )
             return refusal
         channel = self._get_channel(process_name)
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None

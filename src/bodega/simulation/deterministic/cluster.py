@@ -46,6 +46,7 @@ from bodega.transport.router import Router
 
 SETTLE_TIMEOUT_SECONDS = 180.0
 _POLL_SECONDS = 0.1
+_RECEIPT_KEY = b"simulation"
 _FAKE_TRAINER_SEED = b"simulation"
 
 # Sizes so small that a run of a few hundred records checkpoints, merges, compacts and sends snapshots.
@@ -110,6 +111,7 @@ class SimulatedCluster:
         for process in self.credentials.topology.processes.values():
             node_directory = cluster.get_node_directory(process.node)
             config = read_config_file(layout.get_config_path(node_directory), NodeConfig)
+            config = msgspec.structs.replace(config, receipt_key=_RECEIPT_KEY)  # It seeds the index's hashes.
             shutil.copytree(node_directory, directory / process.name)
             peer = Peer(Role.NODE, process.node)
             self.servers[process.name] = SimulatedServer(
