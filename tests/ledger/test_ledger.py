@@ -180,6 +180,9 @@ def test_stalled_session_keeps_its_confirmed_lease_and_then_stays_expired(with_l
         with pytest.raises(errors.NoProgressError):
             await ledger.call(messages.RenewSession(session_id, progress=0))
         assert await ledger.call(messages.GetSessionOwner(session_id), NODE) == OWNER.member_number
+        for after_session_id, owners in ((0, {session_id: OWNER.member_number}), (session_id, {})):
+            retention = await ledger.call(messages.GetBlobRetention([], after_session_id), NODE)
+            assert retention.session_owners == owners
         ledger.advance_time(0.6 * LEASE_MS)
         with pytest.raises(errors.SessionExpiredError):
             await ledger.call(messages.RenewSession(session_id, progress=1))

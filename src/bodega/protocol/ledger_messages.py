@@ -184,11 +184,14 @@ class BlobRetention(msgspec.Struct):
     # The asked sessions that have expired. An update of theirs is needed only if it is accepted and
     # its number is above model.last_update_number; it is then at most `last_update_number`.
     expired_session_ids: list[int]
+    # The member number of each open session after `after_session_id`. It saves a GetSessionOwner per store.
+    session_owners: dict[int, int] = {}
 
 
 class GetBlobRetention(LedgerRequest[BlobRetention]):
     roles = NODES
     session_ids: list[int]
+    after_session_id: Count = 0
 
 
 class GetSessionOwner(LedgerRequest[int]):

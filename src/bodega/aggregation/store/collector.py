@@ -42,6 +42,7 @@ class Collector:
         self._index = storage.index
         self._settings = settings
         self._listed_update_number = 0
+        self._listed_session_id = 0
         # Aggregated updates that were not here when collection passed them. A last copy may still arrive.
         self._late_keys: collections.OrderedDict[BlobKey, None] = collections.OrderedDict()
 
@@ -56,7 +57,9 @@ class Collector:
     async def _run_pass(self) -> None:
         topology = self._router.topology
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *self.session_owners]))
-        retention = await self._router.call_leader(GetBlobRetention(session_ids))
+        retention = await self._router.call_leader(GetBlobRetention(session_ids, self._listed_session_id))
+        self.session_owners.update(retention.session_owners)
+        self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
         if retention.model and (self.model is None or retention.model.version > self.model.version):
             self.model = retention.model
         aggregated_number = self.model.last_update_number if self.model else 0
