@@ -6,6 +6,7 @@ import os
 import shutil
 import traceback
 
+from bodega.node.layout import get_control_path
 from bodega.protocol.errors import RetryableError, SessionExpiredError
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
@@ -386,6 +387,22 @@ async def restart_old_disk_while_peer_is_down(cluster):
 @register_scenario(lease_seconds=10.0)
 async def restart_empty_disk_while_peer_is_down(cluster):
     await restart_with_lost_writes(cluster, lambda backup_directory, data_directory: None)
+
+
+@register_scenario(node_count=4, settings=SMALL_SETTINGS | {"healing": {"failure_timeout_seconds": 2.0}})
+async def delete_control_file_after_ledger_moved(cluster):
+    """The ledger waits for a voter that the topology in that voter's node.toml does not assign to it."""
+    initial_replicas = get_replicas(cluster, LEDGER_GROUP)
+    initial_replicas[1].kill()
+    await asyncio.sleep(30)
+    await cluster.router.refresh_topology()
+    replicas = get_replicas(cluster, LEDGER_GROUP)
+    (new_replica,) = (server for server in replicas if server not in initial_replicas)
+    for server in replicas:
+        server.kill(loses_power=True)
+    get_control_path(new_replica.directory, new_replica.name).unlink()
+    cluster.clear_faults()
+    await cluster.wait_until(lambda: cluster.find_leader(LEDGER_GROUP), timeout_seconds=30)
 
 
 @register_scenario(shard_count=2)

@@ -28,7 +28,6 @@ from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
-from bodega.runtime.waiting import ChangeSignal
 from bodega.shard import service as shard_service
 from bodega.transport.server import Handler, Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
@@ -40,7 +39,6 @@ class RegistryService:
         self._admission = Admission(context.config.get_settings("admission", AdmissionSettings))
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
-        self._topology_signal = ChangeSignal()
         self.claim_latency = LatencyHistogram()
         self.host = ReplicaHost(
             name=context.process_name,
@@ -84,9 +82,6 @@ class RegistryService:
             )
         return statuses
 
-    def notify_topology_change(self) -> None:
-        self._topology_signal.notify_waiters()
-
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_topology())
@@ -94,6 +89,7 @@ class RegistryService:
             tasks.create_task(self._healer.run())
 
     async def _follow_topology(self) -> None:
+        """Also follow a topology learned from a peer: the ledger may be waiting for a replica in it."""
         router = self._context.router
         while True:
             topology = router.topology
@@ -103,7 +99,7 @@ class RegistryService:
             for group in list(self.host.get_status()):
                 if self._context.process_name not in topology.get_group_hosts(group):
                     await self.host.remove_group(group)
-            await self._topology_signal.wait_until(lambda: router.topology is not topology)  # noqa: B023
+            await router.topology_changed.wait_until(lambda: router.topology is not topology)  # noqa: B023
 
     async def open_state_machine(self, group: str, directory: Path) -> StateMachine:
         if group == LEDGER_GROUP:

@@ -115,8 +115,6 @@ class ServerProcess:
     def _apply_control_state(self, control: ControlState) -> None:
         self.context.router.update_topology(control.topology)
         self.rpc_server.revoke_members(control.revoked_members)
-        if self.registry:
-            self.registry.notify_topology_change()
 
     async def _get_topology(self, peer: Peer, request: GetTopology) -> Topology:
         return self.context.router.topology

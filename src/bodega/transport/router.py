@@ -18,6 +18,7 @@ from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.runtime.environment import Runtime
+from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
@@ -35,6 +36,7 @@ class Router:
     def __init__(self, runtime: Runtime, topology: Topology) -> None:
         self.runtime = runtime
         self.topology = topology
+        self.topology_changed = ChangeSignal()
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
         self._channels: dict[str, Channel] = {}
@@ -46,6 +48,7 @@ class Router:
     def update_topology(self, topology: Topology) -> None:
         if topology.version > self.topology.version:
             self.topology = topology
+            self.topology_changed.notify_waiters()
             for name, channel in self._channels.items():
                 if topology.processes.get(name) != channel.process:
                     channel.close(OutcomeUnknownError(f"{name} has moved or left the cluster"))
