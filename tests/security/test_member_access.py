@@ -74,7 +74,7 @@ def test_member_is_confined_to_its_own_sessions_and_role(run_with_members):
         for request in (
             ledger.RenewSession(session_id, 1),
             ledger.CloseSession(session_id),
-            ledger.RelayRenewal(1, ledger.RenewSession(session_id, 1)),
+            ledger.RelayRenewals([(1, ledger.RenewSession(session_id, 1))]),
             ClaimTags(0, session_id, TAGS.tobytes()),
             acceptance,
             msgspec.structs.replace(acceptance, session_id=other_session.session_id),  # Another's receipts.

@@ -22,6 +22,7 @@ from bodega.protocol.errors import (
     RetryableError,
     SessionExpiredError,
     TagKeyMismatchError,
+    encode_error,
 )
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import ControlState, Topology
@@ -123,11 +124,16 @@ class LedgerLeader:
             commands.Renewal(request.session_id, peer.member_number, request.progress)
         )
 
-    async def renew_relayed_session(self, peer: Peer, request: messages.RelayRenewal) -> Any:
-        renewal = request.renewal
-        return await self._request_lease(
-            commands.Renewal(renewal.session_id, request.member_number, renewal.progress)
+    async def renew_relayed_sessions(self, peer: Peer, request: messages.RelayRenewals) -> Any:
+        results = await asyncio.gather(
+            *(
+                self._enqueue_lease_request(commands.Renewal(renewal.session_id, number, renewal.progress))
+                for number, renewal in request.renewals
+            )
         )
+        if results and isinstance(results[0], RetryableError):  # The tick failed, for all of them.
+            raise results[0]
+        return [encode_error(result) if isinstance(result, BodegaError) else None for result in results]
 
     async def close_session(self, peer: Peer, request: messages.CloseSession) -> None:
         await self._commit_command(commands.CloseCommand(request.session_id, peer.member_number))
@@ -267,9 +273,12 @@ class LedgerLeader:
         return self._config.topology if self._live.control is None else self._live.control.topology
 
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
+        return _raise_if_error(await self._enqueue_lease_request(request))
+
+    def _enqueue_lease_request(self, request: commands.Opening | commands.Renewal) -> asyncio.Future[Any]:
         result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
         self._lease_requests.append((request, result))
-        return _raise_if_error(await result)
+        return result
 
     async def _commit_tick(self, elapsed_ms: int) -> None:
         tick = commands.TickCommand(

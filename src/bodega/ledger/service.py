@@ -9,6 +9,7 @@ from typing import Any, Self
 from bodega.ledger.commands import TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
+from bodega.ledger.relay import RenewalRelay
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import Feed, LedgerState, LiveState
 from bodega.protocol import ledger_messages as messages
@@ -21,7 +22,7 @@ from bodega.transport.service import ServiceContext
 _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awaitable[Any]]] = {
     messages.OpenSession: LedgerLeader.open_session,
     messages.RenewSession: LedgerLeader.renew_session,
-    messages.RelayRenewal: LedgerLeader.renew_relayed_session,
+    messages.RelayRenewals: LedgerLeader.renew_relayed_sessions,
     messages.CloseSession: LedgerLeader.close_session,
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
     messages.AcceptUpdate: LedgerLeader.accept_update,
@@ -47,6 +48,7 @@ class LedgerService:
         self._settings = context.config.get_settings("ledger", LedgerSettings)
         self._database = database
         self._state = LedgerState(context.config.manifest, live, database)
+        self._relay = RenewalRelay(context.router, self._settings)
         self._leader: LedgerLeader | None = None
 
     @classmethod
@@ -118,10 +120,8 @@ class LedgerService:
             return await _HANDLERS[type(request)](self._leader, peer, request)
         if isinstance(request, messages.RenewSession):
             # The client may be unable to reach the leader. That must not cost it its lease.
-            relayed_request = messages.RelayRenewal(peer.member_number, request)
-            return await self._context.router.call_leader(
-                relayed_request, self._settings.relay_timeout_seconds
-            )
+            await self._relay.relay_renewal(peer.member_number, request)
+            return messages.Lease(request.session_id, self._context.config.manifest.lease_seconds)
         raise NotLeaderError("this replica does not lead the ledger")
 
     def get_metrics(self) -> dict[str, float]:

@@ -5,6 +5,7 @@ import enum
 import msgspec
 
 from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
+from bodega.protocol.errors import ErrorBody
 from bodega.protocol.identity import Role
 from bodega.protocol.request import (
     EVERYONE,
@@ -56,10 +57,11 @@ class RenewSession(LedgerRequest[Lease]):
     progress: Count
 
 
-class RelayRenewal(LedgerRequest[Lease]):
+class RelayRenewals(LedgerRequest[list[ErrorBody | None]]):
+    """Return each renewal's refusal, or None if it is confirmed."""
+
     roles = NODES
-    member_number: int
-    renewal: RenewSession
+    renewals: list[tuple[int, RenewSession]]  # With the member number of the sender.
 
 
 class CloseSession(LedgerRequest[None]):
