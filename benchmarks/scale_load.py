@@ -205,8 +205,9 @@ def summarize_results(paths):
         "done tags equal accepted records": first["done_tag_count"] == accepted_count,
         "the model is exact": first["model"] == [accepted_count, id_sum],
         "no answer is wrong": not any(result["violations"] for result in results),
-        "no lease expired": not first["timed_out_session_count"],
     }
+    if not intervals:  # Otherwise the scenario kills clients, and checks the others' leases itself.
+        checks["no lease expired"] = not first["timed_out_session_count"]
     print(f"{accepted_count} records accepted: {checks}")
     raise SystemExit(not all(checks.values()))
 

@@ -63,7 +63,7 @@ async def open_sessions(sessions: list[tuple[Session, Router]], process_names: l
     await asyncio.gather(*(open_remaining_sessions() for _ in range(task_count)))
     # A real client's heap holds one session. Scanning thousands would add pauses that no client has.
     gc.freeze()
-    gc.set_threshold(2000, 2, 1000)
+    gc.set_threshold(50_000)
 
 
 class BackgroundLoad(SteadyLoad):

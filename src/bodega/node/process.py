@@ -29,9 +29,7 @@ logger = logging.getLogger("bodega.node.process")
 
 _HANDOVER_TIMEOUT_SECONDS = 1.0
 _MAX_THREAD_COUNT = 256  # Started on demand. A log sync must never queue behind merges and disk reads.
-# A collection stops the event loop for about 1 microsecond per object, so the young generations are small
-# and a full collection is rare.
-_COLLECTION_THRESHOLDS = (2000, 2, 1000)
+_YOUNG_GENERATION_THRESHOLD = 50_000  # Servers allocate few cycles; frequent collections only add latency.
 
 
 async def serve_until_terminated(node_directory: Path, process_name: str) -> None:
@@ -57,7 +55,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
         # Otherwise the first claim would wait for them, with the event loop blocked.
         pkgutil.resolve_name("bodega.shard.warmup:compile_kernels")()
     gc.freeze()
-    gc.set_threshold(*_COLLECTION_THRESHOLDS)
+    gc.set_threshold(_YOUNG_GENERATION_THRESHOLD)
 
     terminated = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
