@@ -2,8 +2,10 @@
 
 import asyncio
 import errno
+import gc
 import hashlib
 import os
+import sys
 
 import msgspec
 import numpy as np
@@ -273,3 +275,18 @@ def test_newer_format_is_refused_and_left_untouched(tmp_path):
     with pytest.raises(FormatVersionError):
         asyncio.run(BlobStorage(tmp_path, Disk(), {}, StoreSettings()).load_files())
     assert (tmp_path / "blobs" / "1.partial").read_bytes() == b"data"
+
+
+def test_upload_with_a_stopped_store_releases_its_data_without_a_garbage_collection(tmp_path):
+    async def scenario(cluster):
+        await cluster.stop_process("store-2")
+        data = cluster.create_update()[1]
+        reference_count = sys.getrefcount(data)
+        await upload_blob(cluster.member, "update.1.a", data)
+        await wait_until(lambda: sys.getrefcount(data) == reference_count)
+
+    gc.disable()
+    try:
+        run_scenario(tmp_path, scenario)
+    finally:
+        gc.enable()

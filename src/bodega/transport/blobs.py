@@ -136,7 +136,8 @@ class _Upload:
             try:
                 return await self._send_chunks(store, timeout_seconds)
             except RetryableError as error:
-                self._last_error = error
+                # The traceback would form a cycle that retains the blob until a garbage collection.
+                self._last_error = error.with_traceback(None)
                 timeout_seconds = _adapt_timeout(timeout_seconds, start_time, len(self._data))
                 if not self._has_majority:
                     delay_seconds = error.retry_after_seconds or backoff_seconds
@@ -315,7 +316,7 @@ class BlobReader:
                     try:
                         outcomes[store] = response = call.result()
                     except (NotFoundError, RetryableError) as error:
-                        outcomes[store] = error
+                        outcomes[store] = error.with_traceback(None)  # Its frames refer to `outcomes`.
                         continue
                     self._latency_seconds = max(loop.time() - start_time, 0.8 * self._latency_seconds)
                     if is_complete(request, response):
