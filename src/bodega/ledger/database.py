@@ -1,6 +1,7 @@
 """The ledger's SQLite file: the live state and the history, saved in one transaction.
 
-SQLite has no checksums, so every value carries its own, and a scrub checks the B-trees.
+SQLite has no checksums, so every value carries its own, and a scrub checks the B-trees. A checksum
+cannot prove that a row is absent, so a lookup by key reads two copies of the index.
 """
 
 import asyncio
@@ -31,7 +32,13 @@ CREATE TABLE IF NOT EXISTS updates (
     number INTEGER PRIMARY KEY, session_id INTEGER NOT NULL, update_id TEXT NOT NULL, value BLOB NOT NULL,
     UNIQUE (session_id, update_id)
 );
+CREATE INDEX IF NOT EXISTS updates_second_index ON updates (session_id, update_id);
 """
+_FIND_UPDATE_QUERY = " UNION ALL ".join(
+    f"SELECT value FROM updates INDEXED BY {index} WHERE session_id = :session_id AND update_id = :update_id"
+    for index in ("sqlite_autoindex_updates_1", "updates_second_index")
+)
+_LAST_NUMBERS_QUERY = "SELECT (SELECT max(number) FROM updates), (SELECT max(number) FROM models)"
 _SCAN_ROW_COUNT = 4096
 # The SQLite errors that leave the file intact. SQLite does not expose errno, so this is the usual cause.
 _ERRNOS = {
@@ -60,7 +67,18 @@ class LedgerDatabase:
         def load_state(connection: sqlite3.Connection) -> LiveState | None:
             connection.executescript(_SCHEMA)
             row = connection.execute("SELECT value FROM live_state").fetchone()
-            return None if row is None else self._decode_value(row[0], LiveState)
+            live = None if row is None else self._decode_value(row[0], LiveState)
+            # A damaged WAL can mix transactions. Replay would then skip the updates that it finds saved.
+            expected_numbers = (
+                live.update_count if live and live.update_count else None,
+                live.model.version if live and live.model else None,
+            )
+            if (last_numbers := connection.execute(_LAST_NUMBERS_QUERY).fetchone()) != expected_numbers:
+                raise CorruptionError(
+                    f"the last update and model version in {self._path} are {last_numbers}, "
+                    f"but its live state expects {expected_numbers}"
+                )
+            return live
 
         return await self._run_in_thread(load_state)
 
@@ -75,9 +93,15 @@ class LedgerDatabase:
         if entry := self._unsaved_update_ids.get((session_id, update_id)):
             return entry
         with self._translate_errors():
-            query = "SELECT value FROM updates WHERE session_id = ? AND update_id = ?"
-            row = self._reader.execute(query, (session_id, update_id)).fetchone()
-        return None if row is None else self._decode_value(row[0], UpdateEntry)
+            key = {"session_id": session_id, "update_id": update_id}
+            rows = self._reader.execute(_FIND_UPDATE_QUERY, key).fetchall()
+        if not rows:
+            return None
+        entry = self._decode_value(rows[0][0], UpdateEntry)
+        found_key = (entry.update.session_id, entry.update.update_id)
+        if rows != [rows[0]] * 2 or found_key != (session_id, update_id):
+            raise CorruptionError(f"an index of {self._path} is damaged at {session_id=}, {update_id=}")
+        return entry
 
     def read_updates(self, numbers: range) -> list[AcceptedUpdate]:
         unsaved = self._unsaved_updates
