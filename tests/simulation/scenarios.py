@@ -457,6 +457,16 @@ async def race_and_kill_aggregators(cluster):
 
 
 @register_scenario()
+async def delete_data_of_each_running_store(cluster):
+    cluster.get_node_servers("aggregator-1")[0].kill()
+    start_load(cluster, seconds=5)
+    await asyncio.sleep(3)
+    for node in cluster.nodes:
+        shutil.rmtree(cluster.servers[f"{node}-store"].data_directory)
+        await asyncio.sleep(10)
+
+
+@register_scenario()
 async def wipe_each_store_before_aggregation(cluster):
     cluster.get_node_servers("aggregator-1")[0].kill()
     start_load(cluster)

@@ -116,6 +116,9 @@ class BlobStorage:
 
     async def reclaim_space(self, collected_update_number: int) -> None:
         """Delete files without blobs, and move the blobs out of the sparsest old segment."""
+        if not self._directory.is_dir():
+            logger.error("recreating %s, which was deleted", self._directory)
+            await asyncio.to_thread(self._create_directory)
         sealed_files = {
             path: blobs for path, blobs in self.index.file_blobs.items() if path is not self.log.active_path
         }
@@ -255,13 +258,19 @@ class BlobStorage:
         logger.error("ignoring a record in %s that does not match its checksum", path)
         self.corrupt_blob_count += 1
 
-    def _scan_directory(self) -> dict[Path, list[StoredBlob]]:
+    def _create_directory(self) -> None:
+        self._directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         format_path = self._directory.parent / "format"
         try:
             read_checked_file(format_path, str, STORE_FORMAT_VERSION)
         except (FileNotFoundError, CorruptionError):
             write_checked_file(self._disk, format_path, "bodega update store", STORE_FORMAT_VERSION)
         self._directory.mkdir(mode=0o700, exist_ok=True)
+        for directory in self._directory.parents[:2]:
+            self._disk.sync_directory(directory)
+
+    def _scan_directory(self) -> dict[Path, list[StoredBlob]]:
+        self._create_directory()
         files = {}
         for path in sorted(self._directory.iterdir()):
             if path.suffix == PARTIAL_SUFFIX:
@@ -277,5 +286,4 @@ class BlobStorage:
                         raise
                 files[path] = blob_format.scan_records(path, self._count_damaged_record)
         self._disk.sync_directory(self._directory)
-        self._disk.sync_directory(self._directory.parent)
         return files
