@@ -85,6 +85,9 @@ class ScriptedLeadership:
     def confirm_leadership(self):
         return self.propose_command(None)
 
+    def start_replication(self):
+        """Proposals are not batched here."""
+
     def resign_leadership(self):
         self.resignation_count += 1
 

@@ -196,6 +196,7 @@ class ShardLeader:
             self._progress_signal.notify_waiters()
         barrier = self._last_commit or asyncio.ensure_future(self._leadership.confirm_leadership())
         barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
+        self._leadership.start_replication()
 
     def _evaluate_claim(self, claim: PendingClaim, tags: TagArray, done_values: WordArray) -> ClaimResult:
         session_id = claim.request.session_id

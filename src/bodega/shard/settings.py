@@ -14,7 +14,7 @@ class ShardSettings(msgspec.Struct, frozen=True):
     readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.
 
     # Concurrent claims form one batch per interval, or sooner once either count is reached.
-    batch_interval_seconds: float = 0.005
+    batch_interval_seconds: float = 0.008
     batch_claim_count: int = 24
     batch_tag_count: int = 16_384
 

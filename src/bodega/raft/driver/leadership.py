@@ -70,6 +70,11 @@ class TermLeadership:
         self._schedule_release()
         return future
 
+    def start_replication(self) -> None:
+        if self._release_handle is not None:
+            self._release_handle.cancel()
+            self._release_batch()
+
     def resign_leadership(self) -> None:
         self._check_term()
         self._core.resign_leadership()
