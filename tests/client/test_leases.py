@@ -116,17 +116,24 @@ def test_deadline_counts_from_when_the_renewal_was_sent():
     assert lease.age_seconds == 0.25
 
 
+@pytest.mark.parametrize("request_name", [b"GetModelVersion", b"UploadChunk"])
 @simulate(progress_timeout_seconds=10.0)
-async def test_waiting_for_the_service_counts_as_progress_for_one_timeout(harness):
+async def test_waiting_for_the_service_counts_as_progress_for_one_timeout(harness, request_name):
+    async def train_task():
+        task = await anext(client.iter_tasks(100))
+        await task.load_model()
+        return await task.submit(harness.compute_delta(await harness.train_task(task)))
+
     async with harness.create_client(TEXTS) as client:
-        training = asyncio.create_task(harness.train_all(client))
-        for request_name in (b"GetModelVersion", b"UploadChunk"):
-            harness.cluster.network.filter_frame = lambda source, destination, frame, name=request_name: (
-                source != client.member.name or name not in frame
-            )
-            await asyncio.sleep(15)
+        harness.cluster.network.filter_frame = lambda source, destination, frame: (
+            source != client.member.name or request_name not in frame
+        )
+        training = asyncio.create_task(train_task())
+        # If waiting were not progress, the session would end after one progress timeout and one lease.
+        await asyncio.sleep(10.0 + 2 * LEASE_SECONDS)
+        assert not training.done()
         harness.reconnect_all()
-        await training
+        assert (await training).accepted
     assert client.get_statistics().session_count == 1
 
 
