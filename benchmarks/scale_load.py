@@ -155,6 +155,7 @@ async def run_load(testbed, arguments):
                     "observations": dict(zip(observers, await observations, strict=True)),
                 }
             )
+            logging.info("%s in %.1f s", phases[-1]["counts"], phases[-1]["elapsed_seconds"])
             start_time = end_time + SETTLE_SECONDS
         logs = await asyncio.gather(*(worker.call_method(SteadyLoad.get_answer_log) for worker in workers))
     result = check_answers(logs)

@@ -45,9 +45,10 @@ class AdmissionSettings(msgspec.Struct, frozen=True):
     max_queued_cost_per_member: int = 140_000
     retry_after_seconds: float = 0.1
     bulk_retry_after_seconds: float = 1.0
-    # Of the ledger's leader. The queue holds about a second of work, far less than a call's timeout.
-    max_running_update_count: int = 192
-    max_queued_update_count: int = 4096
+    # Of the ledger's leader. An update takes several iterations of a busy event loop, so a smaller
+    # window lowers the throughput, and refusals cost about as much as the updates (journal/scale-out.md).
+    max_running_update_count: int = 1536
+    max_queued_update_count: int = 65_536
     update_retry_after_seconds: float = 0.5
     is_fair: bool = True  # False serves each lane in arrival order, to measure what fair queuing gains.
 
