@@ -476,3 +476,48 @@ async def wipe_each_store_before_aggregation(cluster):
         store.kill()
         shutil.rmtree(store.data_directory)
         store.start()
+
+
+async def wipe_stores_while_request_is_delayed(cluster, request_name):
+    """Stores repair only the blobs that the ledger names, so receipts can outlive every copy."""
+    cluster.network.filter_frame = lambda source, destination, frame: request_name not in frame
+    start_client(cluster, TEXTS, records_per_update=len(TEXTS), delay_seconds_per_record=0)
+    await asyncio.sleep(3)
+    for node in cluster.nodes:
+        store = cluster.servers[f"{node}-store"]
+        store.kill()
+        shutil.rmtree(store.data_directory)
+        store.start()
+        await asyncio.sleep(8)
+
+
+@register_scenario()
+async def wipe_each_store_between_upload_and_acceptance(cluster):
+    await wipe_stores_while_request_is_delayed(cluster, b"AcceptUpdate")
+
+
+@register_scenario()
+async def wipe_each_store_between_upload_and_publication(cluster):
+    await wipe_stores_while_request_is_delayed(cluster, b"PublishModelVersion")
+
+
+@register_scenario(shard_count=2)
+async def wipe_each_node_as_soon_as_the_last_has_recovered(cluster):
+    start_load(cluster)
+    await asyncio.sleep(3)
+
+    def has_recovered(server):
+        status = server.server.get_status()
+        if server.server.registry is None:
+            return status.metrics["is_synchronized"] and not status.metrics["missing_blob_count"]
+        roles = [replica.role for replica in get_host(server).get_status().values()]
+        return roles and set(roles) <= {"follower", "leader"}
+
+    for node in cluster.nodes * 3:
+        servers = cluster.get_node_servers(node)
+        for server in servers:
+            server.kill(loses_power=True)
+            shutil.rmtree(server.data_directory)
+            server.start()
+        await asyncio.sleep(0.1)
+        await cluster.wait_until(lambda servers=servers: all(map(has_recovered, servers)))

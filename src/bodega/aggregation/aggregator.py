@@ -19,11 +19,23 @@ from bodega.aggregation.accepted_updates import (
 )
 from bodega.aggregation.folding import UpdateAccumulator, compute_weights
 from bodega.aggregation.settings import AggregatorSettings
-from bodega.protocol.errors import ConflictError, CorruptionError, InputError, NotFoundError
+from bodega.protocol.errors import (
+    ConflictError,
+    CorruptionError,
+    InputError,
+    NotFoundError,
+    OutcomeUnknownError,
+)
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion, PublishModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.tensors import TensorBuffer, encode_tensors, view_tensors
-from bodega.transport.blobs import BlobReader, cancel_futures, compute_digest, upload_blob
+from bodega.transport.blobs import (
+    RECEIPT_TIMEOUT_SECONDS,
+    BlobReader,
+    cancel_futures,
+    compute_digest,
+    upload_blob,
+)
 from bodega.transport.server import Handlers
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 
@@ -187,8 +199,12 @@ class Aggregator:
                 for (blob_name, digest), data in zip(version.blob_keys, blobs, strict=True)
             ]
             try:
-                self._newest_version = await self._router.call_leader(PublishModelVersion(version, *receipts))
+                self._newest_version = await self._router.call_leader(
+                    PublishModelVersion(version, *receipts), RECEIPT_TIMEOUT_SECONDS
+                )
                 break
+            except OutcomeUnknownError:
+                continue
             except ConflictError:
                 await self._router.refresh_topology()
                 await asyncio.sleep(_RETRY_SECONDS)

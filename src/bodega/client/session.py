@@ -12,7 +12,7 @@ import numpy.typing as npt
 from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.renewal_process import RenewalProcess
 from bodega.protocol.blobs import format_update_blob_name
-from bodega.protocol.errors import BodegaError, ConflictError, SessionExpiredError
+from bodega.protocol.errors import BodegaError, ConflictError, OutcomeUnknownError, SessionExpiredError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
@@ -24,7 +24,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
 from bodega.protocol.tags import TagArray
-from bodega.transport.blobs import upload_blob
+from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS, upload_blob
 from bodega.transport.router import Router
 
 CLOSE_TIMEOUT_SECONDS = 3.0
@@ -159,7 +159,9 @@ class Session:
             if request is None:  # Once the ledger has been asked, only it knows the verdict.
                 return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
             try:
-                verdict = await self._router.call_leader(request)
+                verdict = await self._router.call_leader(request, RECEIPT_TIMEOUT_SECONDS)
+            except OutcomeUnknownError:
+                continue
             except ConflictError:
                 await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
                 await self._router.refresh_topology()

@@ -27,6 +27,9 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 logger = logging.getLogger(__name__)
 
+# Stores repair only the blobs that the ledger names, so a receipt can outlive every copy. A caller
+# uploads again, which verifies or restores the copies, if the ledger has not answered within this time.
+RECEIPT_TIMEOUT_SECONDS = 10.0
 _WINDOW_CHUNKS = 8
 _MAX_CALL_TIMEOUT_SECONDS = 160.0  # Timeouts double up to this, so that a slow link makes progress.
 _MIN_BACKOFF_SECONDS = 0.02
