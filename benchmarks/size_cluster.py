@@ -37,7 +37,7 @@ from bodega.runtime.checked_file import read_checked_file
 from bodega.shard.storage import CHECKPOINT_FILE_NAME, FORMAT_VERSION, Checkpoint
 
 PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
-FAILOVER_DELAY_SECONDS, FAILOVER_SECONDS = 2, 12
+FAILOVER_DELAY_SECONDS = 2
 FAILED_NODE = "server-2"
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -169,10 +169,10 @@ async def measure_peak(testbed, workers, options, pids):
     return records_per_second
 
 
-async def measure_failover(testbed, workers, claims_per_second, kill_node):
+async def measure_failover(testbed, workers, claims_per_second, outage_seconds, kill_node):
     """Kill a node under an open-loop load, and print the latency of the claims due in each second."""
     phase = asyncio.create_task(
-        steady.run_phase(workers, FAILOVER_DELAY_SECONDS + FAILOVER_SECONDS, claims_per_second)
+        steady.run_phase(workers, FAILOVER_DELAY_SECONDS + outage_seconds, claims_per_second)
     )
     await asyncio.sleep(FAILOVER_DELAY_SECONDS)
     kill_time = time.monotonic()
@@ -180,11 +180,11 @@ async def measure_failover(testbed, workers, claims_per_second, kill_node):
     results = (await phase).results
     seconds = (np.concatenate([result.claim_start_times for result in results]) - kill_time) // 1
     latencies_ms = 1000 * np.concatenate([result.claim_latencies for result in results])
-    p99s = [np.percentile(latencies_ms[seconds == second], 99) for second in range(-1, FAILOVER_SECONDS - 1)]
+    p99s = [np.percentile(latencies_ms[seconds == second], 99) for second in range(-1, outage_seconds - 1)]
     print("failover_p99_ms by second, from -1:", *(f"{p99:.0f}" for p99 in p99s), flush=True)
 
 
-async def run_benchmark(options, memory_bytes_per_tag):
+async def run_benchmark(options, memory_bytes_per_tag, failover_records_per_second, outage_seconds):
     async with (
         start_testbed(options) as testbed,
         steady.start_steady_load(testbed, options, options.session_count) as workers,
@@ -225,7 +225,8 @@ async def run_benchmark(options, memory_bytes_per_tag):
             evict_runs({path: 0 for path in runs if path.parent.name in led_directories}, surviving_pids)
 
         with CacheLimiter(runs, surviving_pids, budget_bytes):
-            await measure_failover(testbed, workers, records_per_second / 2 / options.claim_size, kill_node)
+            claims_per_second = (failover_records_per_second or records_per_second / 2) / options.claim_size
+            await measure_failover(testbed, workers, claims_per_second, outage_seconds, kill_node)
 
         start_time = time.monotonic()
         testbed.pids |= launcher.start_cluster(testbed.cluster, cpus=options.server_cpus)
@@ -247,14 +248,16 @@ async def run_benchmark(options, memory_bytes_per_tag):
 @click.option("--client-cpus", type=parse_cpu_list)
 @click.option("--sessions", "session_count", default=steady.DEFAULT_SESSION_COUNT)
 @click.option("--duration", "duration_seconds", default=8.0)
+@click.option("--failover-records-per-second", type=float, help="Default: half of the peak.")
+@click.option("--outage-seconds", default=12, type=click.IntRange(2))
 @click.option("--register", is_flag=True)
 @click.option("--set", "lines", multiple=True, metavar="SECTION.KEY=VALUE")
-def main(directory, memory_bytes_per_tag, lines, **fields):
+def main(directory, memory_bytes_per_tag, failover_records_per_second, outage_seconds, lines, **fields):
     settings = tomllib.loads("\n".join(lines))
     if memory_bytes_per_tag:  # The cap leaves no unused RAM.
         settings.setdefault("index", {})["prefetch_memory_fraction"] = 0.0
     options = BenchOptions(directory=directory, preload_directory=directory, settings=settings, **fields)
-    asyncio.run(run_benchmark(options, memory_bytes_per_tag))
+    asyncio.run(run_benchmark(options, memory_bytes_per_tag, failover_records_per_second, outage_seconds))
 
 
 if __name__ == "__main__":

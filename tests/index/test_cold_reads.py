@@ -113,7 +113,7 @@ def test_buffered_read_reports_the_error_of_the_system_call(tmp_path):
 @pytest.mark.parametrize("memory_fraction", [0.0, 0.5])
 def test_new_leader_prefetches_buckets_only_if_they_fit_in_memory(tmp_path, memory_fraction):
     settings = IndexSettings(
-        eviction_entry_count=1, filter_step_bytes=20_000, prefetch_memory_fraction=memory_fraction
+        eviction_entry_count=1, prefetch_step_bytes=20_000, prefetch_memory_fraction=memory_fraction
     )
 
     async def run_scenario():

@@ -26,7 +26,7 @@ class IndexSettings(msgspec.Struct, frozen=True):
     max_run_count: int = 40
     # Entries that a flush, merge or scrub handles per call into a worker thread.
     step_entry_count: int = 2**17
-    # A flush or merge sleeps for this multiple of each step's duration.
+    # A flush, merge or prefetch sleeps for this multiple of each step's duration.
     step_pause_ratio: float = 1.0
     # Bounds the dirty pages that an fsync of the Raft log may have to wait for.
     sync_interval_bytes: int = 32 * 2**20
@@ -45,6 +45,7 @@ class IndexSettings(msgspec.Struct, frozen=True):
     sequential_bytes_per_read: int = 32 * 2**10
     # A new leader reads its evicted buckets back sequentially if they fit in this fraction of the unused RAM.
     prefetch_memory_fraction: float = 0.5
+    prefetch_step_bytes: int = 2**20  # The reads of lookups queue behind one step.
     # Lookups that read the disk at once. More only lengthen the queue that the Raft log's writes wait in.
     max_read_batch_count: int = 4
     # Read uncached buckets with O_DIRECT and Linux AIO, which saves about a quarter of their CPU time.

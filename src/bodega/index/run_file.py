@@ -119,12 +119,11 @@ class Run:
             raise self.describe_corruption(line)
 
     def cache_buckets(self, start: int, byte_count: int) -> None:
-        """Read a range of the buckets into the page cache, without copying it."""
-        file = _OpenFile(self.path, os.O_RDONLY)
-        with open(os.devnull, "wb") as sink:
-            os.sendfile(
-                sink.fileno(), file.descriptor, self.size_bytes - self.bucket_bytes + start, byte_count
-            )
+        """Read a range of the buckets into the page cache, without copying it or reading ahead."""
+        offset = self.size_bytes - self.bucket_bytes + start
+        os.posix_fadvise(self._file.descriptor, offset, byte_count, os.POSIX_FADV_WILLNEED)
+        with open(os.devnull, "wb") as sink:  # Waits for the reads, and reports their errors.
+            os.sendfile(sink.fileno(), self._file.descriptor, offset, byte_count)
 
     def describe_corruption(self, bucket: int) -> CorruptionError:
         return CorruptionError(f"bucket {bucket} of run file {self.path} does not match its checksum")

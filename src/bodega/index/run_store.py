@@ -151,7 +151,7 @@ class RunStore:
             self.evicted_bytes.clear()
             return False
         run, remaining_bytes = self.evicted_bytes.popitem()
-        step_bytes = min(remaining_bytes, self._settings.filter_step_bytes)
+        step_bytes = min(remaining_bytes, self._settings.prefetch_step_bytes)
         if remaining_bytes > step_bytes:
             self.evicted_bytes[run] = remaining_bytes - step_bytes
         await self.workers.run_function(run.cache_buckets, run.bucket_bytes - remaining_bytes, step_bytes)
@@ -191,13 +191,14 @@ class RunStore:
         while True:
             self._has_work.clear()
             await self.close_unlinked_runs()
-            if await self.load_filters() or await self.prefetch_buckets():
+            if await self.load_filters():
                 continue
             start_time = loop.time()
             if start_time >= scrub_time:
                 await self._scrub_range(*next(scrub_steps))
                 scrub_time = loop.time() + self._settings.scrub_interval_seconds
-            if await self.advance_merges():
+            has_prefetched = await self.prefetch_buckets()
+            if await self.advance_merges() or has_prefetched:
                 await self._pause_after_step(start_time)
                 continue
             with contextlib.suppress(TimeoutError):
