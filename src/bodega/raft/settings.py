@@ -18,8 +18,9 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     preferred_leader_ticks: int = 30
     # A replica that resigned declines to be the preferred leader for this long.
     resignation_ticks: int = 300
-    # A follower that is silent for this long no longer delays log compaction.
-    follower_retention_ticks: int = 300
+    # A follower that is silent for this long no longer delays log compaction. It must outlast a reboot,
+    # because the alternative is a snapshot of the whole index; see journal/index-at-size.md.
+    follower_retention_ticks: int = 3000
 
     # Under concurrent load a leader starts at most one batch per interval; see journal/raft-log.md.
     batch_interval_seconds: float = 0.008
