@@ -21,6 +21,7 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.client.session import Session
+from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.topology import ProcessRole
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 DEFAULT_SESSION_COUNT = 4000
 
 _CONNECT_TIMEOUT_SECONDS = 60.0
+_SETTLE_TIMEOUT_SECONDS = 180.0
 _MAX_CONCURRENT_HANDSHAKES = 100  # Per load process.
 _PEAK_DURATION_FRACTION = 0.4
 _QUIET_DURATION_FRACTION = 0.7
@@ -87,7 +89,17 @@ class BackgroundLoad(SteadyLoad):
 
     async def start_phase(self, claims_per_second: float) -> None:
         self._phase = LoadPhase(time.monotonic(), math.inf, claims_per_second)
-        self._phase_task = asyncio.create_task(self.run_phase(self._phase))
+        self._phase_task = asyncio.create_task(self._run_until_expiry())
+
+    async def _run_until_expiry(self) -> PhaseResult:
+        result = PhaseResult()
+        try:
+            result = await self.run_phase(self._phase)
+        except* SessionExpiredError:
+            self._log.add_violations("healthy_bystander_expired", 1)
+            # Other workers wait for the records that these sessions hold.
+            await asyncio.gather(*(load.session.close() for load in self._sessions))
+        return result
 
     async def set_claim_rate(self, claims_per_second: float) -> None:
         self._phase.claims_per_second = claims_per_second
@@ -145,7 +157,12 @@ class Population:
     async def finish_load(self, other_logs: list[AnswerLog], violations: dict[str, int]) -> dict[str, object]:
         """Settle the load, check every answer and return the figures that all scenarios have."""
         logger.info("settling the load and checking the answers")
-        results = await asyncio.gather(*(w.call_method(BackgroundLoad.stop_phase) for w in self.workers))
+        calls = asyncio.gather(*(worker.call_method(BackgroundLoad.stop_phase) for worker in self.workers))
+        try:
+            results = await asyncio.wait_for(calls, _SETTLE_TIMEOUT_SECONDS)
+        except TimeoutError:
+            message = f"records are unsettled {_SETTLE_TIMEOUT_SECONDS:g} s after the load"
+            raise OutcomeUnknownError(message) from None
         logs = await asyncio.gather(*(w.call_method(SteadyLoad.get_answer_log) for w in self.workers))
         violations = violations | await steady.find_violations(self._testbed, [*logs, *other_logs])
         start_times = np.concatenate([result.claim_start_times for result in results])
