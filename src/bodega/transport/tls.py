@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import os
 import pkgutil
 import random
@@ -23,6 +24,8 @@ from bodega.runtime.network import Listener, ProtocolFactory
 RUNTIME_HOOK_VARIABLE = "BODEGA_RUNTIME_HOOK"
 
 _LISTEN_BACKLOG = 4096
+# libuv accepts one connection per descriptor and iteration, which on a busy loop is a few per second.
+_ACCEPTS_PER_ITERATION = 16
 # Without it, TCP's backoff keeps a connection silent for about as long again as a partition lasted.
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
 _TCP_CONNECT_TIMEOUT_SECONDS = 5.0
@@ -125,15 +128,19 @@ class TlsNetwork:
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
         host, port = split_address(address)
+        create_server = functools.partial(
+            asyncio.get_running_loop().create_server,
+            lambda: _BufferedReceiver(protocol_factory()),
+            ssl=self._server_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+            backlog=_LISTEN_BACKLOG,
+        )
         try:
-            return await asyncio.get_running_loop().create_server(
-                lambda: _BufferedReceiver(protocol_factory()),
-                host,
-                port,
-                ssl=self._server_context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
-                backlog=_LISTEN_BACKLOG,
-            )
+            with contextlib.ExitStack() as servers:
+                server = servers.enter_context(contextlib.closing(await create_server(host, port)))
+                for listening_socket in (_ACCEPTS_PER_ITERATION - 1) * list(server.sockets):
+                    servers.callback((await create_server(sock=listening_socket.dup())).close)
+                return servers.pop_all()
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
