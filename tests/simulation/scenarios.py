@@ -358,6 +358,25 @@ async def request_snapshot_from_damaged_leader(cluster):
     assert get_host(follower).get_status()[SHARD_GROUP].damage_count == 0
 
 
+@register_scenario(node_count=1)
+async def remove_checkpoint_of_sole_voter(cluster):
+    """The runs are the only copy of the done tags, so they must outlive a missing checkpoint."""
+    client = start_client(cluster, create_texts("record", 200), records_per_update=4)
+    await cluster.wait_until(lambda: client.has_settled)
+    (server,) = get_replicas(cluster, SHARD_GROUP)
+    server.kill()
+    checkpoint_name = f"groups/{SHARD_GROUP}/state/checkpoint"
+    checkpoint_data = (server.data_directory / checkpoint_name).read_bytes()
+    (server.data_directory / checkpoint_name).unlink()
+    server.start()
+    await asyncio.sleep(5)
+    server.kill()
+    (server.data_directory / checkpoint_name).write_bytes(checkpoint_data)
+    server.start()
+    await wait_for_leaders(cluster)
+    assert get_host(server).get_status()[SHARD_GROUP].damage_count == 0
+
+
 async def restart_with_lost_writes(cluster, replace_data):
     """Two replicas commit a claim. One of them then forgets it while the other is down."""
     holder, forgetful, lagging = get_replicas(cluster, SHARD_GROUP)

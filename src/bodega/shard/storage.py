@@ -13,10 +13,12 @@ import xxhash
 
 from bodega.index.kernel import WordArray
 from bodega.index.tag_index import IndexKind, IndexManifest, IndexSettings, TagIndex
+from bodega.protocol.errors import CorruptionError
 from bodega.protocol.shard_messages import CountDoneTags, DoneCounts
 from bodega.protocol.tags import TAG_BYTES, TagArray
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import run_blocking
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Progress, Session, ShardState
 
@@ -55,12 +57,7 @@ class ShardStorage:
     async def open(
         cls, directory: Path, disk: Disk, settings: ShardSettings, index_settings: IndexSettings, seed: int
     ) -> Self:
-        try:
-            checkpoint = await asyncio.to_thread(
-                read_checked_file, directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION
-            )
-        except FileNotFoundError:
-            checkpoint = Checkpoint(Progress(), {}, None, None)
+        checkpoint = await run_blocking(_load_checkpoint, directory, disk)
         done = await TagIndex.open(directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed)
         holders = await TagIndex.open(
             directory, IndexKind.HOLDERS, checkpoint.holders, disk, index_settings, seed
@@ -155,6 +152,17 @@ class ShardStorage:
             len(claim.tags) for session in checkpoint.sessions.values() for claim in session.claims
         )
         self._change_time = asyncio.get_running_loop().time()
+
+
+def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:
+    """A new shard saves an empty checkpoint first, so runs without one are never deleted as leftovers."""
+    path = directory / CHECKPOINT_FILE_NAME
+    if not path.exists():
+        if any(directory.glob("*.run")):
+            raise CorruptionError(f"{directory} has runs but no {CHECKPOINT_FILE_NAME} file")
+        directory.mkdir(parents=True, exist_ok=True)
+        write_checked_file(disk, path, Checkpoint(Progress(), {}, None, None), FORMAT_VERSION)
+    return read_checked_file(path, Checkpoint, FORMAT_VERSION)
 
 
 def _count_next_chunk(
