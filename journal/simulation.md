@@ -53,6 +53,22 @@ They now wait until each crash or repair has happened, and fail otherwise.
 | Seeds 2938 and 3691 | A closed router still opened connections for calls that were being cancelled. | It now refuses them. |
 | Seed 2997, which passed when replayed | A second source of nondeterminism. | The index's hash seed derives from the receipt key, which was random, so a flipped bit hit another bucket. The simulator now fixes that key. |
 | The first `bodega demo` | No client could start its renewal process. | It cast the whole shared file to doubles, including the configuration after the lease. |
+| Reading; `wipe_each_store_between_upload_and_*` | **An accepted update, or the published model, had no copy, and aggregation was blocked for ever.** | Stores repair only the blobs that the ledger names. Wiping them in turn while `AcceptUpdate` or `PublishModelVersion` was delayed left valid receipts. The caller now uploads again after 10 s without an answer. Wiping every copy within those 10 s still loses the blob; the ledger does not check a receipt's age. |
+| Reading; `delete_control_file_after_ledger_moved` | The ledger stayed down for ever after one voter lost its control file and all restarted. | The voter learned the new topology from a peer, but started replicas only when the ledger told it, and the ledger waited for its replica. The router now signals every new topology. |
+| 1,402 single bit flips in the SQLite file | 98 made a repeated submit get no verdict, or another update's, until the next scrub (6 h). | Values have checksums, but the index has none. A lookup now reads two copies of the index and compares the row's key. After the fix, 0 of 1,414. |
+| Reading; `tests/ledger/test_database.py` | A flipped bit in the WAL could leave the live state older than the history, with every checksum valid. Replay would skip the updates that it found saved. | After a WAL checkpoint, SQLite overlays the frames before the damage on the newer main file. Opening now compares the last row numbers with the live state. |
+| Reading; `delete_data_of_each_running_store` | A store whose directory was deleted while it ran refused all writes and repairs until a restart. | Each collection pass recreates it. |
+| Reading; `remove_checkpoint_of_sole_voter` | A shard that found no checkpoint deleted all of its runs, before the log showed that the state was damaged. On a sole voter they were the only copy. | A new shard saves an empty checkpoint, so runs without one are corruption. |
+
+Random faults found none of the last six. A variant that deleted, reverted or damaged single files and directories, also while
+the process ran, passed 300 seeds before the fixes and 140 during and after them. Those bugs need a fault on every node in
+turn or in a narrow state, and the final check does not notice one store that stays broken. A second variant, which mixed moves
+of replicas with old disks and lost control files, passed 240 seeds after the control file's fix. Neither is kept.
+
+With one flipped bit per file, 3 of 48 steps of `damage_preferred_leader` logged no repair, all correctly. The bit was in the
+log's last frame (a torn write), in the stale tail of a reused segment and in a spare, or in a run that no checkpoint named yet.
+
+Known and not changed: a repair keeps `damaged/` until it ends, so it waits if the disk cannot hold that replica twice.
 
 ## Real processes without root
 
