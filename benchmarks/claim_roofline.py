@@ -106,9 +106,8 @@ def main() -> None:
     }
     for name, (unit_count, unit_ns) in costs.items():
         print(f"{name:<58}{unit_count:9.4f} x {unit_ns:10.3f} ns = {unit_count * unit_ns:6.1f} ns")
-    print(
-        f"floor: {sum(count * unit_ns for count, unit_ns in costs.values()) / 1000:.3f} CPU-s per million records"
-    )
+    floor_ns = sum(unit_count * unit_ns for unit_count, unit_ns in costs.values())
+    print(f"floor: {floor_ns / 1000:.3f} CPU-s per million records")
 
 
 if __name__ == "__main__":

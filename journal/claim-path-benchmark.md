@@ -24,10 +24,13 @@ held, got the same offset again, as it should, and put it into one update twice.
 
 ## Measuring on a shared machine
 
-The same commit cost between 1.08 and 1.23 CPU-s per million within minutes on the development machine, and between 1.5 and 1.9 on a
+The same commit cost between 0.99 and 1.22 CPU-s per million within minutes on the development machine, and between 1.45 and 2.24 on a
 dedicated virtual machine whose host was busy. A sweep of nine variants, two runs each, showed nothing: the spread within a variant
 reached 50%. What worked was to run both versions *at the same time*, each on three server and three client cores, and to swap
 the sides between rounds. Their ratio then repeats within about 7 points, usually within 3.
 
-One run had a median latency of 5.5 s while the machine's load average was 71 and other experiments used its disk. Its logs were deleted
-with its cluster, so the cause is unknown. It did not recur, and the benchmark now prints the servers' warnings.
+## An unexplained stall
+
+Two of about 90 runs on the shared machine stalled for 5 to 6 s at the start of the open loop, with no wrong answer; none of 31 on dedicated machines did.
+That moment follows the idle checkpoints of all 18 replicas, and other experiments were writing to the same disk, so a throttled disk is my guess. It is not
+confirmed: the servers' logs were not kept, and over 20 further runs, beside a probe of fsync latency, did not reproduce it. The benchmark now prints the servers' warnings.
