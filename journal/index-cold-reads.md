@@ -1,5 +1,7 @@
 # Index: reads that miss the page cache
 
+This is the index by itself. [index-at-size.md](index-at-size.md) replaced the page touching and the failover described here.
+
 ## Problem
 
 A cached hit has a budget of 250 ns, so it cannot afford a system call or a thread. An uncached hit takes over 100 µs,
