@@ -83,6 +83,19 @@ def _parse_settings(
     metavar="SECTION.KEY=VALUE",
     help="Override a server setting.",
 )
+@click.option(
+    "--preload",
+    "preload_count",
+    type=click.IntRange(0, 2**40),
+    default=_DEFAULTS.preload_count,
+    help="Tags that are done beforehand; 19 bytes of disk each, or 29 with --register.",
+)
+@click.option(
+    "--preload-hit-fraction",
+    type=click.FloatRange(0, 1),
+    default=_DEFAULTS.preload_hit_fraction,
+    help="Fraction of the occurrences that are preloaded tags. They count as duplicates.",
+)
 @click.option("--seed", type=click.IntRange(0), default=_DEFAULTS.seed)
 @json_option
 def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
