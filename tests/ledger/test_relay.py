@@ -23,8 +23,8 @@ def test_concurrent_renewals_share_a_call_and_get_their_own_answers():
     async def scenario():
         router = FakeRouter()
         relay = RenewalRelay(router, LedgerSettings())
-        for expected_types in ([type(None), SessionExpiredError], [OutcomeUnknownError] * 2):
-            calls = [relay.relay_renewal(number, RenewSession(10 + number, 0)) for number in (1, 2)]
+        for expected_types in ([type(None), SessionExpiredError, type(None)], [OutcomeUnknownError] * 3):
+            calls = [relay.relay_renewal(number, RenewSession(10 + number, 0)) for number in (1, 2, 1)]
             assert list(map(type, await asyncio.gather(*calls, return_exceptions=True))) == expected_types
         assert router.batches == [[(1, 11), (2, 12)]] * 2
 

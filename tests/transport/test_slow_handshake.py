@@ -35,3 +35,27 @@ def test_call_timeout_does_not_restart_a_handshake(monkeypatch):
         assert len(attempts) == 1
 
     asyncio.run(run_scenario())
+
+
+def test_connection_is_closed_only_after_a_long_silence(monkeypatch):
+    monkeypatch.setattr(router_module, "CALL_TIMEOUT_SECONDS", 0.01)
+
+    async def answer_empty_lookups(peer, request):
+        return await asyncio.Future() if request.tags else LookupResult(b"")
+
+    async def run_scenario():
+        process, runtime = describe_process("p"), create_peer_runtime(MEMBER)
+        connect, attempts = runtime.network.connect, []
+        runtime.network.connect = lambda *arguments: attempts.append(arguments) or connect(*arguments)
+        router = router_module.Router(runtime, Topology(1, {"p": process}, {"shard-0": ["p"]}))
+        async with serve_handlers(process, {LookUpTags: answer_empty_lookups}):
+            await router.call_process("p", LookUpTags(0, b""), 60)
+            for max_silence_seconds, expected_count in ((1000.0, 1), (0.0, 2)):
+                monkeypatch.setattr(router_module, "_MAX_SILENCE_SECONDS", max_silence_seconds)
+                with pytest.raises(OutcomeUnknownError):
+                    await router.call_process("p", LookUpTags(0, b"x"), 0.01)
+                await router.call_process("p", LookUpTags(0, b""), 60)
+                assert len(attempts) == expected_count
+            await router.close()
+
+    asyncio.run(run_scenario())

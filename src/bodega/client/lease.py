@@ -111,6 +111,8 @@ async def renew_lease(
                 delay_seconds = _RETRY_FRACTION * lease_seconds
                 if prepare_renewal():
                     running_attempts = [attempt for attempt in running_attempts if not attempt.done()]
+                    for attempt in running_attempts[1:]:  # Only the oldest and the newest are of use.
+                        attempt.cancel()
                     running_attempts.append(attempts.create_task(attempt_renewal()))
             await asyncio.wait([refusal], timeout=delay_seconds)
             on_change()  # The other process may have renewed.

@@ -43,6 +43,7 @@ class Channel(FramedConnection):
         self._loop = asyncio.get_running_loop()
         self._calls: dict[int, tuple[asyncio.Future[Any], Request[Any]]] = {}
         self._last_call_id = 0
+        self._silence = (-1, 0.0)  # A value of `received_chunk_count`, and since when it is known to hold.
         self._unsent_notifications: list[Request[Any]] = []
         self._connect_task = self._loop.create_task(self._connect(network))
 
@@ -62,6 +63,12 @@ class Channel(FramedConnection):
                 self._unsent_notifications.append(request)
         elif self.transport.get_write_buffer_size() < _MAX_QUEUED_NOTIFICATION_BYTES:
             self.send_frame(FrameKind.NOTIFICATION, CONNECTION_CALL_ID, request)
+
+    def record_silence(self, start_time: float) -> float:
+        """Note that nothing has arrived since `start_time`. Return the whole silence in seconds."""
+        if self._silence[0] != self.received_chunk_count:
+            self._silence = (self.received_chunk_count, start_time)
+        return self._loop.time() - self._silence[1]
 
     def close(self, error: BodegaError) -> None:
         """Drop the connection, and fail each unanswered call with `error`."""

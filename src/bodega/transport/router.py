@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_SECONDS = 5.0
 HEDGE_DELAY_SECONDS = 0.5
+# A busy server is silent too, and each new connection costs it a handshake.
+_MAX_SILENCE_SECONDS = 14.0
 _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 0.3
 _TOPOLOGY_REFRESH_SECONDS = 2.0
@@ -218,7 +220,10 @@ class Router:
 
         def expire_attempt() -> None:
             error = OutcomeUnknownError(f"{process_name} did not answer within {timeout_seconds:g} s")
-            if channel.received_chunk_count == chunk_count and timeout_seconds >= CALL_TIMEOUT_SECONDS:
+            is_silent = (
+                channel.received_chunk_count == chunk_count and timeout_seconds >= CALL_TIMEOUT_SECONDS
+            )
+            if is_silent and channel.record_silence(loop.time() - timeout_seconds) >= _MAX_SILENCE_SECONDS:
                 channel.close(error)  # TCP may back off for minutes after a partition; reconnect instead.
             elif not attempt.done():
                 attempt.set_exception(error)
