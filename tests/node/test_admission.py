@@ -20,7 +20,9 @@ class BlockedServer:
     """Records the order in which requests start, and finishes them on demand."""
 
     def __init__(self, **settings):
-        self.admission = Admission(AdmissionSettings(request_cost=0, **settings))
+        self.admission = Admission(
+            AdmissionSettings(**{"request_cost": 0, "max_wait_seconds": 1e3, **settings})
+        )
         self.started_members = []
         self._completions = asyncio.Semaphore(0)
 
@@ -154,5 +156,18 @@ def test_renewal_passes_queued_updates():
         for member, request in enumerate([update, update, RenewSession(1, 0)]):
             await server.start_request(member, request)
         assert server.started_members == [0, 2]
+
+    asyncio.run(scenario())
+
+
+def test_request_that_queued_too_long_is_refused_without_running():
+    async def scenario():
+        server = BlockedServer(max_running_claim_cost=10, max_wait_seconds=0.0)
+        _, queued = [await server.start_request(member, CLAIM) for member in (1, 2)]
+        await server.finish_requests(1)
+        with pytest.raises(RequestRefusedError, match="waited"):
+            await queued
+        assert server.started_members == [1]
+        assert server.admission.get_metrics()["claim_lane_running_cost"] == 0
 
     asyncio.run(scenario())

@@ -40,10 +40,12 @@ class AdmissionSettings(msgspec.Struct, frozen=True):
     losing_claim_cost_per_second: float = 750_000.0  # During claims.
     min_backoff_seconds: float = 0.05  # A client whose claim won nothing is not asked to wait for less,
     max_backoff_seconds: float = 4.0  # or for more.
-    max_queued_cost: int = 4_000_000  # Of the claim lane; 64 MB of tags.
+    max_queued_cost: int = 1_500_000  # Of the claim lane; one or two seconds of work.
     max_queued_bulk_cost: int = 600_000  # At the paced rate, less than a call's timeout.
     max_queued_cost_per_member: int = 140_000
-    retry_after_seconds: float = 0.1
+    # A request that has queued for this long is refused. Its answer would come after the call's timeout.
+    max_wait_seconds: float = 2.5
+    retry_after_seconds: float = 0.5
     bulk_retry_after_seconds: float = 1.0
     # Of the ledger's leader. An update takes several iterations of a busy event loop, so a smaller
     # window lowers the throughput, and refusals cost about as much as the updates (journal/scale-out.md).
@@ -107,7 +109,8 @@ class _Lane:
         member.cost += cost
         self.queued_cost += cost
         self.queued_count += 1
-        admission = asyncio.get_running_loop().create_future()
+        loop = asyncio.get_running_loop()
+        admission, arrival_time = loop.create_future(), loop.time()
         heapq.heappush(self._queue, (start_time, next(self._arrival_numbers), member_number, cost, admission))
         try:
             await admission
@@ -115,6 +118,13 @@ class _Lane:
             if not admission.cancelled():
                 self.release(cost)
             raise
+        if (wait_seconds := loop.time() - arrival_time) > self._settings.max_wait_seconds:
+            self.release(cost)
+            self.refused_count += 1
+            raise RequestRefusedError(
+                f"the request waited {wait_seconds:.1f} s in the {self.name} queue",
+                retry_after_seconds=self._retry_after_seconds,
+            )
 
     def release(self, cost: int) -> None:
         self.running_cost -= cost
