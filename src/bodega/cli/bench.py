@@ -6,10 +6,12 @@ import tomllib
 from typing import Any
 
 import click
+import msgspec
 
 from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
 from bodega.cli.options import enable_progress_log, json_option, print_json
+from bodega.client.settings import ClientSettings
 from bodega.protocol import limits
 from bodega.protocol.errors import BodegaError, InputError
 
@@ -30,6 +32,15 @@ def _parse_settings(
     if not all(isinstance(section, dict) for section in settings.values()):
         raise InputError(f"--set expects SECTION.KEY=VALUE, not {list(lines)}")
     return settings
+
+
+def _convert_client_settings(overrides: dict[str, Any]) -> ClientSettings:
+    if unknown_names := sorted(set(overrides) - set(ClientSettings.__struct_fields__)):
+        raise InputError(f"--set has unknown client settings {unknown_names}")
+    try:
+        return msgspec.convert(overrides, ClientSettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"--set has an invalid client setting: {error}") from error
 
 
 @click.command("bench", context_settings={"show_default": True})
@@ -81,8 +92,9 @@ def _parse_settings(
     multiple=True,
     callback=_parse_settings,
     metavar="SECTION.KEY=VALUE",
-    help="Override a server setting.",
+    help="Override a server setting, or with the section `client` one of the contending clients.",
 )
+@click.option("--lease-seconds", type=click.FloatRange(2, 3600), default=_DEFAULTS.lease_seconds)
 @click.option(
     "--preload",
     "preload_count",
@@ -102,6 +114,7 @@ def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
     """Measure a temporary cluster under pre-tagged load, and check every answer."""
     enable_progress_log()
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # Stops the cluster too.
+    options["client"] = _convert_client_settings(options["settings"].pop("client", {}))
     figures = asyncio.run(SCENARIOS[scenario](BenchOptions(**options)))
     if as_json:
         print_json({"scenario": scenario, **figures})
