@@ -56,6 +56,7 @@ from bodega.transport.service import ServiceContext
 
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
 _RESTORE_STEP_COST = 256  # The fixed cost of restoring one claim, in tags.
+_MAX_RESTORE_SLICE_COST = 2**22  # In tags. Far less work than an election timeout.
 _DISK_CHECK_SECONDS = 1.0
 _MIN_LOW_DISK_TERM_SECONDS = 3.0  # Bounds the rate of elections while every replica is low on space.
 _REFUSAL_RETRY_SECONDS = 1.0
@@ -127,7 +128,7 @@ class ShardLeader:
         self._check_term()
         if not self.is_ready:
             raise RequestRefusedError(
-                f"shard {self._shard} is loading its open claims", retry_after_seconds=0.05
+                f"shard {self._shard} is loading its open claims", retry_after_seconds=0.25
             )
 
     async def claim_tags(self, peer: Peer, request: ClaimTags) -> ClaimResult:
@@ -237,13 +238,12 @@ class ShardLeader:
         steps += [
             functools.partial(table.add_done_tags, tags) for tags in self._storage.done.list_unflushed_tags()
         ]
-        yielded_cost = 0
+        # Slices grow, because waiting clients make each iteration of the event loop long.
+        yielded_cost, slice_cost = 0, self._settings.slice_tag_count
         for step_count, run_step in enumerate(steps):
             run_step()
-            if (
-                cost := table.row_count + _RESTORE_STEP_COST * step_count
-            ) >= yielded_cost + self._settings.slice_tag_count:
-                yielded_cost = cost
+            if (cost := table.row_count + _RESTORE_STEP_COST * step_count) >= yielded_cost + slice_cost:
+                yielded_cost, slice_cost = cost, min(4 * slice_cost, _MAX_RESTORE_SLICE_COST)
                 await asyncio.sleep(0)
 
     def _compact_claim_table(self) -> None:
