@@ -21,7 +21,7 @@ no collapse, and no lost lease.
 | libuv accepts one connection per descriptor and loop iteration, so a busy process accepts slowly. | One run took 48 s to reconnect and rebalance, and healthy clients lost their leases. | 16 duplicates of the listening socket. | 26 s, no lease lost (one run without the earlier faults) |
 | A client kept up to seven renewals in flight, each hedged to five replicas and relayed again every 2 s. Five seconds of silence also closed a working connection. | Minutes after the loss of the leader's machine, its successor was still saturated, with 2,600 connections in its accept queue. No client could renew. | A client keeps its oldest and newest renewal. A follower has two batches in flight, with one renewal per session. A connection is closed after 14 s of silence; the kernel detects a dead link sooner. | The same run then finished. One run each. |
 | The claim queue held more work than a call's timeout, so answers went to calls that had been given up and queued again. | One probe claim was unanswered for 103 s while every shard had a leader. I inferred the cause from the queue's size. | A request that has queued for 2.5 s is refused unrun, and the queue is 1.5 million tags, not 4. | No cure: the next run had the same stall, of 73 s. The change bounds the wait, but it was not the cause. |
-| A new leader restored its claims 65,536 tags per loop iteration, and clients that retried every 50 ms made iterations long. | That stall again. A trace of the probe's calls showed "shard 4 is loading its open claims" until the trace ended. | The slices grow fourfold up to 4 million tags, and the retry delay is 250 ms. | See the [current figures](../docs/performance/scale.md#failover). |
+| A new leader restored its claims 65,536 tags per loop iteration, and clients that retried every 50 ms made iterations long. | That stall again. A trace of the probe's calls showed "shard 4 is loading its open claims" until the trace ended. | The slices grow fourfold up to 4 million tags, and the retry delay is 250 ms. | The stall after the kill ended within 16 to 22 s, but a later one still took 60 s. |
 
 ## What is left
 
