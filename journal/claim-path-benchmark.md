@@ -34,3 +34,9 @@ the sides between rounds. Their ratio then repeats within about 7 points, usuall
 Two of about 90 runs on the shared machine stalled for 5 to 6 s at the start of the open loop, with no wrong answer; none of 31 on dedicated machines did.
 That moment follows the idle checkpoints of all 18 replicas, and other experiments were writing to the same disk, so a throttled disk is my guess. It is not
 confirmed: the servers' logs were not kept, and over 20 further runs, beside a probe of fsync latency, did not reproduce it. The benchmark now prints the servers' warnings.
+
+## The peers were faster than the first probe
+
+The goal of 1.5 CPU-s per million was set as four times Valkey's 6.7 from an early probe. Our own best Valkey registry does a whole
+claim with three multi-key commands inside one script, and costs 3.2 to 4.1. So the absolute goal is met, and the ratio is 3.3, not 4.
+PostgreSQL improved from 21 to 13 to 17 with binary arrays. Four times Valkey now means about 1.0.

@@ -1,0 +1,73 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, what failed, and why one was chosen. Figures here are
+as measured at the time; [docs/performance/](../docs/performance/README.md) has the current ones.
+
+## Goal and overall design
+
+- [The main job and the number to optimize](main-job-and-target.md)
+- [A ledger and shards, not two-phase commit](ledger-and-shards.md)
+- [Transport](transport.md)
+
+## Consensus
+
+- [The Raft log and the cost of an entry](raft-log.md)
+- [Raft: our own implementation, and what its simulator found](raft-own-implementation.md)
+- [The restart protocol for old and empty disks](raft-restart-protocol.md)
+
+## Shards and the claim path
+
+- [The shard: what is replicated, and what only the leader knows](shard-design.md)
+- [The steady benchmark](claim-path-benchmark.md)
+- [The claim path against its roofline](claim-path-roofline.md)
+
+## Index
+
+- [Index: a billion tags through the protocol](index-at-size.md)
+- [Index: reads that miss the page cache](index-cold-reads.md)
+- [Index: where the CPU time went](index-cpu-cost.md)
+- [Index: the layout of a run](index-layout.md)
+
+## Tags
+
+- [The tag cache](tag-cache.md)
+- [Checking the key: test records against proofs](tag-key-check.md)
+- [Tagging workers, failover, fair queuing and the quota](tag-pipeline.md)
+- [The tag scheme](tag-scheme.md)
+- [The X25519 OPRF, and a fault in crypto_mb](tag-x25519.md)
+
+## Client
+
+- [How far ahead to claim, and how to wait](client-claims.md)
+- [Keeping a lease alive in a process that may freeze](client-lease.md)
+- [What an update covers](client-tasks.md)
+- [500,000 records per second through the public API](client-throughput.md)
+- [Unique records first](client-unique-first.md)
+- [Record sources](record-sources.md)
+- [Flower: who accepts an update](integrations-flower.md)
+- [Proving the protocol page with a Node.js client](integrations-node-client.md)
+- [When a record counts as trained in PyTorch and Trainer](integrations-pytorch.md)
+
+## Updates
+
+- [The update store](update-store.md)
+- [Aggregation](aggregation.md)
+
+## Scale
+
+- [Protecting bystanders from races and join storms](scale-admission.md)
+- [The default lease](scale-lease-length.md)
+- [From 3 to 24 machines](scale-out.md)
+- [Failover and mass reconnection with 4,000 clients](scale-reconnection.md)
+
+## Operation
+
+- [Placing and moving replicas](placement.md)
+- [Local processes and the audit](operator-tools.md)
+- [Command latency and first-use failures](command-latency.md)
+- [Soak test](soak.md)
+
+## Verification
+
+- [Simulating the whole system](simulation.md)
+- [The independent check](independent-check.md)
