@@ -55,6 +55,19 @@ def test_members_take_turns():
     asyncio.run(scenario())
 
 
+def test_second_request_of_a_member_is_not_overtaken_without_end():
+    async def scenario():
+        server = BlockedServer(max_running_claim_cost=10)
+        tasks = [await server.start_request(member, CLAIM) for member in (0, 1, 1, 2, 3)]
+        for new_member in range(4, 14):
+            tasks.append(await server.start_request(new_member, CLAIM))
+            await server.finish_requests(1)
+        assert server.started_members.count(1) == 2
+        await server.finish_requests(len(tasks))
+
+    asyncio.run(scenario())
+
+
 def test_claims_and_long_polls_pass_queued_registrations():
     async def scenario():
         server = BlockedServer(max_running_bulk_cost_during_claims=10, claim_activity_seconds=1000.0)

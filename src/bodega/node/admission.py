@@ -57,7 +57,7 @@ class AdmissionSettings(msgspec.Struct, frozen=True):
 
 @dataclasses.dataclass(slots=True)
 class _MemberQueue:
-    finish_time: int  # Virtual time, in cost units, at which its last queued request ends.
+    finish_time: float  # Virtual time, in cost units, at which its last queued request ends.
     cost: int = 0
 
 
@@ -81,10 +81,10 @@ class _Lane:
         self.queued_count = 0
         self.refused_count = 0
         self._settings = settings
-        self._virtual_time = 0
+        self._virtual_time = 0.0
         self._arrival_numbers = itertools.count()
         self._members: dict[int, _MemberQueue] = {}
-        self._queue: list[tuple[int, int, int, int, asyncio.Future[None]]] = []
+        self._queue: list[tuple[float, int, int, int, asyncio.Future[None]]] = []
 
     def try_acquire(self, cost: int) -> bool:
         if self._queue or not self._has_capacity(cost):
@@ -96,6 +96,9 @@ class _Lane:
         member = self._members.get(member_number) or _MemberQueue(self._virtual_time)
         # In a half-full lane, only a member with nothing queued gets in, so that none is locked out.
         is_full = self.queued_cost >= self._max_queued_cost // (2 if member.cost else 1)
+        # A member below the mean is not the cause of a full lane. This at most doubles the queue.
+        if self._settings.is_fair and (member.cost + cost) * len(self._members) < self.queued_cost:
+            is_full = self.queued_cost >= 2 * self._max_queued_cost
         is_over_quota = member.cost >= self._settings.max_queued_cost_per_member
         if is_full or (is_over_quota and self._settings.is_fair):
             self.refused_count += 1
@@ -130,7 +133,9 @@ class _Lane:
         self.running_cost -= cost
         while self._queue and self._has_capacity(self._queue[0][3]):
             start_time, _, member_number, cost, admission = heapq.heappop(self._queue)
-            self._virtual_time = start_time + 1  # A member that queues again goes behind its equals.
+            # One round over all members advances it by one request, so a member's second request waits
+            # one round. Advancing by less lets new arrivals overtake that request without end.
+            self._virtual_time = max(start_time, self._virtual_time + cost / len(self._members))
             self.queued_cost -= cost
             self._members[member_number].cost -= cost
             if not self._members[member_number].cost:

@@ -29,7 +29,7 @@ from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
-from bodega.transport.server import Handler, Handlers, NotificationHandlers
+from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
 
 
@@ -57,11 +57,10 @@ class RegistryService:
         )
 
     def get_handlers(self) -> Handlers:
-        admitted_handler: Handler = functools.partial(self._admission.run_request, handler=self._call_group)
         return {
             **dict.fromkeys(ledger_service.REQUEST_TYPES, self._call_group),
-            **dict.fromkeys(shard_service.REQUEST_TYPES, admitted_handler),
-            AcceptUpdate: admitted_handler,
+            **dict.fromkeys(shard_service.REQUEST_TYPES, self._admit_request),
+            AcceptUpdate: self._admit_request,
             ClaimTags: self._claim_tags,
             GetStateDigest: self._compute_state_digest,
             ForceRecovery: self._force_recovery,
@@ -124,10 +123,16 @@ class RegistryService:
                 f"this replica of {group} found damaged data and is repairing"
             ) from None
 
+    async def _admit_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
+        """A follower redirects without queuing. A refusal would make the client come back to it."""
+        if self.host.get_leader(request.group) != self._context.process_name:
+            return await self._call_group(peer, request)
+        return await self._admission.run_request(peer, request, self._call_group)
+
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        result = await self._admission.run_request(peer, request, self._call_group)
+        result = await self._admit_request(peer, request)
         self.claim_latency.add_sample(loop.time() - start_time)
         return result
 
