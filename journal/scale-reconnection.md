@@ -23,6 +23,18 @@ no collapse, and no lost lease.
 | The claim queue held more work than a call's timeout, so answers went to calls that had been given up and queued again. | One probe claim was unanswered for 103 s while every shard had a leader. I inferred the cause from the queue's size. | A request that has queued for 2.5 s is refused unrun, and the queue is 1.5 million tags, not 4. | No cure: the next run had the same stall, of 73 s. The change bounds the wait, but it was not the cause. |
 | A new leader restored its claims 65,536 tags per loop iteration, and clients that retried every 50 ms made iterations long. | That stall again. A trace of the probe's calls showed "shard 4 is loading its open claims" until the trace ended. | The slices grow fourfold up to 4 million tags, and the retry delay is 250 ms. | The stall after the kill ended within 16 to 22 s, but a later one still took 60 s. |
 
+## Two bugs in admission
+
+The stalls of successive faults grew by exactly the time between them, so they were one starved claim, not several outages: the logs
+showed each election ending within 2 s. A trace of the probe's calls showed why. One run each; longest stall of the six faults, and of
+the reconnection:
+
+| Build | Faults | Reconnection |
+|---|---|---|
+| Before | 48 s | 52 s |
+| A follower redirects without queuing. Its full queue had answered "retry here", which kept the client away from the leader. A member below the mean cost also gets into a full lane. | 41 s | 45 s |
+| And virtual time advances by one request per round. It had advanced by 1, against a cost of 500 or more, so new arrivals overtook a member's second request for hundreds of rounds, and each retry queued further back. | 13.8 s | 21 s |
+
 ## What is left
 
 - The margin to a 30 s lease is thin. On one machine the load processes also do 24,000 handshakes on six cores, which

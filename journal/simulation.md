@@ -52,6 +52,8 @@ They now wait until each crash or repair has happened, and fail otherwise.
 | Seed 2997 of 3,000 | **One corrupted disk destroyed all three replicas of a shard.** | A snapshot hard-linked the run files, and its chunk checksums were computed from the bytes as read, so damage that no lookup or scrub had found yet was copied to a peer. Each repair then fetched another damaged copy. A replica now verifies every file before it exports, which reads the state once more. |
 | Seeds 2938 and 3691 | A closed router still opened connections for calls that were being cancelled. | It now refuses them. |
 | Seed 2997, which passed when replayed | A second source of nondeterminism. | The index's hash seed derives from the receipt key, which was random, so a flipped bit hit another bucket. The simulator now fixes that key. |
+| Seed 107337 of 20,000 | A replica stopped with an `IndexError` while it sent a snapshot. | A late duplicate request started a second export for the same transfer, and the receiver's chunk requests named files of the first. Chunks of two exports could also have been mixed. Requests now name their export. |
+| Seeds 106372 and 119695 of 20,000 | A client that was being shut down spun without waiting. | The closed router refused each attempt at once, so the backoff always found another finished attempt. The refusal now carries a delay. A first fix made it final instead, and a store that was stopping passed that error on to a member; an existing test caught it. |
 | The first `bodega demo` | No client could start its renewal process. | It cast the whole shared file to doubles, including the configuration after the lease. |
 | Reading; `wipe_each_store_between_upload_and_*` | **An accepted update, or the published model, had no copy, and aggregation was blocked for ever.** | Stores repair only the blobs that the ledger names. Wiping them in turn while `AcceptUpdate` or `PublishModelVersion` was delayed left valid receipts. The caller now uploads again after 10 s without an answer. Wiping every copy within those 10 s still loses the blob; the ledger does not check a receipt's age. |
 | Reading; `delete_control_file_after_ledger_moved` | The ledger stayed down for ever after one voter lost its control file and all restarted. | The voter learned the new topology from a peer, but started replicas only when the ledger told it, and the ledger waited for its replica. The router now signals every new topology. |
@@ -78,3 +80,20 @@ when the link heals, because TCP never resumes after a gap.
 
 An event that waits for "update in flight" would usually miss a window of 2 ms by polling. So the client holds still at that point when
 asked: half the time before the request leaves, otherwise before it reads the verdict.
+
+## The long run
+
+Seeds 100000 to 119999 at commit d4af304: 19,997 passed, and the three failures are in the table above. None broke a promise, and
+each passes with its fix. Seeds that reached some of the rare branches:
+
+| Branch | Seeds |
+|---|---|
+| Each of the 17 kinds of fault | 8,177 to 8,406 |
+| A snapshot installed; abandoned | 15,352; 222 |
+| A replica repaired from its peers | 8,246 |
+| A crash inside a write of a `done` run | 1,786 |
+| A shard leader resigned over a stale feed | 5,684 |
+| Replicas moved in the midst of faults | 2,237 |
+| A merge postponed on a full disk | 957 |
+| An aggregator lost the race to publish | 6,398 |
+| Aggregation waited for a store to return | 12 |

@@ -151,12 +151,14 @@ class SnapshotManifest(SnapshotMessage, tag=11):
 
     base: LogBase | None
     file_sizes: list[tuple[str, int]]
+    export_id: int  # A repeated request can start a second export for one transfer. They must not mix.
 
 
 class ChunkRequest(SnapshotMessage, tag=12):
     file_index: int
     offset: int
     byte_count: int
+    export_id: int
 
 
 class ChunkResponse(SnapshotMessage, tag=13):

@@ -207,7 +207,9 @@ class Router:
         if process_name not in self.topology.processes or self._is_closed:
             refusal: asyncio.Future[ResponseT] = loop.create_future()
             refusal.set_exception(
-                RequestRefusedError(f"{process_name} is not in the cluster, or the router is closed")
+                RequestRefusedError("the router is closed", retry_after_seconds=_MAX_BACKOFF_SECONDS)
+                if self._is_closed
+                else RequestRefusedError(f"{process_name} is not in the cluster")
             )
             return refusal
         channel = self._get_channel(process_name)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -33,12 +34,15 @@ class SnapshotSender:
         self._directory = context.directory.exports_path / f"{transfer_id:016x}"
         self._settings = settings = context.settings
         self._send = partial(context.send_message, peer)
-        self._manifest = SnapshotManifest(transfer_id, None, [])
+        self._export_id = secrets.randbits(62)
+        self._manifest = SnapshotManifest(transfer_id, None, [], self._export_id)
         self._requests: asyncio.Queue[SnapshotMessage] = asyncio.Queue(4 * settings.snapshot_window_chunks)
 
     def handle_message(self, message: SnapshotMessage) -> None:
         if isinstance(message, SnapshotRequest):
             self._send(self._manifest)
+        elif isinstance(message, ChunkRequest) and message.export_id != self._export_id:
+            return  # The receiver times out, and starts a new transfer.
         elif not self._requests.full():
             self._requests.put_nowait(message)
 
@@ -49,7 +53,8 @@ class SnapshotSender:
         try:
             self._directory.mkdir(parents=True)
             base = await export_snapshot(self._directory)
-            self._manifest = SnapshotManifest(self.transfer_id, base, await run_blocking(self._list_files))
+            file_sizes = await run_blocking(self._list_files)
+            self._manifest = SnapshotManifest(self.transfer_id, base, file_sizes, self._export_id)
             self._send(self._manifest)
             while isinstance(request := await self._wait_for_request(), ChunkRequest):
                 self._send(await run_blocking(self._read_chunk, request))
@@ -112,8 +117,9 @@ class SnapshotReceiver:
                 if not await self._wait_for_response():
                     self._send(SnapshotRequest(self.transfer_id))
             base, file_sizes = self._manifest.base, self._manifest.file_sizes
+            export_id = self._manifest.export_id
             paths = await run_blocking(self._create_files, [name for name, _ in file_sizes])
-            await self._copy_chunks(paths, [size for _, size in file_sizes])
+            await self._copy_chunks(paths, [size for _, size in file_sizes], export_id)
             return base
         finally:
             self._send(SnapshotRelease(self.transfer_id))
@@ -128,10 +134,10 @@ class SnapshotReceiver:
             raise TimeoutError(f"no response after {self._settings.snapshot_retry_count} retries")
         return False
 
-    async def _copy_chunks(self, paths: list[Path], sizes: list[int]) -> None:
+    async def _copy_chunks(self, paths: list[Path], sizes: list[int], export_id: int) -> None:
         settings, chunk_bytes = self._settings, self._settings.snapshot_chunk_bytes
         requests = (
-            ChunkRequest(self.transfer_id, file_index, offset, min(chunk_bytes, size - offset))
+            ChunkRequest(self.transfer_id, file_index, offset, min(chunk_bytes, size - offset), export_id)
             for file_index, size in enumerate(sizes)
             for offset in range(0, size, chunk_bytes)
         )
