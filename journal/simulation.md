@@ -53,7 +53,7 @@ They now wait until each crash or repair has happened, and fail otherwise.
 | Seeds 2938 and 3691 | A closed router still opened connections for calls that were being cancelled. | It now refuses them. |
 | Seed 2997, which passed when replayed | A second source of nondeterminism. | The index's hash seed derives from the receipt key, which was random, so a flipped bit hit another bucket. The simulator now fixes that key. |
 | Seed 107337 of 20,000 | A replica stopped with an `IndexError` while it sent a snapshot. | A late duplicate request started a second export for the same transfer, and the receiver's chunk requests named files of the first. Chunks of two exports could also have been mixed. Requests now name their export. |
-| Seeds 106372 and 119695 of 20,000 | A client that was being shut down spun without waiting. | The closed router refused each attempt at once, so the backoff always found another finished attempt. The refusal now carries a delay. A first fix made it final instead, and a store that was stopping passed that error on to a member; an existing test caught it. |
+| Seeds 106372 and 119695 of 20,000 | A client that was being shut down spun without waiting. | The closed router refused each attempt at once, so the backoff always found another finished attempt. A call now ends when its router closes. Two earlier fixes failed: a final error was passed on to a member by a store that was stopping, and a retry delay was cut short in the same way as the backoff. |
 | The first `bodega demo` | No client could start its renewal process. | It cast the whole shared file to doubles, including the configuration after the lease. |
 | Reading; `wipe_each_store_between_upload_and_*` | **An accepted update, or the published model, had no copy, and aggregation was blocked for ever.** | Stores repair only the blobs that the ledger names. Wiping them in turn while `AcceptUpdate` or `PublishModelVersion` was delayed left valid receipts. The caller now uploads again after 10 s without an answer. Wiping every copy within those 10 s still loses the blob; the ledger does not check a receipt's age. |
 | Reading; `delete_control_file_after_ledger_moved` | The ledger stayed down for ever after one voter lost its control file and all restarted. | The voter learned the new topology from a peer, but started replicas only when the ledger told it, and the ledger waited for its replica. The router now signals every new topology. |

@@ -136,7 +136,7 @@ class Router:
         delay = hedge_delay + getattr(request, "wait_seconds", 0.0)
         failure_count = 0
         try:
-            while True:
+            while not self._is_closed:
                 if target not in attempts:
                     attempts[target] = self.start_call(target, request, CALL_TIMEOUT_SECONDS)
                 await _wait_for_any(attempts, delay)
@@ -157,6 +157,7 @@ class Router:
                     self._leaders[group] = finished_name
                     self.last_error = None
                     return response
+            raise OutcomeUnknownError("the router was closed")
         finally:
             for attempt in attempts.values():
                 if not attempt.cancel() and not attempt.cancelled():
