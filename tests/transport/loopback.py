@@ -12,6 +12,8 @@ from bodega.transport.tls import create_runtime
 
 AUTHORITY = create_authority("test")
 MEMBER = Peer(Role.MEMBER, "library", 1)
+_MAX_PORT_RESERVATIONS = 64
+_PORT_RESERVATIONS = []
 
 
 def create_peer_runtime(peer, authority=AUTHORITY):
@@ -19,8 +21,14 @@ def create_peer_runtime(peer, authority=AUTHORITY):
 
 
 def describe_process(name, role=ProcessRole.REGISTRY):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return ProcessInfo(name, name, role, f"127.0.0.1:{probe.getsockname()[1]}")
+    """A bound socket that does not listen keeps other programs off the port, and lets the server bind it."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    _PORT_RESERVATIONS.append(reservation)
+    if len(_PORT_RESERVATIONS) > _MAX_PORT_RESERVATIONS:
+        _PORT_RESERVATIONS.pop(0).close()
+    return ProcessInfo(name, name, role, f"127.0.0.1:{reservation.getsockname()[1]}")
 
 
 @contextlib.asynccontextmanager
