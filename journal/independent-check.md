@@ -96,3 +96,34 @@ partition, instead of 48.7 s.
 | 4 | Not changed. P6 allows claims to wait during a partition, and change 3 bounds what such a member can hold. docs/guarantees.md now says what reachable means. | |
 | 5 | One tick may advance ledger time by a tenth of the lease, not a fixed 0.3 s. | 32.6 s, with a lease of 30 s |
 | 6 | Not changed; journal/ledger-and-shards.md has the cost of telling every client about every freed tag. | |
+
+## Second run (commit d4af304, seed 7351)
+
+The machines and settings were those of the first run, and the faults the same kinds on a shorter schedule. The load
+lasted 1,000 s. The checker passed, but **one outage of 172 s is not explained**.
+
+| | |
+|---|---|
+| Jobs, kills, pauses, sessions | 677, 128, 71, 823 |
+| Record occurrences; distinct; distinct from raw text | 89,360,196; 45,649,109; 3,326,853 |
+| Updates accepted; not accepted | 4,888; 39 |
+| Takeover delay: median, p99, maximum | 0.32 s, 3.04 s, 6.04 s |
+| Leases lost by running clients | 13, all on one client machine at the end of the split into halves |
+| Violations; audit findings; leaks in 5.7 GB | 0; 0; 0 |
+
+| Some group did not answer | Fault |
+|---|---|
+| 48.3 s; 20.6 s | Power loss on every server, restarted after 32 s; after 5 s |
+| 45.7 s | The clients lose one server for 45 s (stall 4) |
+| 39.2 s | The split into halves, 38 s |
+| 34.2 s | Every server paused for 33 s |
+| At most 1.9 s | Every other fault, except the next |
+| **172.0 s** | Began 7 s after one server was destroyed, and 50 s after 12 files of another were corrupted |
+
+The long outage ended about 23 s after the destroyed server's replacement was started, so healing onto the spare (60 s)
+did not end it. A hypothesis, not verified: a corrupted index file was first read after the destruction, which left its
+group with one intact voter of three. That would be outside the fault model, but the group recovered, and the cause
+could also be a bug. The group was not identified, and the servers' logs were not kept.
+
+The simulator ran seeds 100,000 to 119,999 at the same commit: 19,997 passed. Seeds 106372 and 119695 failed because a
+client spun without waiting, and 107337 because an `IndexError` in the snapshot sender stopped a replica.
