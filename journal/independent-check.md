@@ -127,3 +127,8 @@ could also be a bug. The group was not identified, and the servers' logs were no
 
 The simulator ran seeds 100,000 to 119,999 at the same commit: 19,997 passed. Seeds 106372 and 119695 failed because a
 client spun without waiting, and 107337 because an `IndexError` in the snapshot sender stopped a replica.
+All three are fixed; see [simulation.md](simulation.md).
+
+The scenario `find_damage_while_peer_is_destroyed` plays the hypothesis in the simulator and gives the same pattern: the
+group waits, a spare does not help, and an empty replacement ends the wait with nothing lost. That shows that the
+hypothesis is enough to explain the outage, not that it was the cause.

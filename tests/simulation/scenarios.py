@@ -7,7 +7,7 @@ import shutil
 import traceback
 
 from bodega.node.layout import get_control_path
-from bodega.protocol.errors import RequestRefusedError, RetryableError, SessionExpiredError
+from bodega.protocol.errors import CorruptionError, RequestRefusedError, RetryableError, SessionExpiredError
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.topology import LEDGER_GROUP
@@ -389,6 +389,25 @@ async def remove_checkpoint_of_sole_voter(cluster):
     server.start()
     await wait_for_leaders(cluster)
     assert get_host(server).get_status()[SHARD_GROUP].damage_count == 0
+
+
+@register_scenario(node_count=4, settings=SMALL_SETTINGS | {"healing": {"failure_timeout_seconds": 30.0}})
+async def find_damage_while_peer_is_destroyed(cluster):
+    """One intact voter of three is left. A spare cannot help, but an empty replacement does."""
+    start_load(cluster, seconds=5)
+    await cluster.wait_until(lambda: all(client.has_settled for client in cluster.clients))
+    destroyed, damaged, _ = get_replicas(cluster, SHARD_GROUP)
+    destroyed.kill(loses_power=True)
+    shutil.rmtree(destroyed.data_directory)
+    await asyncio.sleep(5)
+    get_host(damaged).report_corruption(SHARD_GROUP, CorruptionError("a run does not match its checksum"))
+    await asyncio.sleep(90)
+    assert cluster.find_leader(SHARD_GROUP) is None
+    destroyed.start()
+    await cluster.wait_until(lambda: cluster.find_leader(SHARD_GROUP), timeout_seconds=30)
+    late_client = start_client(cluster, create_texts("shared", 100))
+    await cluster.wait_until(lambda: late_client.has_settled)
+    assert get_verdicts(cluster, late_client) == []
 
 
 async def restart_with_lost_writes(cluster, replace_data):
