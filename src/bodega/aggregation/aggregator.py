@@ -29,10 +29,10 @@ from bodega.protocol.errors import (
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion, PublishModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.tensors import TensorBuffer, encode_tensors, view_tensors
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import (
     RECEIPT_TIMEOUT_SECONDS,
     BlobReader,
-    cancel_futures,
     compute_digest,
     upload_blob,
 )

@@ -58,6 +58,12 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
+def cancel_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
+    for future in futures:
+        if not future.cancel() and not future.cancelled():
+            future.exception()  # Marks it as retrieved.
+
+
 def list_leaf_errors(error: BaseException) -> list[BaseException]:
     if isinstance(error, BaseExceptionGroup):
         return [leaf for inner in error.exceptions for leaf in list_leaf_errors(inner)]

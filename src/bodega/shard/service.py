@@ -19,6 +19,7 @@ from bodega.protocol.shard_messages import (
     WatchClaims,
 )
 from bodega.raft.interface import Leadership
+from bodega.runtime.tasks import unwrap_exception_group
 from bodega.shard.feed import LedgerFeed
 from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
@@ -85,21 +86,18 @@ class ShardService:
         return await self._storage.export_snapshot(directory)
 
     async def run_maintenance(self) -> None:
-        try:
+        with unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._storage.done.run_maintenance())
                 tasks.create_task(self._storage.holders.run_maintenance())
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
 
     async def run_leader(self, leadership: Leadership) -> None:
         self._leader = ShardLeader(
             self._context, self._shard, self._settings, self._storage, leadership, self._counters
         )
         try:
-            await self._leader.run(self._feed)
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+            with unwrap_exception_group():
+                await self._leader.run(self._feed)
         finally:
             self._leader = None
 

@@ -6,7 +6,7 @@ import contextlib
 import hashlib
 import io
 import logging
-from collections.abc import AsyncGenerator, Callable, Collection, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,6 +23,7 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.store_messages import BlobChunk, BlobKey, ReadBlobs, ReadChunk, UploadChunk
 from bodega.protocol.topology import ProcessRole
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 logger = logging.getLogger(__name__)
@@ -337,9 +338,3 @@ def _adapt_timeout(timeout_seconds: float, start_time: float, byte_count: int) -
         return timeout_seconds
     size_fraction = min(1.0, byte_count / MAX_BLOB_CHUNK_BYTES)
     return min(2 * timeout_seconds, max(CALL_TIMEOUT_SECONDS, size_fraction * _MAX_CALL_TIMEOUT_SECONDS))
-
-
-def cancel_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
-    for future in futures:
-        if not future.cancel() and not future.cancelled():
-            future.exception()  # Marks it as retrieved.

@@ -18,6 +18,7 @@ from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.runtime.environment import Runtime
+from bodega.runtime.tasks import cancel_futures
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.channel import Channel
 
@@ -159,9 +160,7 @@ class Router:
                     return response
             raise OutcomeUnknownError("the router was closed")
         finally:
-            for attempt in attempts.values():
-                if not attempt.cancel() and not attempt.cancelled():
-                    attempt.exception()  # Marks it as retrieved.
+            cancel_futures(attempts.values())
 
     def _choose_retry_target(
         self, group: str, failed_name: str, error: RetryableError, attempts: dict[str, Any]
