@@ -139,7 +139,7 @@ def run_slow_sync(testbed: Testbed) -> bool:
 
 
 def run_cold_queue(testbed: Testbed) -> bool:
-    """P4, if it covered the whole cold queue: the survivor has 200 s of unique records before the shared."""
+    """P4: the survivor has 200 s of unique records before the shared ones."""
     testbed.start_cluster("--lease-seconds", "5")
     holder = testbed.start_member("holder", range(100), delay_seconds=10)
     testbed.wait_until_claimed("holder", 0)

@@ -13,10 +13,11 @@ import bodega
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
 from bodega.client.pipeline.backlog import create_entries, split_by_shard
 from bodega.client.pipeline.claimer import OffsetFilter
+from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
 from bodega.client.pipeline.record_queue import BlockStore, RecordQueue
 from bodega.client.session import encode_offset_ranges
 from bodega.client.state_directory import lock_state_directory
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.tags import compute_fingerprints, compute_shards
 
 
 def create_random_entries(count, first_record_index=0):
@@ -45,6 +46,28 @@ def test_record_queues_match_deques_whatever_spills(tmp_path, max_memory_bytes):
                 assert queue.pop_entries(count)["record_index"].tolist() == popped
             assert len(queue) == len(expected)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("max_memory_bytes", [0, 2**30])
+@pytest.mark.parametrize("pop_count", [0, 700, 5000])
+def test_search_leaves_no_match_and_loses_nothing_while_the_queue_is_used(
+    tmp_path, max_memory_bytes, pop_count
+):
+    entries = create_random_entries(30_000)
+    freed_indexes = [150, 2047, 2048, 9000, 9001, 22_000, 29_999]
+    matcher = create_fingerprint_matcher(compute_fingerprints(entries["tag"][freed_indexes]).tobytes())
+    with contextlib.closing(BlockStore(tmp_path, max_memory_bytes)) as store:
+        queue, record_count = RecordQueue(store), len(entries)
+        queue.append_entries(entries)
+        popped, removed = queue.pop_entries(100)["record_index"].tolist(), []
+        for matches in queue.remove_matching_entries(matcher):
+            removed += matches["record_index"].tolist()
+            popped += queue.pop_entries(pop_count)["record_index"].tolist()
+            queue.append_entries(create_random_entries(300, record_count))
+            record_count += 300
+        remaining = queue.pop_entries(len(queue))["record_index"].tolist()
+    assert set(removed) == set(freed_indexes) - set(popped)
+    assert sorted(popped + removed + remaining) == list(range(record_count))
 
 
 @pytest.mark.parametrize("shard_count", [1, 7, 256, 300])

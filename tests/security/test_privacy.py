@@ -3,6 +3,8 @@
 import asyncio
 import base64
 import hashlib
+import os
+import sys
 import urllib.request
 from pathlib import Path
 
@@ -38,7 +40,7 @@ def observe_run(cluster, directory):
     environment = {
         RUNTIME_HOOK_VARIABLE: "tests.security.capture:capture_traffic",
         CAPTURE_VARIABLE: str(capture_directory),
-        "PYTHONPATH": str(Path(__file__).parents[2]),
+        "PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[2]), *sys.path]),
     }
     start_cluster(cluster, environment)
     asyncio.run(wait_until_serving(cluster))

@@ -100,6 +100,40 @@ async def resume_holder_after_takeover(cluster):
     assert not any(verdict.accepted for verdict in get_verdicts(cluster, holder))
 
 
+async def expire_holder_of_unasked_records(cluster):
+    """Return once the holder has expired. The survivor has 100 s of unique records to train first."""
+    holder = await ScriptedMember(cluster).open_session()
+    async with holder.keep_renewing():
+        await holder.register_texts(TEXTS[:10])
+        await holder.claim_texts(TEXTS)
+        start_client(cluster, create_texts("own", 200) + TEXTS, delay_seconds_per_record=0.5)
+        await asyncio.sleep(3)
+    while await holder.look_up_texts(TEXTS) == {TagState.CONTESTED}:
+        await asyncio.sleep(0.1)
+
+
+@register_scenario()
+async def free_records_that_nobody_has_asked_for(cluster):
+    """The survivor is told that half of them are shared, and that the others are unique so far."""
+    await expire_holder_of_unasked_records(cluster)
+
+
+@register_scenario()
+async def restart_every_replica_after_freeing_unasked_records(cluster):
+    cluster.network.filter_frame = lambda source, destination, frame: b"ListFreedTags" not in frame
+    await expire_holder_of_unasked_records(cluster)
+    servers = get_replicas(cluster, SHARD_GROUP)
+    member = await ScriptedMember(cluster).open_session()
+    await member.claim_texts(create_texts("causes a checkpoint", 200))
+    await cluster.wait_until(
+        lambda: all(any(server.data_directory.glob("**/releases")) for server in servers)
+    )
+    await asyncio.sleep(1)
+    for server in servers:
+        server.kill(loses_power=True)
+        server.start()
+
+
 @register_scenario()
 async def submit_prepared_update_after_takeover(cluster):
     holder = await ScriptedMember(cluster).open_session()

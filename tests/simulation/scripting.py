@@ -8,7 +8,7 @@ import numpy as np
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.protocol import ledger_messages as ledger
 from bodega.protocol.blobs import format_update_blob_name
-from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags, TagState
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.network import Endpoint
@@ -125,6 +125,9 @@ class ScriptedMember:
         return await self.router.call_leader(
             ClaimTags(0, self.session_id, compute_simulated_tags(texts).tobytes())
         )
+
+    async def register_texts(self, texts):
+        await self.router.call_leader(RegisterTags(0, compute_simulated_tags(texts).tobytes()))
 
     async def look_up_texts(self, texts):
         result = await self.router.call_leader(LookUpTags(0, compute_simulated_tags(texts).tobytes()))

@@ -2,6 +2,7 @@
 
 import hashlib
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -31,6 +32,16 @@ def renew(start, session_id, error=None):
     return create_call(
         start, ledger.RenewSession(session_id, 0), error or ledger.Lease(session_id, LEASE_SECONDS)
     )
+
+
+def register(start, client):
+    """Session 3 belongs to `client`, which registers the tag and stays alive for 45 s."""
+    calls = [
+        create_call(0, ledger.OpenSession(TAG), ledger.Lease(3, LEASE_SECONDS)),
+        create_call(start, shard.RegisterTags(0, TAG), shard.RegisterResult(bytes([shard.Sharing.SHARED]))),
+        *(renew(t, 3) for t in range(5, 50, 5)),
+    ]
+    return [msgspec.structs.replace(call, client=client) for call in calls]
 
 
 def claim(start, session_id, state, offset=0, tag=TAG, duration=0.1):
@@ -126,6 +137,9 @@ CASES = {
     "offset reused": ([claim(1, 1, WON), claim(2, 1, WON, tag=b"u" * 16)], "P2"),
     "offset changed": ([claim(1, 1, WON), claim(2, 1, WON, offset=1)], "P2"),
     "slow takeover": (LONG_WAIT, "P4"),
+    "registered tag not taken over": ([claim(1, 1, WON), *register(2, "other")], "P4"),
+    "registered tag taken over": ([claim(1, 1, WON), *register(2, "other"), claim(39, 3, WON)], ""),
+    "tag registered after the expiry": ([claim(1, 1, WON), *register(11, "other")], ""),
 }
 
 

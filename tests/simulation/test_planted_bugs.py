@@ -9,12 +9,14 @@ import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.client.pipeline.claimer import OffsetFilter
+from bodega.client.pipeline.record_queue import RecordQueue
 from bodega.index.tag_index import TagIndex
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.state import LedgerState, Session
 from bodega.raft.consensus.recovery import Recovery
 from bodega.raft.driver.leadership import TermLeadership
+from bodega.shard import storage
 from bodega.shard.leader import ShardLeader
 from bodega.shard.state import ShardState
 from bodega.simulation.deterministic.disk import FaultyDisk
@@ -85,6 +87,14 @@ def restart_leases_on_election(monkeypatch):
     wrap_method(monkeypatch, LedgerLeader, "_commit_tick", rewind_time)
 
 
+def ignore_freed_tags(monkeypatch):
+    monkeypatch.setattr(RecordQueue, "remove_matching_entries", lambda queue, match_entries: [])
+
+
+def forget_releases_on_restart(monkeypatch):
+    monkeypatch.setattr(storage, "_load_releases", lambda directory: [])
+
+
 def forget_verdicts(monkeypatch):
     monkeypatch.setattr(LedgerDatabase, "find_update", lambda self, session_id, update_id: None)
 
@@ -111,6 +121,8 @@ PLANTED_BUGS = [
     (forget_claims_on_election, "claim_across_failover", "P6"),
     (cut_leases_short, "race_requests_against_expiry", "P5"),
     (restart_leases_on_election, "elect_more_often_than_the_lease", "P4"),
+    (ignore_freed_tags, "free_records_that_nobody_has_asked_for", "P4"),
+    (forget_releases_on_restart, "restart_every_replica_after_freeing_unasked_records", "P4"),
     (forget_verdicts, "drop_reply_and_change_leader", "P1"),
     (aggregate_twice, "resume_holder_after_takeover", "P1"),
     (drop_won_records, "stall_leader_in_fsync", "P3"),

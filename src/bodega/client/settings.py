@@ -1,5 +1,7 @@
 """The client's tunables."""
 
+import math
+
 import msgspec
 
 from bodega.protocol.errors import InputError
@@ -37,6 +39,9 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # A watch's long poll doubles from the first to the second while its claims do not change.
     min_watch_seconds: float = 0.5
     max_watch_seconds: float = 8.0
+    # Each shard with queued records is asked this often for freed tags. Above about 25 s, a record that
+    # was never contested may be taken over late (journal/takeover-of-unasked-records.md).
+    freed_tag_poll_seconds: float = 15.0
     # No new records are claimed while this many are contested.
     max_contested_record_count: int = 2_000_000
 
@@ -57,6 +62,7 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
             "register_tag_count": MAX_REGISTER_TAGS,
             "max_watch_seconds": MAX_WAIT_SECONDS,
             "min_watch_seconds": self.max_watch_seconds,
+            "freed_tag_poll_seconds": math.inf,
         }
         for name, limit in limits.items():
             if not 0 < getattr(self, name) <= limit:

@@ -94,6 +94,23 @@ class WatchClaims(ShardRequest[EndedClaims]):
     wait_seconds: WaitSeconds
 
 
+class FreedTags(msgspec.Struct):
+    fingerprints: bytes  # The first 4 bytes of each tag.
+    position: int  # For the next request.
+    has_more: bool  # Whether that request should follow at once.
+
+
+class ListFreedTags(ShardRequest[FreedTags]):
+    """List the tags that recent expiries freed after `position`, as a hint to claim them.
+
+    Left out are those that have been claimed again, and those that no other member than their last
+    holder has registered. Positions start at 0 and survive a change of leader.
+    """
+
+    roles = MEMBERS
+    position: Count
+
+
 class SavedPosition(msgspec.Struct):
     ledger_position: int
 

@@ -8,6 +8,7 @@ import numpy.typing as npt
 from bodega.protocol.errors import InputError
 
 TAG_BYTES = 16
+FINGERPRINT_DTYPE = np.dtype("<u4")
 
 # Shape (tag_count, 2), C-contiguous: each tag's 16 bytes read as two little-endian words.
 TagArray: TypeAlias = npt.NDArray[np.uint64]
@@ -18,6 +19,11 @@ def decode_tags(data: bytes) -> TagArray:
     if len(data) % TAG_BYTES:
         raise InputError(f"tag array has {len(data)} bytes, which is not a multiple of {TAG_BYTES}")
     return np.frombuffer(data, dtype="<u8").reshape(-1, 2)
+
+
+def compute_fingerprints(tags: TagArray) -> npt.NDArray[np.uint32]:
+    """Return each tag's bytes 0 to 3 as a little-endian integer."""
+    return tags[:, 0].astype(FINGERPRINT_DTYPE)
 
 
 def compute_shards(tags: TagArray, shard_count: int) -> npt.NDArray[np.uint64]:

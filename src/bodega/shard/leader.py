@@ -48,6 +48,7 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.batching import ClaimBatcher, PendingClaim, fail_claim
 from bodega.shard.claim_table import ClaimTable, SessionTail
 from bodega.shard.feed import LedgerFeed
+from bodega.shard.freed_tags import FreedTagFeed
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import AddHolder, ApplyEvents, EventEffects, GrantTags, encode_command
 from bodega.shard.storage import ShardStorage
@@ -84,6 +85,9 @@ class ShardLeader:
             context.runtime.random.getrandbits(64), self._state.sessions, expected_row_count
         )
         self.watchers = ClaimWatchers(self._state, settings)
+        self.freed_tags = FreedTagFeed(
+            storage.release_log, storage.holders, self.claim_table, leadership, settings
+        )
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False

@@ -13,6 +13,7 @@ from bodega.protocol.request import GroupRequest
 from bodega.protocol.shard_messages import (
     ClaimTags,
     CountDoneTags,
+    ListFreedTags,
     LookUpTags,
     RegisterTags,
     WaitUntilSaved,
@@ -27,7 +28,15 @@ from bodega.shard.state import decode_command
 from bodega.shard.storage import ShardStorage
 from bodega.transport.service import ServiceContext
 
-REQUEST_TYPES = (ClaimTags, LookUpTags, RegisterTags, WatchClaims, WaitUntilSaved, CountDoneTags)
+REQUEST_TYPES = (
+    ClaimTags,
+    LookUpTags,
+    RegisterTags,
+    WatchClaims,
+    ListFreedTags,
+    WaitUntilSaved,
+    CountDoneTags,
+)
 
 _COUNTER_NAMES = (
     "claim_requests_total",
@@ -73,8 +82,12 @@ class ShardService:
 
     def apply_command(self, index: int, command: bytes) -> None:
         effects = self._storage.state.apply_command(index, decode_command(command))
-        if effects is not None and self._leader is not None:
-            self._leader.apply_effects(effects)
+        if effects is not None:
+            self._storage.release_log.record_events(
+                list(effects.expired_sessions.values()), self._storage.state.progress.released_tag_count
+            )
+            if self._leader is not None:
+                self._leader.apply_effects(effects)
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
         return self._storage.is_checkpoint_due(log_byte_count)
@@ -119,6 +132,8 @@ class ShardService:
                 return await leader.lookup_tags(request)
             case WatchClaims():
                 return await leader.watchers.watch_claims(request)
+            case ListFreedTags():
+                return await leader.freed_tags.list_freed_tags(request.position)
             case WaitUntilSaved():
                 return await leader.wait_until_saved(request)
             case CountDoneTags():

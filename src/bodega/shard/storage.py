@@ -1,4 +1,4 @@
-"""A shard's files: the runs of its two indexes, and one checkpoint that names them."""
+"""A shard's files: the runs of its two indexes, one checkpoint that names them, and recent releases."""
 
 import asyncio
 import contextlib
@@ -19,11 +19,14 @@ from bodega.protocol.tags import TAG_BYTES, TagArray
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
+from bodega.shard.freed_tags import Release, ReleaseLog
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Progress, Session, ShardState
 
 CHECKPOINT_FILE_NAME = "checkpoint"
 FORMAT_VERSION = 1
+RELEASES_FILE_NAME = "releases"  # Absent until a release is saved. It may be ahead of the checkpoint.
+RELEASES_FORMAT_VERSION = 1
 
 
 class Checkpoint(msgspec.Struct):
@@ -42,6 +45,7 @@ class ShardStorage:
         checkpoint: Checkpoint,
         done: TagIndex,
         holders: TagIndex,
+        releases: list[Release],
     ) -> None:
         self._directory = directory
         self._disk = disk
@@ -50,6 +54,8 @@ class ShardStorage:
         self.holders = holders
         self._record_checkpoint(checkpoint)
         self.state = ShardState(done, holders, checkpoint.progress, checkpoint.sessions)
+        self.release_log = ReleaseLog(settings, releases)
+        self._saved_release_positions = (self.release_log.start_position, self.release_log.stop_position)
         self._memtable_bytes = 0
         self._write: asyncio.Future[None] | None = None
 
@@ -58,11 +64,12 @@ class ShardStorage:
         cls, directory: Path, disk: Disk, settings: ShardSettings, index_settings: IndexSettings, seed: int
     ) -> Self:
         checkpoint = await run_blocking(_load_checkpoint, directory, disk)
+        releases = await run_blocking(_load_releases, directory)
         done = await TagIndex.open(directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed)
         holders = await TagIndex.open(
             directory, IndexKind.HOLDERS, checkpoint.holders, disk, index_settings, seed
         )
-        return cls(directory, disk, settings, checkpoint, done, holders)
+        return cls(directory, disk, settings, checkpoint, done, holders, releases)
 
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes(self._directory)
@@ -88,15 +95,8 @@ class ShardStorage:
         ):
             done_manifest, holders_manifest = await done_flush, await holders_flush
         checkpoint = Checkpoint(progress, sessions, done_manifest, holders_manifest)
-        self._write = asyncio.get_running_loop().run_in_executor(
-            None,
-            write_checked_file,
-            self._disk,
-            self._directory / CHECKPOINT_FILE_NAME,
-            checkpoint,
-            FORMAT_VERSION,
-        )
-        await asyncio.shield(self._write)
+        await self._save_releases()
+        await self._write_file(CHECKPOINT_FILE_NAME, checkpoint, FORMAT_VERSION)
         self._record_checkpoint(checkpoint)
         self.done.release_files(done_manifest)
         self.holders.release_files(holders_manifest)
@@ -107,6 +107,8 @@ class ShardStorage:
         if self._saved_manifests[0] is None:
             await self.save_checkpoint()
         os.link(self._directory / CHECKPOINT_FILE_NAME, directory / CHECKPOINT_FILE_NAME)
+        if (self._directory / RELEASES_FILE_NAME).exists():
+            os.link(self._directory / RELEASES_FILE_NAME, directory / RELEASES_FILE_NAME)
         for index, manifest in zip((self.done, self.holders), self._saved_manifests, strict=True):
             if manifest is not None:
                 index.link_files(manifest, directory)
@@ -114,6 +116,7 @@ class ShardStorage:
         await asyncio.to_thread(
             read_checked_file, directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION
         )
+        await asyncio.to_thread(_load_releases, directory)
         return self._saved_index
 
     async def compute_state_digest(self) -> tuple[int, bytes]:
@@ -145,6 +148,18 @@ class ShardStorage:
         await self.done.close()
         await self.holders.close()
 
+    async def _save_releases(self) -> None:
+        log = self.release_log
+        if (positions := (log.start_position, log.stop_position)) != self._saved_release_positions:
+            await self._write_file(RELEASES_FILE_NAME, log.releases.copy(), RELEASES_FORMAT_VERSION)
+            self._saved_release_positions = positions
+
+    async def _write_file(self, name: str, value: object, format_version: int) -> None:
+        self._write = asyncio.get_running_loop().run_in_executor(
+            None, write_checked_file, self._disk, self._directory / name, value, format_version
+        )
+        await asyncio.shield(self._write)
+
     def _record_checkpoint(self, checkpoint: Checkpoint) -> None:
         self._saved_index = checkpoint.progress.applied_index
         self._saved_manifests = (checkpoint.done, checkpoint.holders)
@@ -163,6 +178,13 @@ def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:
         directory.mkdir(parents=True, exist_ok=True)
         write_checked_file(disk, path, Checkpoint(Progress(), {}, None, None), FORMAT_VERSION)
     return read_checked_file(path, Checkpoint, FORMAT_VERSION)
+
+
+def _load_releases(directory: Path) -> list[Release]:
+    try:
+        return read_checked_file(directory / RELEASES_FILE_NAME, list[Release], RELEASES_FORMAT_VERSION)
+    except FileNotFoundError:
+        return []
 
 
 def _count_next_chunk(

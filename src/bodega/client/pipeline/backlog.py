@@ -1,9 +1,11 @@
 """The records that the session does not hold yet, in one queue per stage and shard."""
 
+import asyncio
 import enum
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
+import numpy.typing as npt
 
 from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
 from bodega.protocol.errors import InputError
@@ -11,13 +13,14 @@ from bodega.protocol.tags import TagArray, compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32
+_SCAN_BLOCKS_PER_STEP = 16  # Between two yields to the event loop.
 
 
 class Stage(enum.IntEnum):
     UNREGISTERED = 0
     UNIQUE = 1  # Also records that return from an expired session.
     SHARED = 2
-    FREED = 3  # Contested until the claim that held them ended.
+    FREED = 3  # The claim that held them has ended.
 
 
 def split_by_shard(entries: Entries, shard_count: int) -> Iterator[tuple[int, Entries]]:
@@ -57,6 +60,7 @@ class Backlog:
         self.skipped_record_count = 0  # Done already, or a duplicate of another local record.
         self.taken_over_record_count = 0
         self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
+        self.scan_counts = [0] * shard_count  # Completed searches of UNIQUE for freed tags.
         self._queues = [[RecordQueue(store) for _ in range(shard_count)] for _ in Stage]
 
     def add_tags(self, tags: TagArray) -> None:
@@ -69,16 +73,31 @@ class Backlog:
 
     def append_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
         self._queues[stage][shard].append_entries(entries)
-        self.counts[stage, shard] += len(entries)
-        self.total_counts[stage] += len(entries)
-        self.changed.notify_waiters()
+        self._add_count(stage, shard, len(entries))
 
     def pop_entries(self, stage: Stage, shard: int, max_count: int) -> Entries:
         entries = self._queues[stage][shard].pop_entries(max_count)
-        self.counts[stage, shard] -= len(entries)
-        self.total_counts[stage] -= len(entries)
-        self.changed.notify_waiters()
+        self._add_count(stage, shard, -len(entries))
         return entries
+
+    async def free_matching_entries(
+        self, shard: int, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
+    ) -> None:
+        """UNIQUE is searched too, because the first member to register a tag is not told of the others."""
+        for stage in (Stage.UNIQUE, Stage.SHARED):
+            steps = self._queues[stage][shard].remove_matching_entries(match_entries)
+            for step_count, entries in enumerate(steps, 1):
+                if len(entries):
+                    self._add_count(stage, shard, -len(entries))
+                    self.append_entries(Stage.FREED, shard, entries)
+                if step_count % _SCAN_BLOCKS_PER_STEP == 0:
+                    await asyncio.sleep(0)
+            self.scan_counts[shard] += stage == Stage.UNIQUE
 
     def record_saved_position(self, shard: int, ledger_position: int) -> None:
         self.saved_positions[shard] = max(self.saved_positions[shard], ledger_position)
+
+    def _add_count(self, stage: Stage, shard: int, count: int) -> None:
+        self.counts[stage, shard] += count
+        self.total_counts[stage] += count
+        self.changed.notify_waiters()

@@ -112,7 +112,8 @@ class Claimer:
                 await self._backlog.changed.wait_until(self._choose_queue)
                 while choice := self._choose_queue():
                     stage, order_index = choice
-                    tasks.create_task(self._claim_entries(stage, self._prepare_claim(stage, order_index)))
+                    call = self._prepare_claim(stage, order_index)
+                    tasks.create_task(self._claim_entries(stage, call, self._backlog.scan_counts[call.shard]))
 
     def _choose_queue(self) -> tuple[Stage, int] | None:
         """Return the stage and the index in the shard order of the next claim, if one is due."""
@@ -175,9 +176,9 @@ class Claimer:
         if self._visit_record_count >= visit_limit:
             self._order_index, self._visit_record_count = order_index + 1, 0
 
-    async def _claim_entries(self, stage: Stage, call: ShardCall) -> None:
+    async def _claim_entries(self, stage: Stage, call: ShardCall, scan_count: int) -> None:
         if stage == Stage.UNIQUE and self._should_refresh_sharing():
-            await self._defer_shared_entries(call)
+            await self._defer_shared_entries(call, scan_count)
             if not len(call.entries):
                 self.calls.remove_call(call)
                 return
@@ -223,14 +224,17 @@ class Claimer:
             and records_per_second < settings.max_refresh_records_per_second
         )
 
-    async def _defer_shared_entries(self, call: ShardCall) -> None:
+    async def _defer_shared_entries(self, call: ShardCall, scan_count: int) -> None:
         entries = call.entries
         request = RegisterTags(call.shard, entries["tag"].tobytes())
         try:
             result = await self._router.call_leader(request, self._settings.refresh_timeout_seconds)
         except OutcomeUnknownError:  # Registration has the lowest priority, as during a join storm.
             self._next_refresh_time = asyncio.get_running_loop().time() + self._settings.refresh_pause_seconds
-        else:
+            return
+        if (
+            self._backlog.scan_counts[call.shard] == scan_count
+        ):  # Otherwise a search has missed these entries.
             is_shared = np.frombuffer(result.sharing, np.uint8) == Sharing.SHARED
             self.calls.replace_entries(call, entries.compress(~is_shared))
             self._backlog.append_entries(Stage.SHARED, call.shard, entries.compress(is_shared))

@@ -12,6 +12,7 @@ from bodega.client.model_cache import ModelCache
 from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
+from bodega.client.pipeline.freed_tags import FreedTagPoller
 from bodega.client.pipeline.record_queue import BlockStore
 from bodega.client.pipeline.registrar import Registrar
 from bodega.client.pipeline.watcher import ClaimWatcher
@@ -249,6 +250,7 @@ class Engine:
                 tasks.create_task(self._read_tags())
                 tasks.create_task(self._registrar.run())
                 tasks.create_task(self._watcher.run())
+                tasks.create_task(FreedTagPoller(self._router, self._backlog, self.settings).run())
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self._outage_monitor.run())
         except Exception as error:

@@ -3,6 +3,7 @@
 import collections
 import os
 import tempfile
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, TypeAlias
 
@@ -19,7 +20,7 @@ _BLOCK_BYTES = 2048 * ENTRY_BYTES
 _Block: TypeAlias = bytearray | int  # The bytes, or their position in the spill file.
 
 
-def decode_entries(data: bytearray) -> Entries:
+def decode_entries(data: bytes | bytearray) -> Entries:
     return np.frombuffer(data, ENTRY_DTYPE)
 
 
@@ -46,14 +47,19 @@ class BlockStore:
         file.write(data)
         return position
 
-    def remove_block(self, block: _Block) -> bytes | bytearray:
+    def read_block(self, block: _Block) -> bytes | bytearray:
         if isinstance(block, bytearray):
-            self._free_memory_bytes += _BLOCK_BYTES
             return block
-        self._free_positions.append(block)
         file = self._get_file()
         file.seek(block)
         return file.read(_BLOCK_BYTES)
+
+    def remove_block(self, block: _Block) -> bytes | bytearray:
+        if isinstance(block, bytearray):
+            self._free_memory_bytes += _BLOCK_BYTES
+        else:
+            self._free_positions.append(block)
+        return self.read_block(block)
 
     def close(self) -> None:
         if self._file is not None:
@@ -94,3 +100,36 @@ class RecordQueue:
         data = self._head[:byte_count]
         del self._head[:byte_count]
         return decode_entries(data)
+
+    def remove_matching_entries(
+        self, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
+    ) -> Iterator[Entries]:
+        """Yield the removed entries one block at a time. Entries may be popped and appended in between.
+
+        The blocks rotate once, and only one with a match is rewritten, to the end of the queue.
+        """
+        block_count = len(self._blocks)
+        self._tail, matches = _split_matches(self._tail, match_entries)
+        yield matches
+        for _ in range(block_count):
+            if not self._blocks:
+                break
+            block = self._blocks.popleft()
+            if match_entries(decode_entries(self._store.read_block(block))).any():
+                rest, matches = _split_matches(self._store.remove_block(block), match_entries)
+                self.append_entries(decode_entries(rest))
+                yield matches
+            else:
+                self._blocks.append(block)
+                yield matches[:0]
+        self._head, matches = _split_matches(self._head, match_entries)
+        yield matches
+
+
+def _split_matches(
+    data: bytes | bytearray, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
+) -> tuple[bytearray, Entries]:
+    """Return the other entries, encoded, and the matching ones."""
+    entries = decode_entries(data)
+    is_match = match_entries(entries)
+    return bytearray(entries.compress(~is_match).tobytes()), entries.compress(is_match)

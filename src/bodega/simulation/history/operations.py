@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Callable
 from typing import Any, Self, TypeAlias
 
 import numpy as np
@@ -22,7 +23,7 @@ NOT_DONE = 5  # From a registration.
 class Operations:
     tag: Column  # Numbers the distinct tags from 0.
     state: Column
-    session: Column  # 0 for a lookup or registration.
+    session: Column  # 0 for a lookup, and for a registration by a client without a session.
     shard: Column
     offset: Column  # Only meaningful where state is WON.
     start: Column
@@ -35,8 +36,8 @@ class Operations:
         return ", ".join(f"{name}={column[row]}" for name, column in vars(self).items())
 
 
-def flatten_operations(history: list[Call]) -> tuple[Operations, int]:
-    """Return the operations and the number of distinct tags."""
+def flatten_operations(history: list[Call], find_registrant: Callable[[Call], int]) -> tuple[Operations, int]:
+    """Return the operations and the number of distinct tags. `find_registrant` returns a session id."""
     tag_chunks, state_chunks, won_offset_chunks = [], [], []
     call_rows: list[tuple[int, int, float, float]] = []
     for call in history:
@@ -57,6 +58,8 @@ def flatten_operations(history: list[Call]) -> tuple[Operations, int]:
         tag_chunks.append(request.tags)
         state_chunks.append(states)
         session_id = request.session_id if isinstance(request, ClaimTags) else 0
+        if isinstance(request, RegisterTags):
+            session_id = find_registrant(call)
         call_rows.append((session_id, request.shard, call.start, call.effect_deadline))
 
     state = np.frombuffer(b"".join(state_chunks), np.uint8)

@@ -21,6 +21,8 @@ from bodega.simulation.history.report import CheckReport, Promise
 
 @dataclasses.dataclass
 class SessionBounds:
+    client: str = ""
+    open_start: float = math.inf
     lease_seconds: float = 0.0
     last_confirmed_start: float = -math.inf  # Of an open or renewal that succeeded.
     last_renewal_time: float = -math.inf  # The end, or else the start, of one that may have succeeded.
@@ -54,6 +56,7 @@ def check_sessions(history: list[Call], report: CheckReport) -> dict[int, Sessio
             if isinstance(request, OpenSession):
                 is_new = not sessions[session_id].lease_seconds
                 report.require(Promise.P6, is_new, f"session id {session_id} was given out twice")
+                sessions[session_id].client, sessions[session_id].open_start = call.client, call.start
             session = sessions[session_id]
             session.lease_seconds = call.response.lease_seconds
             session.last_confirmed_start = max(session.last_confirmed_start, call.start)

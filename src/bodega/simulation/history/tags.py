@@ -5,6 +5,7 @@ Each hold names its session, so no search is needed: the history forces a sessio
 throughout an interval, and it is linearizable only if no other answer is confined to that interval.
 """
 
+import collections
 import math
 from collections.abc import Callable, Sequence
 
@@ -14,6 +15,7 @@ from bodega.protocol.shard_messages import ClaimTags, TagState, WaitUntilSaved
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.operations import (
     MAYBE_WON,
+    NOT_DONE,
     Column,
     Operations,
     find_group_minimums,
@@ -37,7 +39,7 @@ class TagChecker:
     ) -> None:
         self._sessions = sessions
         self._report = report
-        self._operations, self._tag_count = flatten_operations(history)
+        self._operations, self._tag_count = flatten_operations(history, _index_registrants(sessions))
         report.tag_operation_count = len(self._operations.tag)
         self._holds = self._collect_holds()
         self._accept_start, self._saved_end = self._match_updates(history, updates)
@@ -67,9 +69,20 @@ class TagChecker:
         )
         takeover_time = find_group_minimums(lost_rows[is_later], claim_time[is_later], len(lost.tag))
 
-        waits = self._select_sorted(TagState.CONTESTED)
-        waits = waits.select_rows(waits.session != 0)
+        # A client waits for a tag that it found contested, or registered before another client's expiry.
+        waits = self._select_sorted(TagState.CONTESTED, NOT_DONE)
+        waits = waits.select_rows((waits.session != 0) & np.isin(waits.tag, lost.tag))
         lost_rows, wait_rows = join_rows(lost.tag, waits.tag)
+        clients = [session.client for session in self._sessions.values()]
+        client_numbers = {client: number for number, client in enumerate(["", *clients])}
+        holder, waiter = (
+            self._map_sessions(rows.session, lambda session: client_numbers[session.client])
+            for rows in (lost, waits)
+        )
+        is_waiting = (waits.state[wait_rows] == TagState.CONTESTED) | (
+            (waits.end[wait_rows] < earliest_expiry[lost_rows]) & (waiter[wait_rows] != holder[lost_rows])
+        )
+        lost_rows, wait_rows = lost_rows[is_waiting], wait_rows[is_waiting]
         expiry = self._map_sessions(lost.session, lambda session: session.nominal_expiry)
         waiter_alive_until = self._map_sessions(waits.session, lambda session: session.last_confirmed_start)
         delay_start = np.maximum(np.maximum(expiry, lost.end)[lost_rows], waits.end[wait_rows])
@@ -198,6 +211,21 @@ class TagChecker:
         if len(violating_rows):
             description += f" ({len(violating_rows)} times; first: {rows.describe_row(violating_rows[0])})"
         self._report.add_result(promise, len(is_violation), len(violating_rows), description)
+
+
+def _index_registrants(sessions: dict[int, SessionBounds]) -> Callable[[Call], int]:
+    """Return a function that finds the session whose lifetime overlaps a client's call, or else 0."""
+    sessions_by_client = collections.defaultdict(list)
+    for session_id, session in sessions.items():
+        sessions_by_client[session.client].append((session_id, session))
+
+    def find_registrant(call: Call) -> int:
+        for session_id, session in sessions_by_client[call.client]:
+            if session.open_start <= call.effect_deadline and call.start <= session.last_confirmed_start:
+                return session_id
+        return 0
+
+    return find_registrant
 
 
 def _index_saved_positions(history: list[Call]) -> Callable[[int, int | None], float]:

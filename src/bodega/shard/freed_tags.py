@@ -1,0 +1,175 @@
+"""The tags that recent expiries freed, for clients that have registered them but not asked for them.
+
+The shard does not know which members hold a tag, so each client reads short fingerprints of the freed
+tags and searches its own queues (journal/takeover-of-unasked-records.md). A position counts the tags
+that the shard has ever freed, so it is the same on every replica.
+"""
+
+import asyncio
+import bisect
+import dataclasses
+from operator import attrgetter
+
+import msgspec
+import numpy as np
+
+from bodega.index.tag_index import TagIndex
+from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
+from bodega.protocol.shard_messages import FreedTags, TagState
+from bodega.protocol.tags import TAG_BYTES, TagArray, compute_fingerprints, decode_tags
+from bodega.raft.interface import Leadership
+from bodega.shard.claim_table import ClaimTable
+from bodega.shard.settings import ShardSettings
+from bodega.shard.state import Claim, Session
+
+_MAX_CLOCK_STEP_SECONDS = 5.0  # So that an outage does not count towards the retention time.
+_PAGE_TAG_COUNT = 16_384
+
+_get_stop_position = attrgetter("stop_position")
+
+
+class Release(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The open tags of one expired session."""
+
+    stop_position: int
+    member_number: int
+    tags: bytes
+    clock_seconds: float  # Of the ReleaseLog that added it.
+
+    @property
+    def start_position(self) -> int:
+        return self.stop_position - len(self.tags) // TAG_BYTES
+
+
+class ReleaseLog:
+    """Every replica keeps one. It only orders clients' work, so replicas may retain different amounts."""
+
+    def __init__(self, settings: ShardSettings, releases: list[Release]) -> None:
+        self.releases = releases
+        self._settings = settings
+        self._clock_seconds = releases[-1].clock_seconds if releases else 0.0
+        self._clock_step_time = asyncio.get_running_loop().time()
+
+    @property
+    def start_position(self) -> int:
+        return self.releases[0].start_position if self.releases else 0
+
+    @property
+    def stop_position(self) -> int:
+        return self.releases[-1].stop_position if self.releases else 0
+
+    def record_events(self, expired_sessions: list[Session], stop_position: int) -> None:
+        """Call after each batch of ledger events. A session that the log already has is skipped."""
+        now = asyncio.get_running_loop().time()
+        self._clock_seconds += min(now - self._clock_step_time, _MAX_CLOCK_STEP_SECONDS)
+        self._clock_step_time = now
+        min_position = stop_position - self._settings.max_retained_freed_tags
+        position = stop_position - sum(session.open_tag_count for session in expired_sessions)
+        for session in expired_sessions:
+            position += session.open_tag_count
+            if session.open_tag_count and position > max(self.stop_position, min_position):
+                tags = b"".join(map(_select_open_tags, session.claims))
+                self.releases.append(Release(position, session.member_number, tags, self._clock_seconds))
+        min_clock_seconds = self._clock_seconds - self._settings.freed_tag_retention_seconds
+        old_count = bisect.bisect_left(self.releases, min_clock_seconds, key=attrgetter("clock_seconds"))
+        excess_count = bisect.bisect_right(self.releases, min_position, key=_get_stop_position)
+        del self.releases[: max(old_count, excess_count)]
+
+    def read_tags(self, position: int, max_count: int) -> tuple[TagArray, np.typing.NDArray[np.uint64], int]:
+        """Return the retained tags from `position`, the member that held each, and the next position."""
+        parts, member_numbers, counts = [], [], []
+        index = bisect.bisect_right(self.releases, position, key=_get_stop_position)
+        while max_count and index < len(self.releases):
+            release = self.releases[index]
+            start = max(0, position - release.start_position)
+            part = release.tags[start * TAG_BYTES : (start + max_count) * TAG_BYTES]
+            parts.append(part)
+            member_numbers.append(release.member_number)
+            counts.append(len(part) // TAG_BYTES)
+            position = release.start_position + start + counts[-1]
+            max_count -= counts[-1]
+            index += 1
+        return decode_tags(b"".join(parts)), np.repeat(np.array(member_numbers, np.uint64), counts), position
+
+
+@dataclasses.dataclass(slots=True)
+class _Page:
+    stop_position: int
+    tags: TagArray  # Registered by another member than their last holder, and unclaimed at `check_time`.
+    fingerprints: bytes
+    check_time: float
+
+
+class FreedTagFeed:
+    """Lives for one term of leadership. It filters the log once for all clients, and only when asked."""
+
+    def __init__(
+        self,
+        log: ReleaseLog,
+        holders: TagIndex,
+        claim_table: ClaimTable,
+        leadership: Leadership,
+        settings: ShardSettings,
+    ) -> None:
+        self._log = log
+        self._holders = holders
+        self._claim_table = claim_table
+        self._leadership = leadership
+        self._settings = settings
+        self._pages: list[_Page] = []
+        self._filtered_position = 0
+        self._filter_lock = asyncio.Lock()
+
+    async def list_freed_tags(self, position: int) -> FreedTags:
+        del self._pages[: bisect.bisect_right(self._pages, self._log.start_position, key=_get_stop_position)]
+        if position >= self._log.stop_position:
+            return FreedTags(b"", position, has_more=False)
+        if self._filtered_position < self._log.stop_position:
+            await self._filter_next_page(self._filtered_position)
+        parts, fingerprint_count = [], 0
+        next_position = max(position, self._filtered_position)
+        for page in self._pages[bisect.bisect_right(self._pages, position, key=_get_stop_position) :]:
+            await self._recheck_page(page)
+            parts.append(page.fingerprints)
+            fingerprint_count += len(page.tags)
+            if fingerprint_count + _PAGE_TAG_COUNT > MAX_FREED_FINGERPRINTS:
+                next_position = page.stop_position
+                break
+        return FreedTags(b"".join(parts), next_position, has_more=next_position < self._log.stop_position)
+
+    async def _filter_next_page(self, position: int) -> None:
+        """Do nothing if a concurrent request filters the page at `position` first."""
+        async with self._filter_lock:
+            if self._filtered_position > position or self._log.stop_position <= position:
+                return
+            tags, member_numbers, stop_position = self._log.read_tags(position, _PAGE_TAG_COUNT)
+            is_unclaimed = await self._find_unclaimed_tags(tags)
+            tags = tags.compress(is_unclaimed, axis=0)
+            holders = await self._holders.lookup_values(tags)
+            tags = tags.compress((holders != 0) & (holders != member_numbers[is_unclaimed]), axis=0)
+            if len(tags):
+                now = asyncio.get_running_loop().time()
+                self._pages.append(_Page(stop_position, tags, compute_fingerprints(tags).tobytes(), now))
+            self._filtered_position = stop_position
+
+    async def _recheck_page(self, page: _Page) -> None:
+        """Drop the tags that were taken over, so that later clients do not race for them."""
+        now = asyncio.get_running_loop().time()
+        if len(page.tags) and now - page.check_time >= self._settings.freed_tag_recheck_seconds:
+            page.check_time, tags = now, page.tags
+            page.tags = tags.compress(await self._find_unclaimed_tags(tags), axis=0)
+            page.fingerprints = compute_fingerprints(page.tags).tobytes()
+
+    async def _find_unclaimed_tags(self, tags: TagArray) -> np.typing.NDArray[np.bool_]:
+        """Read no disk: a done tag that is listed only costs a claim."""
+        states = self._claim_table.lookup_states(tags, np.zeros(len(tags), np.uint64))
+        is_unclaimed: np.typing.NDArray[np.bool_] = states == TagState.UNCLAIMED.value
+        if not is_unclaimed.all():  # The table has uncommitted grants, and a client passes a tag only once.
+            await self._leadership.confirm_leadership()
+        return is_unclaimed
+
+
+def _select_open_tags(claim: Claim) -> bytes:
+    if not claim.open_mask:
+        return claim.tags
+    return decode_tags(claim.tags).compress(np.frombuffer(claim.open_mask, np.bool_), axis=0).tobytes()

@@ -1,0 +1,129 @@
+"""The list of tags that expiries have freed."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from bodega.protocol.errors import CorruptionError, FormatVersionError
+from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
+from bodega.protocol.shard_messages import ListFreedTags
+from bodega.protocol.tags import compute_fingerprints, decode_tags
+from bodega.runtime.checked_file import write_checked_file
+from bodega.shard.storage import RELEASES_FILE_NAME, RELEASES_FORMAT_VERSION
+from tests.shard.shard_harness import create_tags, run_scenario
+
+OTHER_MEMBER = 2
+
+
+def encode_fingerprints(numbers):
+    return compute_fingerprints(decode_tags(create_tags(numbers))).tobytes()
+
+
+async def list_freed_tags(harness, position=0):
+    fingerprints, has_more = b"", True
+    while has_more:
+        freed = await harness.send_request(ListFreedTags(0, position), OTHER_MEMBER)
+        assert len(freed.fingerprints) <= 4 * MAX_FREED_FINGERPRINTS
+        fingerprints, position, has_more = fingerprints + freed.fingerprints, freed.position, freed.has_more
+    return fingerprints, position
+
+
+async def free_shared_tags(harness, numbers):
+    session_id = await harness.open_session()
+    for start in range(0, len(numbers), 10_000):
+        await harness.register_tags(OTHER_MEMBER, numbers[start : start + 10_000])
+        await harness.claim_tags(session_id, numbers[start : start + 10_000])
+    await harness.expire_session(session_id)
+
+
+def test_only_unclaimed_tags_of_another_member_are_listed(tmp_path):
+    async def scenario(harness):
+        await harness.register_tags(1, range(6))
+        await harness.register_tags(OTHER_MEMBER, range(2, 8))
+        holder, successor = await harness.open_session(), await harness.open_session(3)
+        await harness.claim_tags(holder, range(10))
+        await harness.accept_update(holder, (3, 4))
+        assert await list_freed_tags(harness) == (b"", 0)
+        await harness.expire_session(holder)
+        await harness.claim_tags(successor, [4])
+        assert await list_freed_tags(harness) == (encode_fingerprints([2, 5, 6, 7]), 9)
+        await harness.claim_tags(successor, [6])
+        assert await list_freed_tags(harness) == (encode_fingerprints([2, 5, 7]), 9)
+        assert await list_freed_tags(harness, 9) == (b"", 9)
+        await harness.expire_session(successor)
+        assert await list_freed_tags(harness, 9) == (encode_fingerprints([4, 6]), 11)
+
+    run_scenario(tmp_path, scenario, freed_tag_recheck_seconds=0.0)
+
+
+def test_concurrent_readers_each_get_every_page(tmp_path):
+    async def scenario(harness):
+        await free_shared_tags(harness, range(100_000))
+        await free_shared_tags(harness, range(100_000, 100_005))
+        expected = (encode_fingerprints(range(100_005)), 100_005)
+        assert await asyncio.gather(*(list_freed_tags(harness) for _ in range(3))) == [expected] * 3
+        assert await list_freed_tags(harness) == expected
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("source", ["follower", "restart", "snapshot"])
+def test_list_and_positions_survive_a_change_of_leader(tmp_path, source):
+    async def scenario(harness):
+        await free_shared_tags(harness, range(5))
+        await harness.replicas[1].save_checkpoint()
+        await free_shared_tags(harness, range(5, 8))
+        if source == "snapshot":
+            (tmp_path / "third").mkdir()
+            await harness.replicas[1].export_snapshot(tmp_path / "third")
+        if source != "follower":
+            await harness.replicas[1].close()
+            harness.replicas[1] = await harness.open_replica("third" if source == "snapshot" else "second")
+        await harness.change_leader()
+        assert await list_freed_tags(harness) == (encode_fingerprints(range(8)), 8)
+        assert await list_freed_tags(harness, 8) == (b"", 8)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_replay_after_a_crash_before_the_checkpoint_repeats_nothing(tmp_path):
+    async def scenario(harness):
+        await free_shared_tags(harness, range(5))
+        await harness.replicas[1]._storage._save_releases()
+        await harness.replicas[1].close()
+        harness.replicas[1] = await harness.open_replica("second")
+        assert [release.stop_position for release in harness.replicas[1]._storage.release_log.releases] == [5]
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("settings", [{"max_retained_freed_tags": 3}, {"freed_tag_retention_seconds": 0.0}])
+def test_old_releases_are_dropped(tmp_path, settings):
+    async def scenario(harness):
+        await free_shared_tags(harness, range(5))
+        assert await list_freed_tags(harness) == (encode_fingerprints(range(5)), 5)
+        await asyncio.sleep(0.01)
+        await free_shared_tags(harness, range(5, 9))
+        assert await list_freed_tags(harness) == (encode_fingerprints(range(5, 9)), 9)
+
+    run_scenario(tmp_path, scenario, **settings)
+
+
+def test_damaged_or_newer_releases_file_is_refused(tmp_path):
+    async def scenario(harness):
+        (tmp_path / "third").mkdir()
+        path = tmp_path / "third" / RELEASES_FILE_NAME
+        write_checked_file(harness.disk, path, [], RELEASES_FORMAT_VERSION + 1)
+        with pytest.raises(FormatVersionError):
+            await harness.open_replica("third")
+        path.write_bytes(path.read_bytes()[:-1])
+        with pytest.raises(CorruptionError):
+            await harness.open_replica("third")
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_fingerprint_is_the_first_four_bytes():
+    tags = np.random.default_rng(0).bytes(32)
+    assert compute_fingerprints(decode_tags(tags)).tobytes() == tags[:4] + tags[16:20]
