@@ -38,6 +38,7 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import BlobReceipt, format_update_blob_name
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import TagScheme
+from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.receipts import sign_blob, sign_claims
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
@@ -72,6 +73,12 @@ class Member:
         self.update_count = number * UPDATES_PER_SHARD_VISIT + number % UPDATES_PER_SHARD_VISIT
         self.offsets = {}
 
+    async def connect(self, arguments):
+        await self.session.open()
+        relay = None if arguments.direct else self.session.acceptance.choose_relay()
+        self.replica = relay or self.plan.topology.replicas[LEDGER_GROUP][0]
+        await self.router.call_process(self.replica, GetTopology(), 60.0)
+
     def build_claims(self, shard):
         start = self.offsets.get(shard, 0)
         self.offsets[shard] = stop = start + RECORDS_PER_UPDATE
@@ -84,15 +91,14 @@ class Member:
         claims = [self.build_claims(s) for s in sorted({v % self.plan.manifest.shard_count for v in visits})]
         session_id, update_id = self.session.session_id, f"update-{self.update_count}"
         receipts = sign_receipts(self.plan, format_update_blob_name(session_id, update_id))
-        return messages.AcceptUpdate(session_id, update_id, 0, claims, DIGEST, receipts)
+        return messages.AcceptUpdate(session_id, update_id, 0, claims, DIGEST, receipts, may_relay=True)
 
 
 async def run_members(arguments, config, barrier):
     """Return the latency of each update that was sent after the warm-up."""
     members = [Member(config, number) for number in range(1, arguments.sessions + 1)]
     for start in range(0, len(members), 100):
-        await asyncio.gather(*(member.session.open() for member in members[start : start + 100]))
-    leader = config.plan.topology.replicas[LEDGER_GROUP][0]
+        await asyncio.gather(*(member.connect(arguments) for member in members[start : start + 100]))
     idle_members = asyncio.Queue()
     for member in random.Random(0).sample(members, len(members)):
         idle_members.put_nowait(member)
@@ -106,7 +112,8 @@ async def run_members(arguments, config, barrier):
                 latencies.append(time.monotonic() - send_time)
             idle_members.put_nowait(member)
 
-        member.router.start_call(leader, member.build_update(), 30.0).add_done_callback(record_verdict)
+        call = member.router.start_call(member.replica, member.build_update(), 30.0)
+        call.add_done_callback(record_verdict)
 
     await asyncio.to_thread(barrier.wait)
     arrival_time = time.monotonic()
@@ -228,6 +235,7 @@ def main():
     parser.add_argument("--rate", type=float, default=2500, help="updates per second, in Poisson arrivals")
     parser.add_argument("--sessions", type=int, default=4000)
     parser.add_argument("--seconds", type=float, default=12)
+    parser.add_argument("--direct", action="store_true", help="send updates to the leader, not to followers")
     parser.add_argument("--settings", type=json.loads, default={}, help="JSON overrides, by section")
     arguments = parser.parse_args()
     options = ClusterOptions(

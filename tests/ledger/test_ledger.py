@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import resource
 import sqlite3
+import types
 
 import msgspec
 import numpy as np
@@ -44,7 +46,7 @@ CONFIG = NodeConfig(
     topology=Topology(1, {name: ProcessInfo(name, name, ProcessRole.STORE, "") for name in STORES}, {}),
     tls=TlsIdentity("", "", ""),
     receipt_key=KEY,
-    settings={"ledger": {"tick_seconds": 0.002}},
+    settings={"ledger": {"tick_seconds": 0.002, "cached_update_count": 2}},
 )
 
 
@@ -243,6 +245,96 @@ def test_an_exhausted_resource_is_not_reported_as_damage(with_ledger, limit):
             resource.setrlimit(limit, limits)
         await ledger.service.save_checkpoint()
         assert len(await ledger.call(messages.ListUpdates(0), NODE)) == 1
+
+    with_ledger(run_scenario)
+
+
+def test_a_write_error_without_a_shortage_is_damage(with_ledger, monkeypatch):
+    class FailingConnection(sqlite3.Connection):
+        def execute(self, query, *parameters):
+            if query.startswith("REPLACE"):
+                error = sqlite3.OperationalError("disk I/O error")
+                error.sqlite_errorcode = sqlite3.SQLITE_IOERR_WRITE
+                raise error
+            return super().execute(query, *parameters)
+
+    async def run_scenario(ledger, _):
+        monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, factory=FailingConnection))
+        with pytest.raises(errors.CorruptionError, match="disk I/O error"):
+            await ledger.service.save_checkpoint()
+
+    with_ledger(run_scenario)
+
+
+def test_checkpoint_holds_the_state_at_its_start(tmp_path):
+    async def run_scenario():
+        async with run_ledger(tmp_path) as ledger:
+            session_id = await ledger.open_session()
+            await ledger.call(build_update(session_id, "a", 0, 1))
+            checkpoint = asyncio.create_task(ledger.service.save_checkpoint())
+            await asyncio.sleep(0)
+            await ledger.call(build_update(session_id, "b", 1, 2))
+            await checkpoint
+        async with run_ledger(tmp_path) as ledger:
+            assert ledger.service.get_metrics()["retained_event_count"] == 3
+            assert (await ledger.call(build_update(session_id, "c", 1, 2))).update_number == 2
+            assert (await ledger.call(build_update(session_id, "a", 2, 3))).update_number == 1
+
+    asyncio.run(run_scenario())
+
+
+def test_repeated_update_id_gets_the_first_verdict_in_any_order(with_ledger):
+    async def run_scenario(ledger, session_id):
+        update_ids = ["9", "10", "2", "b", "11"]
+        for first_offset in (0, 50):
+            for index, update_id in enumerate(update_ids):
+                offset = first_offset + index
+                verdict = await ledger.call(build_update(session_id, update_id, offset, offset + 1))
+                assert verdict.update_number == index + 1
+            await ledger.service.save_checkpoint()
+
+    with_ledger(run_scenario)
+
+
+def test_follower_relays_updates_in_one_call_and_each_gets_its_own_answer(with_ledger, tmp_path_factory):
+    async def run_scenario(ledger, session_id):
+        relayed_requests = []
+
+        async def call_leader(request, timeout_seconds):
+            relayed_requests.append(request)
+            return await ledger.call(request, NODE)
+
+        async def ask_follower(request, peer=OWNER):
+            return await follower.handle_request(peer, msgspec.structs.replace(request, may_relay=True))
+
+        router = types.SimpleNamespace(call_leader=call_leader, start_background_task=asyncio.create_task)
+        directory = tmp_path_factory.mktemp("follower")
+        follower = await LedgerService.open(
+            ServiceContext("f", CONFIG, None, router, directory, directory), directory
+        )
+        results = await asyncio.gather(
+            ask_follower(build_update(session_id, "a", 0, 10)),
+            ask_follower(build_update(session_id, "b", 9, 12)),
+            ask_follower(build_update(session_id, "c", 10, 12), OTHER),
+            ask_follower(build_update(session_id, "d", 10, 101)),
+            ask_follower(build_update(session_id, "e", 10, 12, stores=STORES[:1])),
+            follower.handle_request(OWNER, build_update(session_id, "f", 10, 12)),
+            return_exceptions=True,
+        )
+        assert [verdict.accepted for verdict in results[:2]] == [True, False]
+        assert list(map(type, results[2:])) == [
+            errors.AccessDeniedError,
+            errors.InputError,
+            errors.NotLeaderError,
+            errors.NotLeaderError,
+        ]
+        assert [len(request.commands) for request in relayed_requests] == [3]
+
+        await ledger.call(messages.SetTopology(msgspec.structs.replace(CONFIG.topology, version=2)), NODE)
+        with pytest.raises(errors.OutcomeUnknownError, match="topology_version=1"):
+            await ask_follower(build_update(session_id, "g", 10, 12))
+        assert len(await ledger.call(messages.ListUpdates(0), NODE)) == 1
+        await follower.close()
 
     with_ledger(run_scenario)
 

@@ -67,6 +67,10 @@ def encode_command(command: Command) -> bytes:
     return bytes([COMMAND_FORMAT_VERSION]) + msgspec.msgpack.encode(command)
 
 
-def decode_command(data: bytes) -> Command:
+def check_command_version(data: bytes) -> None:
     check_format_version("a ledger log entry", data[0], COMMAND_FORMAT_VERSION)
+
+
+def decode_command(data: bytes) -> Command:
+    check_command_version(data)
     return _decoder.decode(memoryview(data)[1:])

@@ -8,13 +8,16 @@ import asyncio
 import contextlib
 import errno
 import hashlib
+import os
 import sqlite3
+import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from bodega.ledger.encoding import encode_parts, iter_slices
 from bodega.ledger.state import LiveState, UpdateEntry
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
@@ -39,15 +42,27 @@ _FIND_UPDATE_QUERY = " UNION ALL ".join(
     for index in ("sqlite_autoindex_updates_1", "updates_second_index")
 )
 _LAST_NUMBERS_QUERY = "SELECT (SELECT max(number) FROM updates), (SELECT max(number) FROM models)"
-_SCAN_ROW_COUNT = 4096
+_DIGEST_ROW_COUNT = 4096  # The digest depends on it.
+# Each of these takes about a millisecond or less.
+_SCAN_ROW_COUNT = 512
+_ROWS_PER_STATEMENT = 1024
+_RELEASED_ROWS_PER_SLICE = 4096
 # The SQLite errors that leave the file intact. SQLite does not expose errno, so this is the usual cause.
 _ERRNOS = {
     sqlite3.SQLITE_FULL: errno.ENOSPC,
-    sqlite3.SQLITE_IOERR_WRITE: errno.EDQUOT,  # The transaction was rolled back.
-    sqlite3.SQLITE_IOERR_SHMSIZE: errno.ENOSPC,
     sqlite3.SQLITE_CANTOPEN: errno.EMFILE,
     sqlite3.SQLITE_BUSY: errno.ETIMEDOUT,
 }
+# These report a failing disk, but also a disk quota or a file size limit. An allocation tells which.
+_WRITE_ERROR_CODES = frozenset(
+    {
+        sqlite3.SQLITE_IOERR_WRITE,
+        sqlite3.SQLITE_IOERR_TRUNCATE,
+        sqlite3.SQLITE_IOERR_SHMOPEN,
+        sqlite3.SQLITE_IOERR_SHMSIZE,
+    }
+)
+_PROBE_MARGIN_BYTES = 64 * 2**20
 
 ValueT = TypeVar("ValueT")
 
@@ -55,10 +70,12 @@ ValueT = TypeVar("ValueT")
 class LedgerDatabase:
     """Implements `History`. New rows stay in memory until a checkpoint has written them."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, cached_update_count: int = 0) -> None:
         self._path = directory / DATABASE_FILE_NAME
-        self._unsaved_updates: list[UpdateEntry] = []
-        self._unsaved_update_ids: dict[tuple[int, str], UpdateEntry] = {}
+        self._row_description = f"a row of {self._path}"
+        self._cached_update_count = cached_update_count
+        self._unsaved_updates: dict[tuple[int, str], UpdateEntry] = {}
+        self._recent_updates: list[AcceptedUpdate] = []  # The unsaved ones, after some saved ones.
         self._unsaved_models: list[ModelVersion] = []
         with self._translate_errors():
             self._reader = sqlite3.connect(self._path, check_same_thread=False)
@@ -83,14 +100,14 @@ class LedgerDatabase:
         return await self._run_in_thread(load_state)
 
     def add_update(self, entry: UpdateEntry) -> None:
-        self._unsaved_updates.append(entry)
-        self._unsaved_update_ids[entry.update.session_id, entry.update.update_id] = entry
+        self._recent_updates.append(entry.update)
+        self._unsaved_updates[entry.update.session_id, entry.update.update_id] = entry
 
     def add_model(self, model: ModelVersion) -> None:
         self._unsaved_models.append(model)
 
     def find_update(self, session_id: int, update_id: str) -> UpdateEntry | None:
-        if entry := self._unsaved_update_ids.get((session_id, update_id)):
+        if entry := self._unsaved_updates.get((session_id, update_id)):
             return entry
         with self._translate_errors():
             key = {"session_id": session_id, "update_id": update_id}
@@ -104,49 +121,52 @@ class LedgerDatabase:
         return entry
 
     def read_updates(self, numbers: range) -> list[AcceptedUpdate]:
-        unsaved = self._unsaved_updates
-        first_unsaved_number = unsaved[0].update.update_number if unsaved else numbers.stop
-        return [
-            entry.update
-            for entry in self._read_rows("updates", UpdateEntry, numbers, unsaved, first_unsaved_number)
-        ]
+        first_number = self._recent_updates[0].update_number if self._recent_updates else numbers.stop
+        saved_numbers, indexes = _split_numbers(numbers, first_number)
+        entries = self._read_rows("updates", UpdateEntry, saved_numbers)
+        return [entry.update for entry in entries] + self._recent_updates[indexes]
 
     def read_models(self, versions: range) -> list[ModelVersion]:
-        unsaved = self._unsaved_models
-        return self._read_rows(
-            "models", ModelVersion, versions, unsaved, unsaved[0].version if unsaved else versions.stop
-        )
+        first_version = self._unsaved_models[0].version if self._unsaved_models else versions.stop
+        saved_versions, indexes = _split_numbers(versions, first_version)
+        return self._read_rows("models", ModelVersion, saved_versions) + self._unsaved_models[indexes]
 
     async def save_state(self, live: LiveState) -> None:
-        """Capture `live` and the new rows before the first suspension, then write them durably."""
-        encoded_state = _encode_value(live)
-        updates, models = list(self._unsaved_updates), list(self._unsaved_models)
+        """Capture `live` and the new rows before the first suspension, then write them durably.
+
+        Values are encoded on the event loop, in slices. A thread would hold the GIL for 5 ms after each
+        system call of the loop. For the same reason one statement writes many rows.
+        """
+        keys, entries = list(self._unsaved_updates), list(self._unsaved_updates.values())
+        models = list(self._unsaved_models)
+        state = await encode_parts(live)
+        statements: list[tuple[str, list[object]]] = []
+        async for batch in iter_slices(entries, _ROWS_PER_STATEMENT):
+            parameters: list[object] = []
+            for entry in batch:
+                update = entry.update
+                parameters += update.update_number, update.session_id, update.update_id, _encode_value(entry)
+            statements.append(
+                ("REPLACE INTO updates VALUES " + ",".join(["(?,?,?,?)"] * len(batch)), parameters)
+            )
 
         def write_rows(connection: sqlite3.Connection) -> None:
             with connection:
-                connection.execute("REPLACE INTO live_state VALUES (0, ?)", (encoded_state,))
-                connection.executemany(
-                    "REPLACE INTO updates VALUES (?, ?, ?, ?)",
-                    [
-                        (
-                            entry.update.update_number,
-                            entry.update.session_id,
-                            entry.update.update_id,
-                            _encode_value(entry),
-                        )
-                        for entry in updates
-                    ],
-                )
+                connection.execute("REPLACE INTO live_state VALUES (0, ?)", (_encode_value(state),))
+                while statements:
+                    connection.execute(*statements.pop(0))
                 connection.executemany(
                     "REPLACE INTO models VALUES (?, ?)",
                     [(model.version, _encode_value(model)) for model in models],
                 )
 
         await self._run_in_thread(write_rows)
-        del self._unsaved_updates[: len(updates)]
         del self._unsaved_models[: len(models)]
-        for entry in updates:
-            del self._unsaved_update_ids[entry.update.session_id, entry.update.update_id]
+        async for saved_keys in iter_slices(keys, _RELEASED_ROWS_PER_SLICE):
+            for key in saved_keys:
+                del self._unsaved_updates[key]
+            saved_count = len(self._recent_updates) - len(self._unsaved_updates)
+            del self._recent_updates[: max(0, saved_count - self._cached_update_count)]
 
     async def copy_to(self, directory: Path) -> None:
         await self._run_in_thread(
@@ -162,45 +182,42 @@ class LedgerDatabase:
 
     async def compute_digest(self, live: LiveState) -> bytes:
         """Hash `live` as it is at the call, and the history up to it. Verifies every row on the way."""
-        digest = hashlib.sha256(msgspec.msgpack.encode(live))
         update_numbers = range(1, live.update_count + 1)
         versions = range(0 if live.model is None else live.model.version + 1)
-        for read_rows, numbers in ((self.read_updates, update_numbers), (self.read_models, versions)):
-            for start in range(0, len(numbers), _SCAN_ROW_COUNT):
-                digest.update(msgspec.msgpack.encode(read_rows(numbers[start : start + _SCAN_ROW_COUNT])))
+        digest = hashlib.sha256(msgspec.msgpack.encode(await encode_parts(live)))
+        for read_rows, numbers in ((self._read_stored_updates, update_numbers), (self.read_models, versions)):
+            for start in range(0, len(numbers), _DIGEST_ROW_COUNT):
+                rows: list[object] = []
+                async for part in iter_slices(numbers[start : start + _DIGEST_ROW_COUNT], _SCAN_ROW_COUNT):
+                    rows += read_rows(part)
+                digest.update(msgspec.msgpack.encode(rows))
                 await asyncio.sleep(0.005)
         return digest.digest()
 
     def close(self) -> None:
         self._reader.close()
 
-    def _read_rows(
-        self,
-        table: str,
-        row_type: type[ValueT],
-        numbers: range,
-        unsaved: list[ValueT],
-        first_unsaved_number: int,
-    ) -> list[ValueT]:
-        saved_numbers = range(numbers.start, min(numbers.stop, first_unsaved_number))
-        values = []
-        if saved_numbers:
-            with self._translate_errors():
-                query = f"SELECT value FROM {table} WHERE number >= ? AND number < ? ORDER BY number"
-                rows = self._reader.execute(query, (saved_numbers.start, saved_numbers.stop)).fetchall()
-            if len(rows) != len(saved_numbers):
-                raise CorruptionError(f"{self._path} has {len(rows)} rows of {table} in {saved_numbers}")
-            values = [self._decode_value(value, row_type) for (value,) in rows]
-        return (
-            values
-            + unsaved[
-                max(0, numbers.start - first_unsaved_number) : max(0, numbers.stop - first_unsaved_number)
-            ]
-        )
+    def _read_stored_updates(self, numbers: range) -> list[AcceptedUpdate]:
+        """Bypass the cache for the updates that are saved."""
+        first_unsaved = next(iter(self._unsaved_updates.values()), None)
+        first_number = first_unsaved.update.update_number if first_unsaved else numbers.stop
+        saved_numbers, _ = _split_numbers(numbers, first_number)
+        entries = self._read_rows("updates", UpdateEntry, saved_numbers)
+        return [entry.update for entry in entries] + self.read_updates(numbers[len(saved_numbers) :])
+
+    def _read_rows(self, table: str, row_type: type[ValueT], numbers: range) -> list[ValueT]:
+        if not numbers:
+            return []
+        with self._translate_errors():
+            query = f"SELECT value FROM {table} WHERE number >= ? AND number < ? ORDER BY number"
+            rows = self._reader.execute(query, (numbers.start, numbers.stop)).fetchall()
+        if len(rows) != len(numbers):
+            raise CorruptionError(f"{self._path} has {len(rows)} rows of {table} in {numbers}")
+        return [self._decode_value(value, row_type) for (value,) in rows]
 
     def _decode_value(self, value: object, value_type: type[ValueT]) -> ValueT:
         data = value if isinstance(value, bytes) else b""
-        return decode_checked_value(data, value_type, DATABASE_FORMAT_VERSION, f"a row of {self._path}")
+        return decode_checked_value(data, value_type, DATABASE_FORMAT_VERSION, self._row_description)
 
     async def _run_in_thread(self, function: Callable[[sqlite3.Connection], ValueT]) -> ValueT:
         """Call `function` with a connection of its own."""
@@ -218,10 +235,24 @@ class LedgerDatabase:
         try:
             yield
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-            error_number = _ERRNOS.get(getattr(error, "sqlite_errorcode", 0))
-            if error_number is not None and self._path.parent.is_dir():
-                raise OSError(error_number, str(error), str(self._path)) from error
+            error_code = getattr(error, "sqlite_errorcode", 0)
+            if self._path.parent.is_dir():
+                if error_code in _ERRNOS:
+                    raise OSError(_ERRNOS[error_code], str(error), str(self._path)) from error
+                if error_code in _WRITE_ERROR_CODES:
+                    self._check_free_space()
             raise CorruptionError(f"{self._path}: {error}") from error
+
+    def _check_free_space(self) -> None:
+        """Raise OSError unless more can be allocated than a failed write needed, including a full copy."""
+        with tempfile.TemporaryFile(dir=self._path.parent) as probe:
+            os.posix_fallocate(probe.fileno(), 0, self._path.stat().st_size + _PROBE_MARGIN_BYTES)
+
+
+def _split_numbers(numbers: range, first_number: int) -> tuple[range, slice]:
+    """Return the `numbers` before `first_number`, and the others as indexes of a list that starts with it."""
+    indexes = slice(max(0, numbers.start - first_number), max(0, numbers.stop - first_number))
+    return range(numbers.start, min(numbers.stop, first_number)), indexes
 
 
 def _encode_value(value: object) -> bytes:

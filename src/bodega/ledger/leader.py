@@ -8,7 +8,7 @@ from bodega.ledger import commands
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
-from bodega.ledger.validation import build_accept_command, has_majority_of_stores
+from bodega.ledger.validation import build_accept_command, has_majority_of_stores, has_update_majority
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.config import NodeConfig
@@ -30,6 +30,8 @@ from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_LISTED_ROWS = 16_384
+_MIN_REPLIES_PER_ITERATION = 24
+_MAX_REPLY_ITERATIONS = 4
 
 
 class LedgerLeader:
@@ -111,9 +113,7 @@ class LedgerLeader:
                 "this client tags the test record differently from the run manifest: "
                 "its tag key, tag scheme or Unicode table is wrong"
             )
-        session_count = sum(
-            session.member_number == peer.member_number for session in self._live.sessions.values()
-        )
+        session_count = self._state.member_session_counts[peer.member_number]
         if session_count >= self._settings.max_sessions_per_member:
             message = f"member {peer.name!r} has {session_count} open sessions, which is its quota"
             raise RequestRefusedError(message, retry_after_seconds=1.0)
@@ -149,15 +149,30 @@ class LedgerLeader:
 
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
         command = build_accept_command(self._config, peer.member_number, request)
-        blob_name = format_update_blob_name(request.session_id, request.update_id)
-        if has_majority_of_stores(
-            self._config, self._get_topology(), blob_name, request.digest, request.blob_receipts
-        ):
+        if has_update_majority(self._config, self._get_topology(), request):
             return await self._commit_command(command)
         # An earlier attempt may have been accepted under an earlier topology.
         await self._leadership.confirm_leadership()
         verdict = self._state.find_verdict(request.session_id, peer.member_number, request.update_id)
+        blob_name = format_update_blob_name(request.session_id, request.update_id)
         return _raise_if_error(verdict or _create_minority_error(blob_name))
+
+    async def accept_relayed_updates(self, peer: Peer, request: messages.RelayUpdates) -> Any:
+        if request.topology_version != (version := self._get_topology().version):
+            raise ConflictError(f"{request.topology_version=} is not the leader's version {version}")
+        proposals = []
+        try:
+            for command in request.commands:
+                commands.check_command_version(command)
+                proposals.append(self._leadership.propose_command(command))
+        except RetryableError as error:
+            raise OutcomeUnknownError(f"only {len(proposals)} updates were proposed: {error}") from error
+        if proposals:
+            await proposals[-1]  # The earlier entries are applied before it.
+        return [
+            (None, encode_error(result)) if isinstance(result, BodegaError) else (result, None)
+            for result in map(asyncio.Future.result, proposals)
+        ]
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
         first_number = request.after_update_number + 1
@@ -202,10 +217,12 @@ class LedgerLeader:
         self, peer: Peer, request: messages.GetBlobRetention
     ) -> messages.BlobRetention:
         await self._leadership.confirm_leadership()
-        expired_session_ids = list(filter(self._state.has_expired, request.session_ids))
-        live = self._live
-        owners = {key: s.member_number for key, s in live.sessions.items() if key > request.after_session_id}
-        return messages.BlobRetention(live.model, live.update_count, expired_session_ids, owners)
+        return messages.BlobRetention(
+            self._live.model,
+            self._live.update_count,
+            self._state.filter_expired(request.session_ids),
+            self._state.list_owners(request.after_session_id),
+        )
 
     # The event feed and control
 
@@ -270,7 +287,7 @@ class LedgerLeader:
         )
 
     def _get_topology(self) -> Topology:
-        return self._config.topology if self._live.control is None else self._live.control.topology
+        return self._live.get_topology(self._config.topology)
 
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
         return _raise_if_error(await self._enqueue_lease_request(request))
@@ -289,7 +306,12 @@ class LedgerLeader:
             results = await self._commit_command(tick)
         except RetryableError as error:
             results = [error] * len(tick.lease_requests)
-        self._answer_lease_requests(results)
+        # Each reply costs a system call. Slices keep an iteration of the event loop short.
+        slice_count = max(_MIN_REPLIES_PER_ITERATION, len(results) // _MAX_REPLY_ITERATIONS)
+        for start in range(0, len(results), slice_count):
+            if start:
+                await asyncio.sleep(0)
+            self._answer_lease_requests(results[start : start + slice_count])
 
     def _answer_lease_requests(self, results: list[Any]) -> None:
         for (_, future), result in zip(self._lease_requests, results, strict=False):

@@ -14,12 +14,17 @@ def count_offsets(ranges: bytes, granted_count: int) -> int:
     """Validate `ranges` from a client and return how many offsets they hold."""
     if not ranges or len(ranges) % _RANGE.size:
         raise InputError(f"ranges has {len(ranges)} bytes, expected a positive multiple of {_RANGE.size}")
-    steps = np.diff(np.frombuffer(ranges, dtype="<u4").astype(np.int64))
-    if steps.min() < 0 or not steps[::2].all():
+    if len(ranges) == _RANGE.size:  # The usual case, in which NumPy's fixed cost would dominate.
+        start, stop = _RANGE.unpack(ranges)
+        offset_count, is_valid = stop - start, start < stop
+    else:
+        steps = np.diff(np.frombuffer(ranges, dtype="<u4").astype(np.int64))
+        offset_count, is_valid = steps[::2].sum(), steps.min() >= 0 and steps[::2].all()
+    if not is_valid:
         raise InputError("ranges must be non-empty, ascending and disjoint")
     if (stop := _get_last_stop(ranges)) > granted_count:
         raise InputError(f"ranges end at offset {stop}, but the receipt has {granted_count=}")
-    return int(steps[::2].sum())
+    return int(offset_count)
 
 
 def merge_ranges(accepted: bytes, added: bytes) -> bytes | None:

@@ -9,9 +9,10 @@ from typing import Any, Self
 from bodega.ledger.commands import TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
-from bodega.ledger.relay import RenewalRelay
+from bodega.ledger.relay import RenewalRelay, UpdateRelay
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import Feed, LedgerState, LiveState
+from bodega.ledger.validation import build_accept_command, has_update_majority
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
@@ -26,6 +27,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.CloseSession: LedgerLeader.close_session,
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
     messages.AcceptUpdate: LedgerLeader.accept_update,
+    messages.RelayUpdates: LedgerLeader.accept_relayed_updates,
     messages.ListUpdates: LedgerLeader.list_updates,
     messages.GetModelVersion: LedgerLeader.get_model_version,
     messages.ListModelVersions: LedgerLeader.list_model_versions,
@@ -48,13 +50,16 @@ class LedgerService:
         self._settings = context.config.get_settings("ledger", LedgerSettings)
         self._database = database
         self._state = LedgerState(context.config.manifest, live, database)
-        self._relay = RenewalRelay(context.router, self._settings)
+        self._renewal_relay = RenewalRelay(context.router, self._settings)
+        self._update_relay = UpdateRelay(context.router, self._settings)
         self._leader: LedgerLeader | None = None
 
     @classmethod
     async def open(cls, context: ServiceContext, directory: Path) -> Self:
         async with contextlib.AsyncExitStack() as on_failure:
-            database = LedgerDatabase(directory)
+            database = LedgerDatabase(
+                directory, context.config.get_settings("ledger", LedgerSettings).cached_update_count
+            )
             on_failure.callback(database.close)
             live = await database.load_live_state()
             on_failure.pop_all()
@@ -120,8 +125,14 @@ class LedgerService:
             return await _HANDLERS[type(request)](self._leader, peer, request)
         if isinstance(request, messages.RenewSession):
             # The client may be unable to reach the leader. That must not cost it its lease.
-            await self._relay.relay_renewal(peer.member_number, request)
+            await self._renewal_relay.relay_renewal(peer.member_number, request)
             return messages.Lease(request.session_id, self._context.config.manifest.lease_seconds)
+        if isinstance(request, messages.AcceptUpdate) and request.may_relay:
+            config = self._context.config
+            command = build_accept_command(config, peer.member_number, request)
+            topology = self._state.live.get_topology(config.topology)
+            if has_update_majority(config, topology, request):  # Otherwise only the leader can tell why.
+                return await self._update_relay.relay_update(encode_command(command), topology.version)
         raise NotLeaderError("this replica does not lead the ledger")
 
     def get_metrics(self) -> dict[str, float]:

@@ -5,6 +5,8 @@ refused command returns its error instead of raising it, and changes nothing.
 """
 
 import bisect
+import collections
+import itertools
 import operator
 from typing import Protocol
 
@@ -53,14 +55,14 @@ _MAX_BATCH_RANGE_BYTES = 2**19
 _get_position = operator.itemgetter(0)
 
 
-class Session(msgspec.Struct, array_like=True):
+class Session(msgspec.Struct, array_like=True, gc=False):
     member_number: int
     member_name: str
     deadline_ms: int
     progress_time_ms: int  # When `progress` last changed.
     progress: int = 0
     accepted_record_count: int = 0
-    accepted_ranges: dict[int, bytes] = {}  # By shard.
+    accepted_ranges: dict[int, bytes] = {}  # By shard. Never mutated, so that a checkpoint can share it.
 
 
 class Feed(msgspec.Struct, array_like=True):
@@ -82,8 +84,11 @@ class LiveState(msgspec.Struct):
     model: ModelVersion | None = None
     control: ControlState | None = None
 
+    def get_topology(self, default: Topology) -> Topology:
+        return default if self.control is None else self.control.topology
 
-class UpdateEntry(msgspec.Struct, array_like=True):
+
+class UpdateEntry(msgspec.Struct, array_like=True, gc=False):
     update: AcceptedUpdate
     ledger_position: int
 
@@ -101,7 +106,12 @@ class History(Protocol):
 class LedgerState:
     def __init__(self, manifest: RunManifest, live: LiveState, history: History) -> None:
         self.live = live
+        self.member_session_counts = collections.Counter(s.member_number for s in live.sessions.values())
         self._history = history
+        self._earliest_deadline_ms = 0  # A lower bound: renewals and openings only set later ones.
+        # For each session opened since `live` was loaded, an upper bound of its accepted update ids, as
+        # (length, id). Ids usually count upward, so a new one needs no lookup in the history.
+        self._update_id_bounds: dict[int, tuple[int, str]] = {}
         self._lease_seconds = manifest.lease_seconds
         self._lease_ms = round(manifest.lease_seconds * 1000 * (1 + _MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
         self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
@@ -126,11 +136,24 @@ class LedgerState:
     def has_expired(self, session_id: int) -> bool:
         return session_id <= self.live.position and session_id not in self.live.sessions
 
+    def filter_expired(self, session_ids: list[int]) -> list[int]:
+        return list(
+            filter(self.has_expired, itertools.filterfalse(self.live.sessions.__contains__, session_ids))
+        )
+
+    def list_owners(self, after_session_id: int) -> dict[int, int]:
+        """Return the member number of each later session. `live.sessions` is in ascending order."""
+        sessions = self.live.sessions
+        session_ids = itertools.takewhile(lambda key: key > after_session_id, reversed(sessions))
+        return {session_id: sessions[session_id].member_number for session_id in session_ids}
+
     def find_verdict(
         self, session_id: int, member_number: int, update_id: str
     ) -> Verdict | BodegaError | None:
         """Return the final answer about an update, or None if it can still be accepted."""
-        if entry := self._history.find_update(session_id, update_id):
+        bound = self._update_id_bounds.get(session_id)
+        may_be_accepted = bound is None or (len(update_id), update_id) <= bound
+        if may_be_accepted and (entry := self._history.find_update(session_id, update_id)):
             if entry.update.member_number != member_number:
                 return _create_ownership_error(session_id)
             return Verdict(True, entry.update.update_number, entry.ledger_position)
@@ -167,16 +190,23 @@ class LedgerState:
             self._open_session(request) if isinstance(request, Opening) else self._renew_session(request)
             for request in tick.lease_requests
         ]
-        for session_id in [
-            key for key, session in live.sessions.items() if session.deadline_ms < live.time_ms
-        ]:
-            live.timed_out_session_count += 1
-            self._expire_session(session_id)
+        if self._earliest_deadline_ms < live.time_ms:
+            self._expire_overdue_sessions()
         for shard, cursor in tick.feed_cursors.items():
             feed = live.feeds[shard]
             feed.cursor = max(feed.cursor, cursor)
             del feed.events[: bisect.bisect_right(feed.events, cursor, key=_get_position)]
         return results
+
+    def _expire_overdue_sessions(self) -> None:
+        live = self.live
+        for session_id in [
+            key for key, session in live.sessions.items() if session.deadline_ms < live.time_ms
+        ]:
+            live.timed_out_session_count += 1
+            self._expire_session(session_id)
+        deadlines = [session.deadline_ms for session in live.sessions.values()]
+        self._earliest_deadline_ms = min(deadlines, default=live.time_ms)
 
     def _open_session(self, opening: Opening) -> Lease:
         live = self.live
@@ -184,6 +214,8 @@ class LedgerState:
         live.sessions[session_id] = Session(
             opening.member_number, opening.member_name, live.time_ms + self._lease_ms, live.time_ms
         )
+        self.member_session_counts[opening.member_number] += 1
+        self._update_id_bounds[session_id] = (0, "")
         self._broadcast_event(SessionOpened(session_id, opening.member_number))
         return Lease(session_id, self._lease_seconds)
 
@@ -217,7 +249,8 @@ class LedgerState:
         return None
 
     def _expire_session(self, session_id: int) -> None:
-        del self.live.sessions[session_id]
+        self.member_session_counts[self.live.sessions.pop(session_id).member_number] -= 1
+        self._update_id_bounds.pop(session_id, None)
         self._broadcast_event(SessionExpired(session_id))
 
     def _broadcast_event(self, event: LedgerEvent) -> None:
@@ -240,7 +273,11 @@ class LedgerState:
                 return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
             merged_ranges[shard] = merged
 
-        session.accepted_ranges.update(merged_ranges)
+        if bound := self._update_id_bounds.get(command.session_id):
+            self._update_id_bounds[command.session_id] = max(
+                bound, (len(command.update_id), command.update_id)
+            )
+        session.accepted_ranges = session.accepted_ranges | merged_ranges
         session.accepted_record_count += command.record_count
         session.progress_time_ms = live.time_ms
         live.position += 1

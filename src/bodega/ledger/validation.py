@@ -1,10 +1,10 @@
-"""The leader's checks of what clients and aggregators relay. They need the receipt key, not the log."""
+"""The checks of what clients and aggregators relay. They need the receipt key, not the log."""
 
 import hmac
 
 from bodega.ledger.commands import AcceptCommand
 from bodega.ledger.ranges import count_offsets
-from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.blobs import BlobReceipt, format_update_blob_name
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import AcceptUpdate
@@ -37,6 +37,11 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         digest=request.digest,
         shard_ranges=shard_ranges,
     )
+
+
+def has_update_majority(config: NodeConfig, topology: Topology, request: AcceptUpdate) -> bool:
+    blob_name = format_update_blob_name(request.session_id, request.update_id)
+    return has_majority_of_stores(config, topology, blob_name, request.digest, request.blob_receipts)
 
 
 def has_majority_of_stores(

@@ -106,9 +106,20 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     claims: list[ShardClaims]  # In ascending shard order.
     digest: Digest
     blob_receipts: list[BlobReceipt]
+    may_relay: bool = (
+        False  # A follower then checks the receipts and relays the update, instead of redirecting.
+    )
 
 
-class AcceptedUpdate(msgspec.Struct, array_like=True):
+class RelayUpdates(LedgerRequest[list[tuple[Verdict | None, ErrorBody | None]]]):
+    """Commit updates whose receipts a follower has checked. Return the verdict or the error of each."""
+
+    roles = NODES
+    topology_version: int  # That the receipts were checked against. ConflictError if the leader's differs.
+    commands: list[bytes]  # Entries for the ledger's log.
+
+
+class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
     update_number: int
     session_id: int
     update_id: str

@@ -1,7 +1,9 @@
 """Which processes exist and which of them hold each group and blob. The ledger keeps the newest copy."""
 
 import enum
+import functools
 import hashlib
+import operator
 
 import msgspec
 
@@ -25,7 +27,7 @@ class ProcessInfo(msgspec.Struct, frozen=True):
     zone: str = ""
 
 
-class Topology(msgspec.Struct, frozen=True):
+class Topology(msgspec.Struct, frozen=True, dict=True):
     version: int
     processes: dict[str, ProcessInfo]
     # Group name -> the processes that should be its voters, the preferred leader first.
@@ -49,11 +51,15 @@ class Topology(msgspec.Struct, frozen=True):
 
     def get_blob_stores(self, blob_name: str) -> list[str]:
         """Return the stores that should hold a blob, by rendezvous hashing. A node has one store."""
-        stores = [
-            name for name in self.get_process_names(ProcessRole.STORE) if name not in self.retiring_stores
-        ]
-        stores.sort(key=lambda store: hashlib.sha256(f"{store}/{blob_name}".encode()).digest())
-        return stores[:BLOB_REPLICA_COUNT]
+        suffix = blob_name.encode()
+        ranks = [(hashlib.sha256(prefix + suffix).digest(), store) for prefix, store in self._store_prefixes]
+        ranks.sort(key=operator.itemgetter(0))
+        return [store for _, store in ranks[:BLOB_REPLICA_COUNT]]
+
+    @functools.cached_property
+    def _store_prefixes(self) -> list[tuple[bytes, str]]:
+        stores = self.get_process_names(ProcessRole.STORE)
+        return [(f"{store}/".encode(), store) for store in stores if store not in self.retiring_stores]
 
 
 class ControlState(msgspec.Struct, frozen=True):
