@@ -6,7 +6,7 @@ code must suit 10 and 500,000 records per second, and updates of 1 to 500,000 re
 
 | Rule | Without it |
 |---|---|
-| Refill the hot queue to what the trainer consumed in about 3 s, at least half a claim and at most one update. | A fixed depth either starves a fast trainer or hoards for a slow one. |
+| Refill the hot queue to what the trainer consumed in about 10 s ([why](trainer-idle-time.md)), at least half a claim and at most one update. | A fixed depth either starves a fast trainer or hoards for a slow one. |
 | A claim has 1,000 tags, or one update's if that is less. | With updates of 20 records, the first client would take a small corpus whole. |
 | That size is divided by the recent share of tags won. | A client with updates of 2 records needs 5,000 round trips to pass 10,000 records that became done. It takes under 40. |
 | A task that runs out waits up to 3 s, and only while tagging, registration or a claim is under way. | Not waiting makes small updates; waiting for contested records deadlocks two clients that hold each other's. |

@@ -4,6 +4,7 @@ from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.processes import ClientProfile
 from bodega.simulation.deterministic.runner import run_scenario
+from tests.client.simulated import create_texts, simulate
 
 
 def test_model_is_fetched_once_per_task_and_ahead_of_long_tasks():
@@ -32,4 +33,53 @@ def test_model_is_fetched_once_per_task_and_ahead_of_long_tasks():
         await asyncio.wait([client.main_task])
 
     assert run_scenario(train_four_tasks, 0, ClusterShape(node_count=1, shard_count=1)).failures == []
-    assert [round(time - request_times[0]) for time in request_times] == [0, 12, 22, 34, 46]
+    assert [round(time - request_times[0]) for time in request_times] == [0, 10, 22, 34, 46]
+
+
+async def train_timed_task(harness, tasks, batch_count=None):
+    """Train one record per second. Return the task and the seconds that `load_model` took."""
+    task = await anext(tasks)
+    start_time = harness.get_time()
+    await task.load_model()
+    wait_seconds = harness.get_time() - start_time
+    async for _ in task.iter_batches(1):
+        await asyncio.sleep(1.0)
+        if task.record_count + 1 == batch_count:
+            task.stop()
+    return task, wait_seconds
+
+
+@simulate()
+async def test_task_after_a_short_one_does_not_wait_for_the_next_prefetch(harness):
+    async with harness.create_client(create_texts(200)) as client:
+        tasks = client.iter_tasks(30)
+        for batch_count in (None, None, 1, 1):
+            _, wait_seconds = await train_timed_task(harness, tasks, batch_count)
+            assert wait_seconds < 1.0
+
+
+@simulate()
+async def test_tasks_that_the_trainer_stops_are_prefetched_by_their_duration(harness):
+    async with harness.create_client(create_texts(200)) as client:
+        tasks = client.iter_tasks(100)
+        waits = [(await train_timed_task(harness, tasks, 15))[1] for _ in range(4)]
+    assert max(waits[2:]) < min(waits[:2]) / 2
+
+
+@simulate(lease_seconds=120.0)
+async def test_late_prefetch_is_skipped_once_but_not_twice(harness):
+    async with harness.create_client(create_texts(200)) as client:
+        tasks = client.iter_tasks(12)
+        await train_timed_task(harness, tasks)  # Its records return to the hot queue for every later task.
+        task = await anext(tasks)
+        await task.load_model()
+        harness.disconnect(client)
+        await harness.train_task(task, batch_size=1, step_seconds=1.0)
+        _, wait_seconds = await train_timed_task(harness, tasks)
+        assert wait_seconds < 1.0
+
+        load = asyncio.create_task((await anext(tasks)).load_model())
+        await asyncio.sleep(10.0)
+        assert not load.done()
+        harness.reconnect_all()
+        await load

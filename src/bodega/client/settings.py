@@ -23,7 +23,7 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     claim_tag_count: int = 1000
     max_claims_in_flight: int = 16
     # The hot queue is refilled to what the trainer consumes in this time, up to one update.
-    lookahead_seconds: float = 3.0
+    lookahead_seconds: float = 10.0
     # A task that has run out of records waits this long for imminent ones before it ends.
     linger_seconds: float = 3.0
     # A shard that leaves a call unanswered for this long is passed over until it answers.

@@ -100,7 +100,7 @@ class Task(_BaseTask):
         self._loop = loop
 
     def load_model(self) -> Tensors:
-        """Return new writable arrays of the version that was the newest at this task's first call."""
+        """Return new writable arrays of the version that was the newest at about this task's first call."""
         return call_on_loop(self._loop, self._state.load_model())
 
     def iter_batches(

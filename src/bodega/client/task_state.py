@@ -63,6 +63,8 @@ class TaskState:
 
     async def wait_for_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch, or None at the end of the task."""
+        if self.model is not None:
+            self._engine.models.report_task_progress(self.records.handed_count / self._max_records)
         if await self._wait_for_lease() and self.records.buffered_count < batch_size:
             await self._take_records(batch_size)
             await self._read_records(batch_size)
