@@ -4,13 +4,18 @@ Each load machine runs `run` with a copy of the cluster directory, its own --mac
 --start-time. `summarize` adds up their result files and compares them with the shards and the model.
 Meanwhile one more machine may run `scenario`: the racers, victims or joiners of a `bodega bench` scenario,
 whose bystanders are the sessions of `run`. Pass its result file to `summarize` too.
+While the operator injects faults, one more machine runs `probe`, which reports stalls and leader moves.
+For lookups that read the disk, run `preload` on each registry machine before its first start, and pass the
+same --preload to `run`.
 """
 
 import argparse
 import asyncio
+import collections
 import contextlib
 import json
 import logging
+import math
 import os
 import time
 from pathlib import Path
@@ -25,7 +30,8 @@ from bodega.bench.join_storm import measure_join_storm
 from bodega.bench.load import LoadConfig, SteadyLoad
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import DEFAULT_SESSION_COUNT, BackgroundLoad
-from bodega.bench.steady import run_phase
+from bodega.bench.preload import write_preloaded_shards
+from bodega.bench.steady import PhaseTotals, run_phase
 from bodega.bench.stranded import measure_stranded
 from bodega.bench.testbed import Testbed
 from bodega.bench.workers import start_workers
@@ -34,11 +40,18 @@ from bodega.client.settings import ClientSettings
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.model import fetch_model
 from bodega.cluster.status import survey_cluster
+from bodega.node import layout
+from bodega.protocol.config import NodeConfig
 from bodega.protocol.ledger_messages import GetLedgerSummary
+from bodega.protocol.topology import format_shard_group
+from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.config_file import read_config_file
+from bodega.runtime.disk import Disk
 
 SCENARIOS = {"hot-tags": measure_hot_tags, "stranded": measure_stranded, "join-storm": measure_join_storm}
-SETTLE_SECONDS = 15.0  # Between the end of one phase and the start of the next.
+SETTLE_SECONDS = 15.0  # After the last phase, and by default between two phases.
 MIN_STALL_SECONDS = 1.0
+BALANCE_POLL_SECONDS = 0.5
 QUIET_SECONDS = (10.0, 25.0)  # After the start time. The scenario begins at the end.
 
 
@@ -87,10 +100,13 @@ async def measure_server_cpu(testbed, start_time, end_time):
     roles = {}
     for name, value in cores.items():
         roles.setdefault(testbed.router.topology.processes[name].role.value, []).append(value)
+    reads = [testbed.sum_shard_metrics(survey)["done_index_disk_read_count"] for survey in surveys]
+    read_count = reads[1] - reads[0]
     ledger_leader = last.find_leader("ledger")
     return {
         **{role: [round(float(np.mean(values)), 2), max(values)] for role, values in roles.items()},
         "ledger_leader": ledger_leader and cores.get(ledger_leader.process_name),
+        "disk_reads_per_second": round(read_count / (end_time - start_time)),
         "election_count": sum(
             max((replica.status.term for replica in survey.get_replicas(group)), default=0) * sign
             for group in testbed.router.topology.replicas
@@ -99,20 +115,72 @@ async def measure_server_cpu(testbed, start_time, end_time):
     }
 
 
-async def measure_stalls(testbed, start_time, end_time):
-    await sleep_until(start_time)
+async def run_probe(testbed, arguments):
+    """Print each stall and each period without the preferred leaders, in seconds after the start time."""
+
+    async def report_imbalances():
+        while True:
+            await asyncio.sleep(BALANCE_POLL_SECONDS)
+            start_seconds = time.time() - arguments.start_time
+            if (seconds := await wait_until_balanced(testbed)) > MIN_STALL_SECONDS:
+                print(f"unbalanced from {start_seconds:.1f} to {start_seconds + seconds:.1f}", flush=True)
+
+    testbed.create_members(DEFAULT_SESSION_COUNT)  # Their numbers are those of the load.
+    await sleep_until(arguments.start_time - SETTLE_SECONDS)
     async with start_stall_probe(testbed) as probe:
+        await sleep_until(arguments.start_time)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(report_imbalances(), arguments.duration)
+        offset_seconds = time.time() - time.monotonic() - arguments.start_time
+        stalls = collections.defaultdict(list)  # By the second in which they began.
+        for sample in probe.probes:
+            if sample.latency_seconds > MIN_STALL_SECONDS:
+                stalls[math.floor(sample.send_time + offset_seconds)].append(sample.latency_seconds)
+        summary = await testbed.router.call_leader(GetLedgerSummary())
+        figures = {
+            "max_stall_seconds": probe.compute_stall_seconds(
+                arguments.start_time - time.time() + time.monotonic()
+            ),
+            "count_and_max_by_second": {at: [len(s), round(max(s), 1)] for at, s in sorted(stalls.items())},
+            "lost_claim_count": sum(not sample.is_won for sample in probe.probes),
+            "timed_out_session_count": summary.timed_out_session_count,
+        }
+    arguments.output.write_text(json.dumps(figures))
+
+
+async def run_reconnection_phase(workers, claims_per_second, duration_seconds):
+    """Drop every connection after the first fifth of the phase."""
+
+    async def run_worker(worker):
+        end_time = time.time() + duration_seconds
+        await worker.call_method(BackgroundLoad.start_phase, claims_per_second / len(workers))
+        await asyncio.sleep(duration_seconds / 5)
+        await worker.call_method(BackgroundLoad.reconnect_sessions)
+        logging.info("reconnected %.1f s before the end of the phase", end_time - time.time())
         await sleep_until(end_time)
-        stalls = [sample for sample in probe.probes if sample.latency_seconds > MIN_STALL_SECONDS]
-        offset_seconds = time.time() - time.monotonic() - start_time
-        longest = {}  # By the second of the phase in which the stall began.
-        for sample in sorted(stalls, key=lambda sample: sample.latency_seconds):
-            longest[int(sample.send_time + offset_seconds)] = round(sample.latency_seconds, 2)
-        return {"max": probe.compute_stall_seconds(0.0), "by_second": dict(sorted(longest.items()))}
+        return await worker.call_method(BackgroundLoad.stop_phase)
+
+    start_time = time.monotonic()
+    results = await asyncio.gather(*map(run_worker, workers))
+    return PhaseTotals(time.monotonic() - start_time, results)
+
+
+async def preload_node(arguments):
+    config = read_config_file(layout.get_config_path(arguments.node_directory), NodeConfig)
+    topology, shard_count = config.topology, config.manifest.shard_count
+    directories = {
+        shard: ReplicaDirectory(
+            Disk(), layout.get_group_directory(arguments.node_directory, name, group)
+        ).state_path
+        for shard, group in enumerate(map(format_shard_group, range(shard_count)))
+        for name in topology.replicas[group]
+        if topology.processes[name].node == config.name
+    }
+    await write_preloaded_shards(directories, BenchOptions(preload_count=arguments.preload), shard_count)
 
 
 async def run_load(testbed, arguments):
-    options = BenchOptions(update_size=arguments.update_size)
+    options = BenchOptions(update_size=arguments.update_size, preload_count=arguments.preload)
     members = testbed.create_members(arguments.sessions)
     worker_count = arguments.machine_count * arguments.workers
     bounds = [arguments.sessions * index // worker_count for index in range(worker_count + 1)]
@@ -125,18 +193,19 @@ async def run_load(testbed, arguments):
     await wait_until_balanced(testbed)
     async with start_workers(BackgroundLoad, configs, None) as workers:
         start_time = arguments.start_time
-        await asyncio.gather(*(worker.call_method(BackgroundLoad.refresh_connections) for worker in workers))
-        for rate in arguments.rates:
+        for index, rate in enumerate(arguments.rates):
+            await asyncio.gather(*(w.call_method(BackgroundLoad.refresh_connections) for w in workers))
             logging.info("%.1f s before the next phase", start_time - time.time())
             observers, end_time = {}, start_time + arguments.duration
             if is_first_machine:
                 observers["server_cores"] = measure_server_cpu(testbed, start_time + 2, end_time)
-                if arguments.probe:
-                    observers["stall_seconds"] = measure_stalls(testbed, start_time, end_time)
             observations = asyncio.gather(*observers.values())
             await sleep_until(start_time)
             claim_rate = rate * 1e6 / options.claim_size / arguments.machine_count
-            totals = await run_phase(workers, end_time - time.time(), claim_rate or None)
+            if index == arguments.reconnection_phase:
+                totals = await run_reconnection_phase(workers, claim_rate, end_time - time.time())
+            else:
+                totals = await run_phase(workers, end_time - time.time(), claim_rate or None)
             latencies = np.concatenate([result.claim_latencies for result in totals.results])
             due_times = np.concatenate([result.claim_start_times for result in totals.results])
             phases.append(
@@ -156,7 +225,7 @@ async def run_load(testbed, arguments):
                 }
             )
             logging.info("%s in %.1f s", phases[-1]["counts"], phases[-1]["elapsed_seconds"])
-            start_time = end_time + SETTLE_SECONDS
+            start_time = end_time + arguments.pause
         logs = await asyncio.gather(*(worker.call_method(SteadyLoad.get_answer_log) for worker in workers))
     result = check_answers(logs)
     # A shared record may have been accepted from another machine. `summarize` checks the totals.
@@ -164,7 +233,7 @@ async def run_load(testbed, arguments):
     result.violations.pop("never_accepted", None)
     figures = {"phases": phases, **msgspec.to_builtins(result)}
     if is_first_machine:
-        await sleep_until(start_time)
+        await sleep_until(end_time + SETTLE_SECONDS)
         survey = await survey_cluster(testbed.router)
         counts = [survey.get_highest_metric(group, "done_tag_count") for group in testbed.shard_groups]
         figures["done_tag_count"] = sum(counts)
@@ -231,6 +300,8 @@ async def run_command(arguments):
         testbed = Testbed(cluster, router, {})
         if arguments.command == "run":
             await run_load(testbed, arguments)
+        elif arguments.command == "probe":
+            await run_probe(testbed, arguments)
         else:
             await wait_until_balanced(testbed)
             await run_scenario(testbed, arguments)
@@ -241,7 +312,9 @@ def main():
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run")
     scenario = commands.add_parser("scenario")
-    for command in (run, scenario):
+    probe = commands.add_parser("probe")
+    preload = commands.add_parser("preload")
+    for command in (run, scenario, probe):
         command.add_argument("cluster_directory", type=Path)
         command.add_argument(
             "--start-time", type=float, required=True, help="Unix time, after all have connected"
@@ -256,7 +329,12 @@ def main():
     run.add_argument(
         "--rates", type=float, nargs="+", default=[0], help="million records/s per phase; 0 is a closed loop"
     )
-    run.add_argument("--probe", action="store_true", help="measure stalls, for faults injected meanwhile")
+    run.add_argument("--pause", type=float, default=SETTLE_SECONDS, help="seconds between two phases")
+    run.add_argument("--reconnection-phase", type=int, help="index of a phase with a rate above 0")
+    for command in (run, preload):
+        command.add_argument("--preload", type=int, default=0, help="done tags of the whole cluster")
+    preload.add_argument("node_directory", type=Path)
+    probe.add_argument("--duration", type=float, required=True, help="seconds")
     scenario.add_argument("name", choices=SCENARIOS)
     scenario.add_argument("--client-settings", default="{}", help="JSON")
     commands.add_parser("summarize").add_argument("results", type=Path, nargs="+")
@@ -264,7 +342,7 @@ def main():
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     if arguments.command == "summarize":
         summarize_results(arguments.results)
-    asyncio.run(run_command(arguments))
+    asyncio.run(preload_node(arguments) if arguments.command == "preload" else run_command(arguments))
 
 
 if __name__ == "__main__":

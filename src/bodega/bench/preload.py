@@ -43,7 +43,9 @@ async def preload_cluster(cluster: ClusterDirectory, options: BenchOptions) -> N
     if not directory.exists():
         partial_directory = directory.with_suffix(".partial")
         shutil.rmtree(partial_directory, ignore_errors=True)
-        await _write_shards(partial_directory, options, shard_count)
+        _check_free_space(parent, options)
+        directories = {shard: partial_directory / format_shard_group(shard) for shard in range(shard_count)}
+        await write_preloaded_shards(directories, options, shard_count)
         partial_directory.rename(directory)
     for shard in range(shard_count):
         group = format_shard_group(shard)
@@ -53,22 +55,28 @@ async def preload_cluster(cluster: ClusterDirectory, options: BenchOptions) -> N
             shutil.copytree(directory / group, replica.state_path, copy_function=os.link, dirs_exist_ok=True)
 
 
-async def _write_shards(directory: Path, options: BenchOptions, shard_count: int) -> None:
+def _check_free_space(directory: Path, options: BenchOptions) -> None:
     required_bytes = options.preload_count * _DISK_BYTES_PER_TAG[options.register]
-    if (free_bytes := Disk().get_free_bytes(directory.parent)) < required_bytes:
+    if (free_bytes := Disk().get_free_bytes(directory)) < required_bytes:
         raise InputError(
-            f"--preload {options.preload_count} needs {required_bytes} bytes in {directory.parent}, "
+            f"--preload {options.preload_count} needs {required_bytes} bytes in {directory}, "
             f"but {free_bytes} are free"
         )
-    logger.info("preloading %d tags", options.preload_count)
+
+
+async def write_preloaded_shards(
+    directories: dict[int, Path], options: BenchOptions, shard_count: int
+) -> None:
+    """Write the state of each shard in `directories`, with its share of `options.preload_count` tags."""
     row_count = options.preload_count // shard_count
+    logger.info("preloading %d tags", row_count * len(directories))
     run_memory_bytes = _MEMORY_BYTES_PER_TAG * max(1, min(row_count, _RUN_TAG_COUNT))
     writer_slots = asyncio.Semaphore(max(1, psutil.virtual_memory().available // 2 // run_memory_bytes))
 
     async def write_shard(shard: int) -> None:
         async with writer_slots:
             storage = await ShardStorage.open(
-                directory / format_shard_group(shard),
+                directories[shard],
                 Disk(),
                 ShardSettings(),
                 IndexSettings(step_pause_ratio=0.0),
@@ -84,7 +92,7 @@ async def _write_shards(directory: Path, options: BenchOptions, shard_count: int
             await storage.save_checkpoint()
             await storage.close()
 
-    await asyncio.gather(*map(write_shard, range(shard_count)))
+    await asyncio.gather(*map(write_shard, directories))
 
 
 def _compute_run_tags(rows: range, shard: int, shard_count: int) -> TagArray:
