@@ -1,5 +1,7 @@
 import asyncio
 
+import numpy as np
+
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.processes import ClientProfile
@@ -62,8 +64,11 @@ async def test_task_after_a_short_one_does_not_wait_for_the_next_prefetch(harnes
 async def test_tasks_that_the_trainer_stops_are_prefetched_by_their_duration(harness):
     async with harness.create_client(create_texts(200)) as client:
         tasks = client.iter_tasks(100)
-        waits = [(await train_timed_task(harness, tasks, 15))[1] for _ in range(4)]
-    assert max(waits[2:]) < min(waits[:2]) / 2
+        request_counts = []
+        for _ in range(4):
+            await train_timed_task(harness, tasks, 15)
+            request_counts.append(len(harness.list_requests(client, GetModelVersion)))
+    assert np.diff(request_counts).tolist() == [2, 1, 1]  # The second task also fetches the third's model.
 
 
 @simulate(lease_seconds=120.0)
