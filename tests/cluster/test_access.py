@@ -11,6 +11,7 @@ from bodega.cluster.renewal import read_expiry_time
 from bodega.cluster.tag_keys import TagKeyFile
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError
+from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.process_messages import GetTopology
 from bodega.runtime.config_file import read_config_file
 from bodega.transport import certificates
@@ -80,6 +81,26 @@ def test_revocation_reaches_every_process_whether_or_not_it_is_running(create_cl
     assert [member["revoked"] for member in listed] == [True, True, False]
     run_command("member", "renew", cluster.path, "online", "--output", tmp_path / "x", expected_exit_code=2)
     assert count_refusals_of(cluster.add_member("online", tmp_path / "readmitted")) == 0
+
+
+def test_an_old_members_file_reuses_no_number_and_can_revoke_a_missing_member(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    backup = (cluster.path / "members.toml").read_bytes()
+    cluster.add_member("revoked", tmp_path / "revoked.toml")
+    missing = cluster.add_member("missing", tmp_path / "missing.toml")
+    run_command("member", "revoke", cluster.path, "revoked")
+    (cluster.path / "members.toml").write_bytes(backup)
+    added = [cluster.add_member(name, tmp_path / f"{name}.toml") for name in ("first", "second")]
+
+    async def open_session():
+        router = Router(create_runtime(missing.tls), missing.topology)
+        await router.call_leader(OpenSession(missing.manifest.tags.test_tag))
+        await router.close()
+
+    asyncio.run(open_session())
+    run_command("member", "revoke", cluster.path, "missing")
+    wait_until(lambda: count_refusals_of(missing) == len(missing.topology.processes))
+    assert [count_refusals_of(credentials) for credentials in added] == [0, 0]
 
 
 def test_certificates_are_renewed_without_a_restart(start_new_cluster, tmp_path, monkeypatch):

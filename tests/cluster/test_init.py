@@ -1,19 +1,25 @@
 import base64
 import concurrent.futures
 import json
+import os
 import stat
 
+import msgspec
 import numpy as np
 import pytest
 import safetensors.numpy
+from msgspec.structs import replace
 
 from bodega.cluster import initialize
-from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.directory import ClusterDirectory, Member
 from bodega.cluster.ports import reserve_port_range
-from bodega.cluster.tag_keys import find_tag_key
+from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile, find_tag_key
 from bodega.protocol.config import Credentials, NodeConfig
+from bodega.protocol.identity import get_holder_value
+from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.manifest import Aggregation
-from bodega.runtime.config_file import read_config_file
+from bodega.runtime.config_file import read_config_file, write_config_file
+from bodega.tagging.keys import check_tag_key
 from tests.cluster.commands import run_command
 
 MACHINES = """
@@ -192,7 +198,42 @@ def test_concurrent_additions_get_distinct_numbers(create_cluster, tmp_path):
     cluster = create_cluster()
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda index: cluster.add_member(f"m{index}", tmp_path / f"{index}.toml"), range(32)))
-    assert [member.number for member in cluster.list_members()] == list(range(1, 33))
+    assert len({get_holder_value(member.number) for member in cluster.list_members()}) == 32
+
+
+def test_a_new_member_gets_an_unused_holder_value(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.write_members([Member(number, f"m{number}") for number in range(1, MAX_MEMBER_COUNT)])
+    cluster.add_member("last", tmp_path / "last.toml")
+    assert get_holder_value(cluster.get_member("last").number) == MAX_MEMBER_COUNT
+
+
+def test_runs_from_one_tag_manifest_have_other_tags(create_cluster, tmp_path):
+    key_path, manifest_path = tmp_path / "key.toml", tmp_path / "tags.toml"
+    run_command("key", "generate", "--output", key_path)
+    run_command("key", "manifest", key_path, "--output", manifest_path)
+
+    def create_tag_manifest():
+        tags = create_cluster(tag_manifest_path=manifest_path).read_config().plan.manifest.tags
+        check_tag_key(tags, read_config_file(key_path, TagKeyFile).tag_key)
+        return tags
+
+    assert create_tag_manifest().run_salt != create_tag_manifest().run_salt
+    file = read_config_file(manifest_path, TagManifestFile)
+    write_config_file(manifest_path, replace(file, test_record_key=bytes(16)))
+    arguments = ["init", tmp_path / "damaged", "--tag-manifest", manifest_path]
+    assert "is damaged" in run_command(*arguments, expected_exit_code=2).stderr
+    manifest_path.write_bytes(msgspec.toml.encode({"format_version": 1, "tags": file.tags}))  # Release 0.1.0.
+    assert create_tag_manifest() == file.tags
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's files")
+def test_a_node_configuration_keeps_its_owner(create_cluster):
+    cluster = create_cluster()
+    config_path = cluster.get_node_directory("server-1") / "node.toml"
+    os.chown(config_path, 12345, 12346)
+    run_command("node", "renew", cluster.path)
+    assert (config_path.stat().st_uid, config_path.stat().st_gid) == (12345, 12346)
 
 
 @pytest.mark.parametrize("command", [["up"], ["down"], ["status"], ["audit"], ["member", "list"]])

@@ -236,6 +236,25 @@ async def test_damaged_preferred_leader_repairs_from_its_peers(tmp_path, fault, 
 
 
 @run_async
+async def test_repair_finishes_on_a_disk_that_cannot_hold_two_copies(tmp_path):
+    async with HostCluster(tmp_path, checkpoint_bytes=3000) as cluster:
+        await cluster.commit_commands(150)
+        await cluster.check_convergence()
+        write_at = cluster.disks["a"].write_at
+
+        def write_unless_full(descriptor, data, offset):
+            if (tmp_path / "a" / GROUP / "damaged").exists() and len(data) > 500:
+                raise OSError(errno.ENOSPC, "injected write error")
+            write_at(descriptor, data, offset)
+
+        cluster.disks["a"].write_at = write_unless_full
+        cluster.hosts["a"].report_corruption(GROUP, CorruptionError("bad block"))
+        await wait_until(lambda: cluster.get_status("a").damage_count)
+        await wait_until(lambda: cluster.get_status("a").role in ("follower", "leader"))
+        await cluster.check_convergence()
+
+
+@run_async
 async def test_sole_voter_keeps_its_damaged_data(tmp_path):
     async with HostCluster(tmp_path, "a") as cluster:
         await cluster.commit_commands(50)

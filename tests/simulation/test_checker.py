@@ -15,6 +15,7 @@ from bodega.simulation.history.calls import Call, CallRecorder, merge_recordings
 from bodega.simulation.history.checker import check_history, check_training
 from bodega.simulation.history.leaks import LeakScanner
 from bodega.simulation.history.report import CheckReport
+from tests.cluster.commands import run_command
 
 TAG = b"t" * 16
 LEASE_SECONDS = 10
@@ -186,3 +187,27 @@ def test_leak_scanner_finds_records_and_unkeyed_hashes(padding):
     for leak in (text.encode(), digest.digest()[:16], digest.hexdigest().encode()):
         assert scanner.find_leak(bytes(padding) + leak) is not None
     assert scanner.find_leak(bytes(padding) + hashlib.blake2b(text.encode(), key=b"key").digest()) is None
+
+
+@pytest.mark.parametrize(
+    ("gap_seconds", "skew_seconds", "expected_exit_code"), [(0.1, 0, 1), (0.1, 0.2, 0), (0.3, 0.2, 1)]
+)
+def test_calls_within_the_clock_skew_are_concurrent(tmp_path, gap_seconds, skew_seconds, expected_exit_code):
+    calls = [renew(0, 1), renew(0, 2), claim(1, 1, WON), accept(2, 1, 1), SAVED, list_updates(1)]
+    write_history(tmp_path / "history.jsonl", [*calls, claim(SAVED.end + gap_seconds, 2, CONTESTED)])
+    arguments = ["check", tmp_path / "history.jsonl", "--max-clock-skew-seconds", skew_seconds]
+    output = run_command(*arguments, expected_exit_code=expected_exit_code).stdout
+    assert ("P5 VIOLATED" in output) == bool(expected_exit_code)
+
+
+def test_the_check_command_does_not_count_recorded_outages(tmp_path):
+    write_history(tmp_path / "history.jsonl", [renew(0, 1), renew(0, 2), *LONG_WAIT])
+    assert "P4 VIOLATED" in run_command("check", tmp_path / "history.jsonl", expected_exit_code=1).stdout
+    (tmp_path / "summary.json").write_text('{"outages": [[12, 40]]}')
+    assert "P4 held" in run_command("check", tmp_path / "history.jsonl").stdout
+
+
+@pytest.mark.parametrize(("content", "message"), [("", "has no calls"), ('{"client":', "is not a history")])
+def test_the_check_command_refuses_an_empty_or_truncated_history(tmp_path, content, message):
+    (tmp_path / "history.jsonl").write_text(content)
+    assert message in run_command("check", tmp_path / "history.jsonl", expected_exit_code=2).stderr

@@ -18,7 +18,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.index.manifest import IndexSettings
 from bodega.node import layout
 from bodega.protocol.errors import InputError
-from bodega.protocol.limits import MAX_MEMBER_NUMBER
+from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.tags import TagArray
 from bodega.protocol.topology import format_shard_group
 from bodega.raft.storage import ReplicaDirectory
@@ -87,7 +87,7 @@ async def write_preloaded_shards(
                 tags = await asyncio.to_thread(_compute_run_tags, rows, shard, shard_count)
                 await storage.done.preload_tags(tags, _UPDATE_NUMBER)
                 if options.register:
-                    await storage.holders.preload_tags(tags, MAX_MEMBER_NUMBER)
+                    await storage.holders.preload_tags(tags, MAX_MEMBER_COUNT)
                 del tags
             await storage.save_checkpoint()
             await storage.close()

@@ -46,10 +46,10 @@ def generate_key(tag_scheme: str, output_path: Path) -> None:
 @_key_argument
 @output_option
 def create_manifest(key_path: Path, output_path: Path) -> None:
-    """Write the public manifest for one run's `bodega init --tag-manifest`."""
+    """Write the public manifest for `bodega init --tag-manifest`."""
     key = read_config_file(key_path, tag_keys.TagKeyFile)
     create_config_file(output_path, tag_keys.create_manifest_file(key))
-    print_progress(f"Wrote {output_path}. Use it for one run only.")
+    print_progress(f"Wrote {output_path}. It holds no secret.")
 
 
 @manage_keys.command("install")

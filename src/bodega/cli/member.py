@@ -57,4 +57,4 @@ def list_members(cluster: ClusterDirectory, as_json: bool) -> None:
         print_json(members)
         return
     for member in members:
-        click.echo(f"{member.number:>5}  {'revoked' if member.revoked else 'active':<7}  {member.name}")
+        click.echo(f"{member.number:>12}  {'revoked' if member.revoked else 'active':<7}  {member.name}")

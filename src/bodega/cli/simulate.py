@@ -17,7 +17,7 @@ from bodega.simulation.generator import WorkloadOptions, generate_workload
 from bodega.simulation.history.calls import read_history
 from bodega.simulation.history.checker import check_history
 from bodega.simulation.history.report import CheckReport
-from bodega.simulation.processes.results import Summary
+from bodega.simulation.processes.results import Summary, read_outages
 from bodega.simulation.processes.simulate import simulate_workload
 
 _DEFAULTS = WorkloadOptions()
@@ -71,13 +71,25 @@ def write_workload(directory: Path, **options: Any) -> None:
 @click.argument(
     "history_path", metavar="HISTORY", type=click.Path(exists=True, dir_okay=False, path_type=Path)
 )
+@click.option(
+    "--max-clock-skew-seconds",
+    type=click.FloatRange(0, 3600),
+    default=0.0,
+    help="For a history from several machines: the largest difference between their clocks.",
+)
 @json_option
-def check_history_file(history_path: Path, as_json: bool) -> None:
-    """Check a history.jsonl against the promises that need no record text: P1, P2, P4, P5 and P6."""
+def check_history_file(history_path: Path, max_clock_skew_seconds: float, as_json: bool) -> None:
+    """Check a history.jsonl against the promises that need no record text: P1, P2, P4, P5 and P6.
+
+    P4 does not count the outages that a summary.json in the same directory lists.
+    """
     try:
-        report = check_history(read_history(history_path))
+        history = read_history(history_path)
     except msgspec.DecodeError as error:
         raise InputError(f"{history_path} is not a history: {error}") from error
+    if not history:
+        raise InputError(f"{history_path} has no calls")
+    report = check_history(history, read_outages(history_path.parent), max_clock_skew_seconds)
     if as_json:
         print_json(report)
     else:

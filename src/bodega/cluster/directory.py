@@ -9,8 +9,9 @@ nodes/<node>/              One machine's share; see bodega.node.layout.
 import contextlib
 import fcntl
 import os
+import secrets
 import unicodedata
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -21,8 +22,8 @@ from bodega.node import layout
 from bodega.node.supervisor import LocalProcess
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
 from bodega.protocol.errors import InputError, QuotaExceededError
-from bodega.protocol.identity import Peer, Role, TlsIdentity
-from bodega.protocol.limits import MAX_MEMBER_NUMBER
+from bodega.protocol.identity import Peer, Role, TlsIdentity, get_holder_value
+from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport.certificates import CertificateAuthority, issue_identity
@@ -30,6 +31,8 @@ from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
 
 MAX_MEMBER_NAME_LENGTH = 256
+
+_MAX_MEMBER_NUMBER = 10**12 - 1
 
 
 class ClusterConfig(msgspec.Struct, frozen=True):
@@ -147,10 +150,10 @@ class ClusterDirectory:
                 raise InputError(
                     f"member {name!r} already exists; `bodega member renew` gives it new credentials"
                 )
-            if len(members) >= MAX_MEMBER_NUMBER:
-                raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_NUMBER} members")
-            member = Member(len(members) + 1, name)
-            # The number is reserved first, so that no crash lets two members share it.
+            if len(members) >= MAX_MEMBER_COUNT:
+                raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_COUNT} members")
+            member = Member(_choose_member_number(members), name)
+            # The member is listed first, so that no crash leaves credentials that cannot be revoked.
             self.write_members([*members, member])
             try:
                 return self._write_credentials(member, Path(output_path))
@@ -160,18 +163,27 @@ class ClusterDirectory:
 
     def renew_member(self, name: str, output_path: str | os.PathLike[str]) -> Credentials:
         """Write credentials with a new certificate for the same member. The old ones stay valid."""
-        member = self._get_member(self.list_members(), name)
+        member = self.get_member(name)
         if member.revoked:
             raise InputError(f"member {name!r} has been revoked; `bodega member add` admits it again")
         return self._write_credentials(member, Path(output_path))
 
-    def mark_member_revoked(self, name: str) -> Member:
-        """Record the revocation. bodega.cluster.revocation delivers it to the servers."""
+    def mark_member_revoked(self, name: str, connected_members: Iterable[Member] = ()) -> None:
+        """Record the revocation of each listed or connected member of that name, if there is one.
+
+        bodega.cluster.revocation delivers it to the servers.
+        """
         with self.lock_files():
-            members = self.list_members()
-            member = msgspec.structs.replace(self._get_member(members, name), revoked=True)
-            members[member.number - 1] = member
-            self.write_members(members)
+            members = {member.number: member for member in self.list_members()}
+            for member in [*members.values(), *connected_members]:
+                if _has_name(member, name):
+                    members[member.number] = msgspec.structs.replace(member, revoked=True)
+            self.write_members(list(members.values()))
+
+    def get_member(self, name: str) -> Member:
+        member = _find_member(self.list_members(), name)
+        if member is None:
+            raise InputError(f"the cluster in {self.path} has no member {name!r}")
         return member
 
     def _check_initialized(self) -> None:
@@ -180,12 +192,6 @@ class ClusterDirectory:
                 f"{self.path} is not a cluster directory: it has no {self.config_path.name}; "
                 "create one with `bodega init`"
             )
-
-    def _get_member(self, members: list[Member], name: str) -> Member:
-        member = _find_member(members, name)
-        if member is None:
-            raise InputError(f"the cluster in {self.path} has no member {name!r}")
-        return member
 
     def _write_credentials(self, member: Member, output_path: Path) -> Credentials:
         config = self.read_config()
@@ -196,9 +202,19 @@ class ClusterDirectory:
 
 
 def _find_member(members: list[Member], name: str) -> Member | None:
-    normalized_name = unicodedata.normalize("NFC", name)
-    matches = (m for m in reversed(members) if unicodedata.normalize("NFC", m.name) == normalized_name)
-    return next(matches, None)
+    return next((member for member in reversed(members) if _has_name(member, name)), None)
+
+
+def _has_name(member: Member, name: str) -> bool:
+    return unicodedata.normalize("NFC", member.name) == unicodedata.normalize("NFC", name)
+
+
+def _choose_member_number(members: list[Member]) -> int:
+    """Numbers are random, because a members.toml from a backup lacks the numbers issued since."""
+    used_values = {get_holder_value(member.number) for member in members}
+    while get_holder_value(number := 1 + secrets.randbelow(_MAX_MEMBER_NUMBER)) in used_values:
+        pass
+    return number
 
 
 def _validate_member_name(name: str) -> None:

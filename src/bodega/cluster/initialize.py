@@ -15,7 +15,7 @@ from bodega.cluster.machines import Machine
 from bodega.cluster.planning import OPERATOR, ClusterPlan, describe_node_peer, plan_node_config, plan_topology
 from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.settings import validate_settings
-from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile, create_manifest_file, generate_key_file
+from bodega.cluster.tag_keys import TagKeyFile, generate_key_file, read_tag_manifest
 from bodega.node import layout
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
@@ -26,6 +26,7 @@ from bodega.protocol.topology import ProcessRole, Topology
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
+from bodega.tagging.keys import create_tag_manifest
 from bodega.transport.certificates import create_authority, issue_identity
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
@@ -133,7 +134,7 @@ def _validate_options(options: ClusterOptions) -> None:
 
 def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
     if options.tag_manifest_path:
-        tags, tag_key = read_config_file(options.tag_manifest_path, TagManifestFile).tags, b""
+        tags, tag_key = read_tag_manifest(options.tag_manifest_path), b""
         if tags.scheme == TagScheme.SHARED_KEY:
             raise InputError(f"tag scheme {tags.scheme} has no key service, so it needs the key itself")
     else:
@@ -141,7 +142,7 @@ def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
             key = read_config_file(options.tag_key_path, TagKeyFile)
         else:
             key = generate_key_file(TagScheme(options.tag_scheme or TagScheme.RISTRETTO255))
-        tags, tag_key = create_manifest_file(key).tags, key.tag_key
+        tags, tag_key = create_tag_manifest(key.scheme, key.tag_key), key.tag_key
     if options.tag_scheme not in (None, tags.scheme):
         path = options.tag_manifest_path or options.tag_key_path
         raise InputError(f"{path} is for tag scheme {tags.scheme}, not tag_scheme={options.tag_scheme}")

@@ -1,5 +1,6 @@
 """The tag key outside a running cluster: its backup file, and its handover between two operators."""
 
+import logging
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,18 @@ from bodega.protocol.identity import Role
 from bodega.protocol.manifest import TagManifest, TagScheme
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
-from bodega.tagging.keys import check_tag_key, create_tag_manifest, generate_tag_key
+from bodega.tagging.keys import (
+    RUN_SALT_BYTES,
+    check_tag_key,
+    compute_test_record_key,
+    create_tag_manifest,
+    derive_tags,
+    generate_tag_key,
+    replace_run_salt,
+)
+from bodega.tagging.oprf import RECORD_KEY_BYTES
+
+logger = logging.getLogger(__name__)
 
 
 class TagKeyFile(msgspec.Struct, frozen=True):
@@ -26,10 +38,11 @@ class TagKeyFile(msgspec.Struct, frozen=True):
 
 
 class TagManifestFile(msgspec.Struct, frozen=True):
-    """Public. Each run needs its own, because equal salts would make two runs' tags equal."""
+    """Public: what `bodega init` needs to know about a key that it does not hold."""
 
     format_version: int
     tags: TagManifest
+    test_record_key: bytes = b""  # Release 0.1.0 did not write it.
 
 
 def generate_key_file(scheme: TagScheme) -> TagKeyFile:
@@ -37,7 +50,26 @@ def generate_key_file(scheme: TagScheme) -> TagKeyFile:
 
 
 def create_manifest_file(key: TagKeyFile) -> TagManifestFile:
-    return TagManifestFile(CONFIG_FORMAT_VERSION, create_tag_manifest(key.scheme, key.tag_key))
+    return TagManifestFile(
+        CONFIG_FORMAT_VERSION,
+        create_tag_manifest(key.scheme, key.tag_key),
+        compute_test_record_key(key.scheme, key.tag_key),
+    )
+
+
+def read_tag_manifest(path: Path) -> TagManifest:
+    """Return a manifest with its own salt, so that the tags of two runs from one file cannot be linked."""
+    file = read_config_file(path, TagManifestFile)
+    if not file.test_record_key:
+        logger.warning("%s fixes the run's salt; for another run, repeat `bodega key manifest`", path)
+        return file.tags
+    if (
+        len(file.test_record_key) != RECORD_KEY_BYTES
+        or len(file.tags.run_salt) != RUN_SALT_BYTES
+        or derive_tags(file.test_record_key, file.tags.run_salt).tobytes() != file.tags.test_tag
+    ):
+        raise InputError(f"{path} is damaged: test_record_key and run_salt do not give test_tag")
+    return replace_run_salt(file.tags, file.test_record_key)
 
 
 def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:

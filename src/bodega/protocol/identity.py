@@ -4,6 +4,8 @@ import enum
 
 import msgspec
 
+from bodega.protocol.limits import MAX_MEMBER_COUNT
+
 
 class Role(enum.StrEnum):
     MEMBER = "member"
@@ -15,7 +17,12 @@ class Role(enum.StrEnum):
 class Peer(msgspec.Struct, frozen=True):
     role: Role
     name: str  # A member's name, or a node's name for NODE and KEY_SERVICE.
-    member_number: int = 0  # From 1 for members. Never reused.
+    member_number: int = 0  # Positive for members. Never reused.
+
+
+def get_holder_value(member_number: int) -> int:
+    """Return the member's value in the holders index. It only tells shared records from unique ones."""
+    return (member_number - 1) % MAX_MEMBER_COUNT + 1
 
 
 class TlsIdentity(msgspec.Struct, frozen=True):

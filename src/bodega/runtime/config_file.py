@@ -28,9 +28,12 @@ def read_config_file(path: Path, config_type: type[ConfigT]) -> ConfigT:
 
 
 def write_config_file(path: Path, config: msgspec.Struct) -> None:
-    """Write atomically, with mode 0600."""
+    """Write atomically, with mode 0600. The owner stays, so that a service can read what root has changed."""
     try:
+        owner = path.stat() if path.exists() else None
         Disk().replace_file(path, msgspec.toml.encode(config))
+        if owner is not None and owner.st_uid != os.geteuid():
+            os.chown(path, owner.st_uid, owner.st_gid)
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from error
 

@@ -6,6 +6,8 @@ import logging
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
+from bodega.protocol.errors import RetryableError
+
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
@@ -47,7 +49,9 @@ async def wait_until_done(future: asyncio.Future[Any]) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await asyncio.wait([future])
     if not future.cancelled() and (error := future.exception()) is not None:
-        logger.warning("error during shutdown: %r", error)
+        # A call that is interrupted by the same shutdown, as at the end of a term, fails as retryable.
+        is_expected = all(isinstance(leaf, RetryableError) for leaf in list_leaf_errors(error))
+        logger.log(logging.DEBUG if is_expected else logging.WARNING, "error during shutdown: %r", error)
 
 
 async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:

@@ -26,7 +26,7 @@ from bodega.protocol.errors import (
     RetryableError,
     SessionExpiredError,
 )
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import Peer, get_holder_value
 from bodega.protocol.ledger_messages import EventBatch, SessionExpired
 from bodega.protocol.receipts import sign_claims
 from bodega.protocol.shard_messages import (
@@ -158,7 +158,7 @@ class ShardLeader:
         is_undone = self.claim_table.lookup_states(tags, done_values) != TagState.DONE.value
         undone_tags = tags.compress(is_undone, axis=0)
         holders = await self._storage.holders.lookup_values(undone_tags)
-        is_foreign = holders != peer.member_number
+        is_foreign = holders != get_holder_value(peer.member_number)
         new_tags = undone_tags.compress(is_foreign & (holders != SHARED_VALUE), axis=0)
         sharing = np.full(len(tags), Sharing.DONE, np.uint8)
         sharing[is_undone] = is_foreign & (holders != 0)

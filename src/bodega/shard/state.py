@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from bodega.protocol.errors import InvariantError
+from bodega.protocol.identity import get_holder_value
 from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionOpened, UpdateAccepted
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 
@@ -106,7 +107,7 @@ class ShardState:
         if isinstance(command, GrantTags):
             self._grant_tags(index, command)
         elif isinstance(command, AddHolder):
-            self._holders.add_tags(decode_tags(command.tags), command.member_number)
+            self._holders.add_tags(decode_tags(command.tags), get_holder_value(command.member_number))
             self.progress.registered_tag_count += command.first_seen_count
         else:
             effects = self._apply_events(command.batch)

@@ -9,6 +9,7 @@ import hashlib
 import secrets
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
@@ -18,8 +19,9 @@ from bodega.protocol.tags import TagArray, decode_tags
 from bodega.tagging.normalization import UNICODE_VERSION, check_unicode_version, encode_test_record
 from bodega.tagging.oprf import RECORD_KEY_BYTES, load_suite
 
+RUN_SALT_BYTES = 16
+
 _TAG_KEY_BYTES = 32
-_RUN_SALT_BYTES = 16
 
 
 def generate_tag_key(scheme: TagScheme) -> bytes:
@@ -30,10 +32,19 @@ def generate_tag_key(scheme: TagScheme) -> bytes:
 
 def create_tag_manifest(scheme: TagScheme, tag_key: bytes) -> TagManifest:
     """Pin `tag_key` for a new run, whose tags cannot be linked to those of any other run."""
-    public_key = _compute_public_key(scheme, tag_key)
-    run_salt = secrets.token_bytes(_RUN_SALT_BYTES)
-    test_tag = _compute_test_tag(scheme, tag_key, run_salt)
-    return TagManifest(scheme, public_key, UNICODE_VERSION, run_salt, test_tag)
+    unsalted = TagManifest(scheme, _compute_public_key(scheme, tag_key), UNICODE_VERSION, b"", b"")
+    return replace_run_salt(unsalted, compute_test_record_key(scheme, tag_key))
+
+
+def replace_run_salt(tag_manifest: TagManifest, test_record_key: bytes) -> TagManifest:
+    """Return a manifest with the same key and a new random salt. This does not need the tag key."""
+    run_salt = secrets.token_bytes(RUN_SALT_BYTES)
+    test_tag = derive_tags(test_record_key, run_salt).tobytes()
+    return msgspec.structs.replace(tag_manifest, run_salt=run_salt, test_tag=test_tag)
+
+
+def compute_test_record_key(scheme: TagScheme, tag_key: bytes) -> bytes:
+    return compute_local_record_keys(scheme, tag_key, [encode_test_record()])
 
 
 def check_tag_key(tag_manifest: TagManifest, tag_key: bytes) -> None:
@@ -42,7 +53,8 @@ def check_tag_key(tag_manifest: TagManifest, tag_key: bytes) -> None:
     scheme = tag_manifest.scheme
     if _compute_public_key(scheme, tag_key) != tag_manifest.public_key:
         raise TagKeyMismatchError(f"the {scheme} tag key does not match public_key of the run manifest")
-    if _compute_test_tag(scheme, tag_key, tag_manifest.run_salt) != tag_manifest.test_tag:
+    test_tag = derive_tags(compute_test_record_key(scheme, tag_key), tag_manifest.run_salt)
+    if test_tag.tobytes() != tag_manifest.test_tag:
         raise TagKeyMismatchError(f"the {scheme} tag of the test record is not test_tag of the run manifest")
 
 
@@ -89,7 +101,3 @@ def _compute_public_key(scheme: TagScheme, tag_key: bytes) -> bytes:
     if scheme == TagScheme.SHARED_KEY:
         return hashlib.blake2b(key=tag_key, digest_size=32, person=b"bodega key id").digest()
     return load_suite(scheme).compute_public_key(tag_key)
-
-
-def _compute_test_tag(scheme: TagScheme, tag_key: bytes, run_salt: bytes) -> bytes:
-    return derive_tags(compute_local_record_keys(scheme, tag_key, [encode_test_record()]), run_salt).tobytes()

@@ -16,6 +16,7 @@ from bodega.raft.messages import AnyMessage, LogBase, SnapshotMessage
 from bodega.raft.segments import SegmentStore
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask, wait_uninterrupted
+from bodega.runtime.waiting import ChangeSignal
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +35,7 @@ class Replica:
         self._resource_error: str | None = None
         self._is_installing = False
         self._has_missing_entries = asyncio.Event()
-        self._has_recovered = asyncio.Event()
+        self._recovery_progress = ChangeSignal()
 
     @property
     def runner(self) -> StateMachineRunner | None:
@@ -112,8 +113,7 @@ class Replica:
             self.stop(error)
         if core.log.missing_index is not None:
             self._has_missing_entries.set()
-        if core.recovery is None:
-            self._has_recovered.set()
+        self._recovery_progress.notify_waiters()
 
     async def _run_with_retries(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         """Repeat a blocking call for as long as it fails for lack of a resource."""
@@ -160,9 +160,28 @@ class Replica:
                 await run_blocking(store.write_metadata, metadata)
 
     async def _finish_repair(self, recovery: Recovery) -> None:
-        await self._has_recovered.wait()
-        await self._run_with_retries(self._context.directory.finish_repair, bool(recovery.ignored_peers))
-        logger.info("group %s: repaired from its peers", self._context.group)
+        group, directory = self._context.group, self._context.directory
+
+        def has_recovered() -> bool:
+            return self.core.recovery is None
+
+        def is_blocked_by_damaged_data() -> bool:
+            """The disk may be too small for both copies, and the peers are known to have every entry."""
+            return (
+                self.resource_error is not None
+                and not recovery.ignored_peers
+                and recovery.get_missing_peers() is None
+            )
+
+        await self._recovery_progress.wait_until(lambda: has_recovered() or is_blocked_by_damaged_data())
+        if not has_recovered():
+            logger.warning(
+                "group %s: deleting %s to free space for the repair", group, directory.damaged_path
+            )
+            await self._run_with_retries(delete_directory, directory.damaged_path)
+            await self._recovery_progress.wait_until(has_recovered)
+        await self._run_with_retries(directory.finish_repair, bool(recovery.ignored_peers))
+        logger.info("group %s: repaired from its peers", group)
 
     async def _run_state_machines(self) -> None:
         """Reopen the state machine after each received snapshot and each shortage."""

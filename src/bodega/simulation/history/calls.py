@@ -52,6 +52,10 @@ class Call(msgspec.Struct, omit_defaults=True):
         """The latest time at which the call can have taken effect."""
         return math.inf if self.end is None or self.is_unknown else self.end
 
+    def widen_interval(self, margin_seconds: float) -> "Call":
+        end = None if self.end is None else self.end + margin_seconds
+        return msgspec.structs.replace(self, start=self.start - margin_seconds, end=end)
+
     def set_outcome(self, end: float, outcome: object) -> None:
         self.end = end
         if isinstance(outcome, BodegaError):
@@ -132,7 +136,8 @@ def write_history(path: Path, history: Iterable[Call]) -> None:
 
 
 def read_history(path: Path) -> list[Call]:
-    history = list(map(msgspec.json.Decoder(Call).decode, iter_complete_lines(path)))
+    with path.open("rb") as lines:
+        history = list(map(msgspec.json.Decoder(Call).decode, filter(bytes.strip, lines)))
     for call in history:
         _convert_response(call)
     return history

@@ -15,12 +15,18 @@ from bodega.simulation.history.sessions import check_sessions, check_verdicts
 from bodega.simulation.history.tags import TagChecker
 
 
-def check_history(history: list[Call], outages: Sequence[tuple[float, float]] = ()) -> CheckReport:
+def check_history(
+    history: list[Call], outages: Sequence[tuple[float, float]] = (), max_clock_skew_seconds: float = 0.0
+) -> CheckReport:
     """Check P1, P2, P4, P5 and P6.
 
-    `history` must use one clock, be ordered by start, and include ListUpdates calls that list every
-    accepted update. `outages` are disjoint intervals in which some group may have had no majority.
+    `history` must include ListUpdates calls that list every accepted update. `outages` are disjoint
+    intervals in which some group may have had no majority. `max_clock_skew_seconds` bounds the difference
+    between any two clocks in `history`; calls that are closer than that count as concurrent.
     """
+    history = sorted(history, key=lambda call: call.start)
+    if max_clock_skew_seconds:
+        history = [call.widen_interval(max_clock_skew_seconds / 2) for call in history]
     report = CheckReport()
     sessions = check_sessions(history, report)
     tag_checker = TagChecker(history, sessions, check_verdicts(history, sessions, report), report)

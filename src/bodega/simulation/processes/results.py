@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.cluster.model import fetch_model_file
+from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tensors import decode_tensors
@@ -22,6 +23,7 @@ from bodega.simulation.processes.runner import ScheduleRunner, SkippedEvent
 
 _LEDGER_TIMEOUT_SECONDS = 60.0
 _LEAK_SAMPLE_SIZE = 2000
+_SUMMARY_FILE_NAME = "summary.json"
 
 
 class Summary(msgspec.Struct):
@@ -39,7 +41,20 @@ class Summary(msgspec.Struct):
     accepted_update_count: int
     events: list[str]
     skipped_events: list[SkippedEvent]
+    outages: list[tuple[float, float]]  # On the history's clock; some group may have had no majority.
     checks: CheckReport
+
+
+class _SummaryOutages(msgspec.Struct):
+    outages: list[tuple[float, float]] = []
+
+
+def read_outages(output_directory: Path) -> list[tuple[float, float]]:
+    path = output_directory / _SUMMARY_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_SummaryOutages).outages if path.exists() else []
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path} is not a summary: {error}") from error
 
 
 async def collect_results(
@@ -54,14 +69,15 @@ async def collect_results(
 
     accepted_updates = get_listed_updates(listing_calls)
     trained_texts = _read_trained_texts(runner.directory)
-    client_names = list(runner.clients)
+    member_numbers = [member.number for member in runner.cluster.list_members()]
+    client_names = dict(zip(member_numbers, runner.clients, strict=True))
     with (output_directory / "accepted-updates.jsonl").open("wb") as output:
         for update in accepted_updates:
             hashes = [
                 hashlib.sha256(text.encode()).hexdigest() for text in trained_texts.get(update.update_id, ())
             ]
             line = {
-                "client": client_names[update.member_number - 1],
+                "client": client_names[update.member_number],
                 "update_id": update.update_id,
                 "texts_sha256": hashes,
             }
@@ -93,9 +109,10 @@ async def collect_results(
         accepted_update_count=len(accepted_updates),
         events=runner.event_log,
         skipped_events=runner.skipped_events,
+        outages=runner.servers.outages,
         checks=report,
     )
-    (output_directory / "summary.json").write_bytes(msgspec.json.format(msgspec.json.encode(summary)))
+    (output_directory / _SUMMARY_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(summary)))
     return summary
 
 
