@@ -2,6 +2,7 @@ import base64
 import concurrent.futures
 import json
 import os
+import re
 import stat
 
 import msgspec
@@ -149,6 +150,8 @@ def test_machines_file(tmp_path):
         ("settings.healing", "settings.heal", "[settings.heal]"),
         ("failure_timeout_seconds", "timeout", "unknown keys ['timeout']"),
         ("= 60", '= "soon"', "Expected `float`"),
+        ("= 60", "= -1", "failure_timeout_seconds=-1"),
+        ("= 60", "= nan", "failure_timeout_seconds=nan"),
     ],
 )
 def test_bad_machines_file(tmp_path, old_text, new_text, message):
@@ -206,6 +209,13 @@ def test_a_new_member_gets_an_unused_holder_value(create_cluster, tmp_path):
     cluster.write_members([Member(number, f"m{number}") for number in range(1, MAX_MEMBER_COUNT)])
     cluster.add_member("last", tmp_path / "last.toml")
     assert get_holder_value(cluster.get_member("last").number) == MAX_MEMBER_COUNT
+
+
+def test_a_run_of_the_first_release_keeps_16_bit_member_numbers(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.config_path.write_text(re.sub("max_member_number = .*", "", cluster.config_path.read_text()))
+    cluster.add_member("library", tmp_path / "member.toml")
+    assert 1 <= cluster.get_member("library").number <= MAX_MEMBER_COUNT
 
 
 def test_runs_from_one_tag_manifest_have_other_tags(create_cluster, tmp_path):

@@ -6,13 +6,13 @@ import tomllib
 from typing import Any
 
 import click
-import msgspec
 
 from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
 from bodega.cli.options import enable_progress_log, json_option, print_json
 from bodega.client.settings import ClientSettings
 from bodega.protocol import limits
+from bodega.protocol.config import convert_settings
 from bodega.protocol.errors import BodegaError, InputError
 
 _DEFAULTS = BenchOptions()
@@ -32,15 +32,6 @@ def _parse_settings(
     if not all(isinstance(section, dict) for section in settings.values()):
         raise InputError(f"--set expects SECTION.KEY=VALUE, not {list(lines)}")
     return settings
-
-
-def _convert_client_settings(overrides: dict[str, Any]) -> ClientSettings:
-    if unknown_names := sorted(set(overrides) - set(ClientSettings.__struct_fields__)):
-        raise InputError(f"--set has unknown client settings {unknown_names}")
-    try:
-        return msgspec.convert(overrides, ClientSettings)
-    except msgspec.ValidationError as error:
-        raise InputError(f"--set has an invalid client setting: {error}") from error
 
 
 @click.command("bench", context_settings={"show_default": True})
@@ -114,7 +105,9 @@ def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
     """Measure a temporary cluster under pre-tagged load, and check every answer."""
     enable_progress_log()
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # Stops the cluster too.
-    options["client"] = _convert_client_settings(options["settings"].pop("client", {}))
+    options["client"] = convert_settings(
+        options["settings"].pop("client", {}), ClientSettings, "--set client"
+    )
     figures = asyncio.run(SCENARIOS[scenario](BenchOptions(**options)))
     if as_json:
         print_json({"scenario": scenario, **figures})

@@ -31,8 +31,7 @@ from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address
 
 MAX_MEMBER_NAME_LENGTH = 256
-
-_MAX_MEMBER_NUMBER = 10**12 - 1
+MAX_MEMBER_NUMBER = 10**12 - 1
 
 
 class ClusterConfig(msgspec.Struct, frozen=True):
@@ -41,6 +40,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     authority: CertificateAuthority
     operator_tls: TlsIdentity
     machines: dict[str, Machine]  # Every machine that was ever described, by name.
+    max_member_number: int = MAX_MEMBER_COUNT  # The default is all that servers of release 0.1.0 can store.
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -152,7 +152,7 @@ class ClusterDirectory:
                 )
             if len(members) >= MAX_MEMBER_COUNT:
                 raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_COUNT} members")
-            member = Member(_choose_member_number(members), name)
+            member = Member(_choose_member_number(members, self.read_config().max_member_number), name)
             # The member is listed first, so that no crash leaves credentials that cannot be revoked.
             self.write_members([*members, member])
             try:
@@ -209,10 +209,10 @@ def _has_name(member: Member, name: str) -> bool:
     return unicodedata.normalize("NFC", member.name) == unicodedata.normalize("NFC", name)
 
 
-def _choose_member_number(members: list[Member]) -> int:
+def _choose_member_number(members: list[Member], max_number: int) -> int:
     """Numbers are random, because a members.toml from a backup lacks the numbers issued since."""
     used_values = {get_holder_value(member.number) for member in members}
-    while get_holder_value(number := 1 + secrets.randbelow(_MAX_MEMBER_NUMBER)) in used_values:
+    while get_holder_value(number := 1 + secrets.randbelow(max_number)) in used_values:
         pass
     return number
 

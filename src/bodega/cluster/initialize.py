@@ -10,7 +10,7 @@ from typing import Any
 
 from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster import machines as machine_model
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory
 from bodega.cluster.machines import Machine
 from bodega.cluster.planning import OPERATOR, ClusterPlan, describe_node_peer, plan_node_config, plan_topology
 from bodega.cluster.ports import reserve_port_range
@@ -90,6 +90,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         authority,
         issue_identity(authority, OPERATOR),
         {machine.name: machine for machine in machines},
+        MAX_MEMBER_NUMBER,
     )
     validate_settings(plan_node_config(plan, machines[0], config.operator_tls, tag_key))
     _write_cluster(cluster, config, tag_key, model_data)

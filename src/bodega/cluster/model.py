@@ -23,16 +23,13 @@ async def fetch_model(cluster: ClusterDirectory) -> Tensors:
 async def fetch_model_file(
     cluster: ClusterDirectory, timeout_seconds: float = 120.0
 ) -> tuple[ModelVersion, bytes]:
-    """Return the newest version as safetensors, once it has the updates accepted so far or after a wait."""
+    """Return the newest version as safetensors, once it has the updates accepted so far or stops advancing."""
     async with cluster.connect_as_operator() as router:
         accepted_count = (
             await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
         ).accepted_update_count
         await router.refresh_topology()
-        await router.call_leader(
-            GetModelVersion(accepted_count, _AGGREGATION_WAIT_SECONDS),
-            _AGGREGATION_WAIT_SECONDS + _LEDGER_TIMEOUT_SECONDS,
-        )
+        await _wait_for_aggregation(router, accepted_count)
         model, data = await download_newest_model(router, timeout_seconds)
     if model.last_update_number < accepted_count:
         logger.warning(
@@ -42,6 +39,19 @@ async def fetch_model_file(
             accepted_count,
         )
     return model, data
+
+
+async def _wait_for_aggregation(router: Router, update_count: int) -> None:
+    """Return once a version has `update_count` updates, or the aggregator has published none for a while."""
+    min_update_number = 0
+    while True:
+        model = await router.call_leader(
+            GetModelVersion(min_update_number, _AGGREGATION_WAIT_SECONDS),
+            _AGGREGATION_WAIT_SECONDS + _LEDGER_TIMEOUT_SECONDS,
+        )
+        if model is None or not min_update_number <= model.last_update_number < update_count:
+            return
+        min_update_number = model.last_update_number + 1
 
 
 async def download_newest_model(router: Router, timeout_seconds: float) -> tuple[ModelVersion, bytes]:

@@ -48,10 +48,19 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"NodeConfig(name={self.name!r})"
 
     def get_settings(self, section: str, settings_type: type[SettingsT]) -> SettingsT:
-        overrides = self.settings.get(section, {})
-        if unknown_names := sorted(set(overrides) - set(settings_type.__struct_fields__)):
-            raise InputError(f"[settings.{section}] of node {self.name} has unknown keys {unknown_names}")
-        try:
-            return msgspec.convert(overrides, settings_type)
-        except msgspec.ValidationError as error:
-            raise InputError(f"[settings.{section}] of node {self.name}: {error}") from error
+        description = f"[settings.{section}] of node {self.name}"
+        return convert_settings(self.settings.get(section, {}), settings_type, description)
+
+
+def convert_settings(
+    overrides: dict[str, Any], settings_type: type[SettingsT], description: str
+) -> SettingsT:
+    if unknown_names := sorted(set(overrides) - set(settings_type.__struct_fields__)):
+        raise InputError(f"{description} has unknown keys {unknown_names}")
+    for name, value in overrides.items():
+        if isinstance(value, int | float) and not value >= 0:
+            raise InputError(f"{description}: {name}={value} must be 0 or more")
+    try:
+        return msgspec.convert(overrides, settings_type)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{description}: {error}") from error
