@@ -22,7 +22,7 @@ def manage_models() -> None:
 @cluster_argument
 @output_option
 def export_model(cluster: ClusterDirectory, output_path: Path) -> None:
-    """Write the newest model version as safetensors, once the aggregator has caught up or stalled for 20 s."""
+    """Write the newest model version as safetensors, once aggregation is complete or stalls for 20 s."""
     output_path = output_path.resolve()
     if not output_path.parent.is_dir() or (output_path.exists() and not output_path.is_file()):
         raise InputError(f"--output {output_path} must name a regular file in an existing directory")

@@ -23,7 +23,7 @@ async def fetch_model(cluster: ClusterDirectory) -> Tensors:
 async def fetch_model_file(
     cluster: ClusterDirectory, timeout_seconds: float = 120.0
 ) -> tuple[ModelVersion, bytes]:
-    """Return the newest version as safetensors, once it has the updates accepted so far or stops advancing."""
+    """Return the newest version as safetensors, once aggregation has caught up or stalled."""
     async with cluster.connect_as_operator() as router:
         accepted_count = (
             await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
