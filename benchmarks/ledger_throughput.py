@@ -10,6 +10,7 @@ production code on their own TLS connections. Receipts are signed by the benchma
 import argparse
 import asyncio
 import concurrent.futures
+import gc
 import json
 import multiprocessing
 import os
@@ -188,6 +189,7 @@ async def run_servers(arguments, config, barrier):
 
 def run_load_process(function, arguments, path, barrier, cpu):
     os.sched_setaffinity(0, [cpu])
+    gc.disable()  # Scanning thousands of sessions would add pauses that no client has.
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     return uvloop.run(function(arguments, ClusterDirectory(path).read_config(), barrier))

@@ -45,8 +45,8 @@ _LAST_NUMBERS_QUERY = "SELECT (SELECT max(number) FROM updates), (SELECT max(num
 _DIGEST_ROW_COUNT = 4096  # The digest depends on it.
 # Each of these takes about a millisecond or less.
 _SCAN_ROW_COUNT = 512
-_ROWS_PER_STATEMENT = 1024
-_RELEASED_ROWS_PER_SLICE = 4096
+_ROWS_PER_STATEMENT = 512
+_RELEASED_ROWS_PER_SLICE = 1024
 # The SQLite errors that leave the file intact. SQLite does not expose errno, so this is the usual cause.
 _ERRNOS = {
     sqlite3.SQLITE_FULL: errno.ENOSPC,
@@ -137,7 +137,7 @@ class LedgerDatabase:
         Values are encoded on the event loop, in slices. A thread would hold the GIL for 5 ms after each
         system call of the loop. For the same reason one statement writes many rows.
         """
-        keys, entries = list(self._unsaved_updates), list(self._unsaved_updates.values())
+        entries = list(self._unsaved_updates.values())
         models = list(self._unsaved_models)
         state = await encode_parts(live)
         statements: list[tuple[str, list[object]]] = []
@@ -162,9 +162,11 @@ class LedgerDatabase:
 
         await self._run_in_thread(write_rows)
         del self._unsaved_models[: len(models)]
-        async for saved_keys in iter_slices(keys, _RELEASED_ROWS_PER_SLICE):
-            for key in saved_keys:
-                del self._unsaved_updates[key]
+        while entries:  # Freeing the entries takes time too.
+            await asyncio.sleep(0)
+            for entry in entries[:_RELEASED_ROWS_PER_SLICE]:
+                del self._unsaved_updates[entry.update.session_id, entry.update.update_id]
+            del entries[:_RELEASED_ROWS_PER_SLICE]
             saved_count = len(self._recent_updates) - len(self._unsaved_updates)
             del self._recent_updates[: max(0, saved_count - self._cached_update_count)]
 
