@@ -259,7 +259,7 @@ def test_checkpoint_waits_for_the_size_of_the_open_claims(tmp_path):
         assert await harness.leader.save_checkpoint() == len(harness.log)
         assert [harness.leader.is_checkpoint_due(count) for count in (15_999, 16_000)] == [False, True]
 
-    run_scenario(tmp_path, scenario, checkpoint_log_bytes=100)
+    run_scenario(tmp_path, scenario, checkpoint_log_bytes=100, checkpoint_spread=0.0)
 
 
 def test_damaged_or_newer_checkpoint_is_refused_and_left_untouched(tmp_path):

@@ -109,8 +109,9 @@ def _decode_arguments(function: Callable[..., Any], call: _Call) -> list[Any]:
 
 
 def _write_result(result: object) -> None:
-    sys.stdout.buffer.write(_encode_frame(result))
-    sys.stdout.buffer.flush()
+    # With PYTHONUNBUFFERED, `sys.stdout.buffer` is a raw file, whose write may be partial.
+    with open(sys.stdout.fileno(), "wb", closefd=False) as output:
+        output.write(_encode_frame(result))
 
 
 async def _run_calls(calls: asyncio.Queue[_Call]) -> None:

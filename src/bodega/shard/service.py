@@ -6,6 +6,8 @@ import hashlib
 from pathlib import Path
 from typing import Any, Self
 
+import msgspec
+
 from bodega.index.tag_index import IndexSettings
 from bodega.protocol.errors import InputError, NotLeaderError
 from bodega.protocol.identity import Peer
@@ -65,6 +67,10 @@ class ShardService:
     async def open(cls, context: ServiceContext, shard: int, directory: Path) -> Self:
         config = context.config
         settings = config.get_settings("shard", ShardSettings)
+        spread = settings.checkpoint_spread * context.runtime.random.uniform(-1, 1)
+        settings = msgspec.structs.replace(
+            settings, checkpoint_log_bytes=round(settings.checkpoint_log_bytes * (1 + spread))
+        )
         # Unknown to members and equal on all replicas, whose fingerprints therefore agree.
         seed = hashlib.blake2b(b"index seed %d" % shard, key=config.receipt_key, digest_size=8).digest()
         storage = await ShardStorage.open(

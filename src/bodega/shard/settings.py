@@ -8,6 +8,9 @@ class ShardSettings(msgspec.Struct, frozen=True):
     max_open_tags_per_member: int = 8_000_000
     min_free_disk_bytes: int = 512 * 2**20  # Below this, new claims and registrations are refused.
     checkpoint_log_bytes: int = 32 * 2**20  # The least log growth between two checkpoints.
+    # Each replica varies that size by up to this fraction. All shards grow at the same rate, so otherwise
+    # they all flush and merge at once, which starves the event loops (journal/scale-latency.md).
+    checkpoint_spread: float = 0.3
     # After this long without a new index entry, a checkpoint frees the memtables and the inputs of merges.
     idle_checkpoint_seconds: float = 60.0
     slice_tag_count: int = 65_536  # Claim table work between two yields to the event loop.
