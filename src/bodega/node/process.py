@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import os
 import pkgutil
@@ -15,6 +14,7 @@ from pathlib import Path
 import uvloop
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
+from bodega.node.garbage_collector import run_garbage_collector
 from bodega.node.layout import get_config_path, get_pid_path
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
@@ -29,7 +29,6 @@ logger = logging.getLogger("bodega.node.process")
 
 _HANDOVER_TIMEOUT_SECONDS = 1.0
 _MAX_THREAD_COUNT = 256  # Started on demand. A log sync must never queue behind merges and disk reads.
-_YOUNG_GENERATION_THRESHOLD = 50_000  # Servers allocate few cycles; frequent collections only add latency.
 
 
 async def serve_until_terminated(node_directory: Path, process_name: str) -> None:
@@ -49,18 +48,17 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_MAX_THREAD_COUNT))
     config = read_config_file(config_path, NodeConfig)
-    network = TlsNetwork(config.tls)
+    network = TlsNetwork(config.tls, is_node=True)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
     if server.registry:
         # Otherwise the first claim would wait for them, with the event loop blocked.
         pkgutil.resolve_name("bodega.shard.warmup:compile_kernels")()
-    gc.freeze()
-    gc.set_threshold(_YOUNG_GENERATION_THRESHOLD)
 
     terminated = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, terminated.set)
     async with serve_monitoring(server), asyncio.TaskGroup() as tasks:
+        collector_task = tasks.create_task(run_garbage_collector())
         server_task = tasks.create_task(server.run())
         logger.info("starting %s on %s", process_name, server.info.address)
         await terminated.wait()
@@ -68,6 +66,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(server.registry.host.hand_over_leadership(), _HANDOVER_TIMEOUT_SECONDS)
         server_task.cancel()
+        collector_task.cancel()
     logger.info("stopped %s", process_name)
 
 

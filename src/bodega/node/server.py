@@ -28,6 +28,12 @@ if TYPE_CHECKING:
 
 _AnyHandlers: TypeAlias = Mapping[type[Request[Any]], Callable[[Peer, Any], Any]]
 
+# Clients are reconnecting while the connection count grows by both of these per sample. Relative growth
+# cannot last, so steady churn never keeps leadership away (journal/scale-reconnection.md).
+_CONNECTION_SAMPLE_SECONDS = 1.0
+_MIN_RECONNECTION_COUNT = 20
+_MIN_RECONNECTION_FRACTION = 0.015
+
 # Imported by name, so that a process loads only the code of its own role.
 _SERVICE_CLASSES = {
     ProcessRole.REGISTRY: "bodega.node.registry:RegistryService",
@@ -77,6 +83,8 @@ class ServerProcess:
                 tasks.create_task(self.service.run())
                 tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
                 tasks.create_task(follow_control_state(router, self._control_path, self._apply_control_state))
+                if self.registry:
+                    tasks.create_task(self._postpone_leadership_during_reconnection(self.registry))
         finally:
             await router.close()
 
@@ -111,6 +119,15 @@ class ServerProcess:
             else handler
             for request_type, handler in handlers.items()
         }
+
+    async def _postpone_leadership_during_reconnection(self, registry: "RegistryService") -> None:
+        """A leader that clients are still connecting to would stall their claims for many seconds."""
+        while True:
+            count = len(self.rpc_server.connections)
+            await asyncio.sleep(_CONNECTION_SAMPLE_SECONDS)
+            growth = len(self.rpc_server.connections) - count
+            if growth > max(_MIN_RECONNECTION_COUNT, _MIN_RECONNECTION_FRACTION * count):
+                registry.host.postpone_preferred_leadership()
 
     def _apply_control_state(self, control: ControlState) -> None:
         self.context.router.update_topology(control.topology)

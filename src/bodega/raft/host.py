@@ -161,6 +161,12 @@ class ReplicaHost:
         ):
             await asyncio.sleep(_HANDOVER_POLL_SECONDS)
 
+    def postpone_preferred_leadership(self) -> None:
+        """For a while, lead further groups only if their leaders fail."""
+        for group in self._supervisors:
+            if (replica := self._get_replica(group)) is not None:
+                replica.core.postpone_preferred_leadership(self._settings.election_ticks)
+
     async def wait_for_exact_index(self, group: str, index: int, timeout_seconds: float) -> None:
         if (replica := self._get_replica(group)) is not None and replica.runner is not None:
             await replica.runner.wait_for_exact_index(index, timeout_seconds)

@@ -130,7 +130,7 @@ class _Upload:
         await asyncio.wait(senders.values(), timeout=timeout_seconds)
         for store, sender in senders.items():
             if not sender.done():
-                self._router.reset_connection(store)  # Frees the chunks that are queued for a paused store.
+                self._router.discard_unsent_requests(store)
 
     async def _send_until_stored(self, store: str) -> BlobReceipt | None:
         timeout_seconds = CALL_TIMEOUT_SECONDS

@@ -36,10 +36,12 @@ def _get_response_decoder(request_type: type[Request[Any]]) -> Callable[[memoryv
 class Channel(FramedConnection):
     """Fails all of its calls when the connection is lost, and is not reused afterwards."""
 
-    def __init__(self, network: Network, process: ProcessInfo) -> None:
+    def __init__(self, network: Network, process: ProcessInfo, on_failure: Callable[[], None]) -> None:
+        """`on_failure` is called if the connection breaks or cannot be made, but not if a side closes it."""
         super().__init__(limits.MAX_SERVER_FRAME_BYTES)
         self.process = process
         self.is_closed = False
+        self._on_failure = on_failure
         self._loop = asyncio.get_running_loop()
         self._calls: dict[int, tuple[asyncio.Future[Any], Request[Any]]] = {}
         self._last_call_id = 0
@@ -79,6 +81,11 @@ class Channel(FramedConnection):
             if not future.done():
                 future.set_exception(error)
 
+    def break_connection(self, error: BodegaError) -> None:
+        if not self.is_closed:
+            self.close(error)
+            self._on_failure()
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         if self.is_closed:
@@ -93,7 +100,7 @@ class Channel(FramedConnection):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        self.close(OutcomeUnknownError(f"lost the connection to {self.process.name}"))
+        self.break_connection(OutcomeUnknownError(f"lost the connection to {self.process.name}"))
 
     def fail_connection(self, error: BodegaError) -> None:
         self.close(error)
@@ -118,6 +125,6 @@ class Channel(FramedConnection):
             self.close(error)
         except OSError as error:
             reason = error.strerror or type(error).__name__
-            self.close(
+            self.break_connection(
                 RequestRefusedError(f"cannot reach {self.process.name} at {self.process.address}: {reason}")
             )

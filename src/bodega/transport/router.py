@@ -1,6 +1,7 @@
 """Sends each request to the process that can answer it, through redirects, failures and moves."""
 
 import asyncio
+import functools
 import logging
 import math
 from collections.abc import Coroutine
@@ -31,6 +32,7 @@ _MAX_SILENCE_SECONDS = 14.0
 _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 0.3
 _TOPOLOGY_REFRESH_SECONDS = 2.0
+_MAX_RECONNECTION_DELAY_SECONDS = 20.0  # About as long as one process needs for 4,000 handshakes.
 
 
 class Router:
@@ -43,6 +45,7 @@ class Router:
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
         self._channels: dict[str, Channel] = {}
+        self._reconnection_timers: dict[str, asyncio.TimerHandle] = {}
         self._leaders: dict[str, str] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._next_refresh_time = -math.inf
@@ -79,7 +82,13 @@ class Router:
 
     def reset_connection(self, process_name: str) -> None:
         if channel := self._channels.get(process_name):
-            channel.close(OutcomeUnknownError(f"{process_name} does not respond"))
+            channel.break_connection(OutcomeUnknownError(f"{process_name} does not respond"))
+
+    def discard_unsent_requests(self, process_name: str) -> None:
+        """Reset the connection if requests are queued in this process because the peer does not read."""
+        channel = self._channels.get(process_name)
+        if channel and channel.transport is not None and channel.transport.get_write_buffer_size():
+            self.reset_connection(process_name)
 
     async def call_process(
         self, process_name: str, request: Request[ResponseT], timeout_seconds: float = CALL_TIMEOUT_SECONDS
@@ -121,6 +130,8 @@ class Router:
 
     async def close(self) -> None:
         self._is_closed = True
+        for timer in self._reconnection_timers.values():
+            timer.cancel()
         for task in self._background_tasks:
             task.cancel()
         await asyncio.gather(*self._background_tasks, return_exceptions=True)
@@ -195,9 +206,23 @@ class Router:
     def _get_channel(self, process_name: str) -> Channel:
         channel = self._channels.get(process_name)
         if channel is None or channel.is_closed:
-            channel = Channel(self.runtime.network, self.topology.processes[process_name])
+            on_failure = functools.partial(self._schedule_reconnection, process_name)
+            channel = Channel(self.runtime.network, self.topology.processes[process_name], on_failure)
             self._channels[process_name] = channel
         return channel
+
+    def _schedule_reconnection(self, process_name: str) -> None:
+        """Connect again ahead of need, so that a process that returns does not get all clients at once."""
+
+        def reconnect_process() -> None:
+            del self._reconnection_timers[process_name]
+            if process_name in self.topology.processes:
+                self._get_channel(process_name)
+
+        if process_name not in self._reconnection_timers and not self._is_closed:
+            self._reconnection_timers[process_name] = asyncio.get_running_loop().call_later(
+                _MAX_RECONNECTION_DELAY_SECONDS * self.runtime.random.uniform(0.05, 1.0), reconnect_process
+            )
 
     def start_call(
         self, process_name: str, request: Request[ResponseT], timeout_seconds: float
@@ -226,7 +251,7 @@ class Router:
                 channel.received_chunk_count == chunk_count and timeout_seconds >= CALL_TIMEOUT_SECONDS
             )
             if is_silent and channel.record_silence(loop.time() - timeout_seconds) >= _MAX_SILENCE_SECONDS:
-                channel.close(error)  # TCP may back off for minutes after a partition; reconnect instead.
+                channel.break_connection(error)  # TCP may back off for minutes after a partition.
             elif not attempt.done():
                 attempt.set_exception(error)
 

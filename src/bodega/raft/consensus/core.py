@@ -227,6 +227,9 @@ class RaftCore:
             self.is_resignation_pending = True
             self.leader.start_transfer()
 
+    def postpone_preferred_leadership(self, tick_count: int) -> None:
+        self._resignation_ticks = max(self._resignation_ticks, tick_count)
+
     def _reset_timeout(self) -> None:
         successors = [voter for voter in self.desired_voters if voter != self.leader_name]
         is_successor = self.name in successors and not self._resignation_ticks
