@@ -27,6 +27,7 @@ from bodega.runtime.tasks import run_blocking, unwrap_exception_group, wait_unin
 logger = logging.getLogger(__name__)
 
 PAYLOAD_VERSION = 1
+_MAX_TICKS_PER_WAKEUP = 3
 _HANDOVER_POLL_SECONDS = 0.01
 
 
@@ -59,20 +60,28 @@ class ReplicaHost:
 
     async def run(self) -> None:
         """Run until cancelled. Raises FormatVersionError if a newer release wrote a group's data."""
-        tick_count = 0
+        loop, tick_seconds, tick_count = asyncio.get_running_loop(), self._settings.tick_seconds, 0
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as self._tasks:
                 try:
                     self._start_supervisors()
+                    tick_time = loop.time()  # When the last tick was due.
                     while True:
-                        # Missed ticks are not made up: a paused process must not time out its peers.
-                        await asyncio.sleep(self._settings.tick_seconds)
-                        tick_count += 1
-                        for supervisor in self._supervisors.values():
-                            if supervisor.replica is not None:
-                                supervisor.replica.handle_tick(tick_count)
+                        await asyncio.sleep(max(0.0, tick_time + tick_seconds - loop.time()))
+                        # A busy process makes up missed ticks, or its elections would be late. It makes
+                        # up only a few, because a paused process must not time out its peers.
+                        tick_time = max(tick_time, loop.time() - _MAX_TICKS_PER_WAKEUP * tick_seconds)
+                        for _ in range(max(1, int((loop.time() - tick_time) / tick_seconds))):
+                            tick_time += tick_seconds
+                            tick_count += 1
+                            self._handle_tick(tick_count)
                 finally:
                     self._tasks = None
+
+    def _handle_tick(self, tick_count: int) -> None:
+        for supervisor in self._supervisors.values():
+            if supervisor.replica is not None:
+                supervisor.replica.handle_tick(tick_count)
 
     def set_group(
         self, group: str, desired_voters: Sequence[str], open_state_machine: StateMachineOpener
