@@ -159,7 +159,11 @@ class ShardHarness:
     async def start_term(self):
         self.leadership = ScriptedLeadership(self)
         self._leader_task = asyncio.create_task(self.leader.run_leader(self.leadership))
+        self._min_rebuild_count = 0
         await asyncio.sleep(0)
+        table = self.leader._leader.claim_table
+        needs_rebuild = table.needs_rebuild
+        table.needs_rebuild = lambda: self._is_rebuild_requested() or needs_rebuild()
 
     async def end_term(self):
         self.leadership.end_term()
@@ -171,6 +175,20 @@ class ShardHarness:
         await self.end_term()
         self.replicas.reverse()
         await self.start_term()
+
+    async def start_claim_table_rebuild(self):
+        """Return once a rebuild has begun that this call or the table itself requested."""
+        await self.wait_until_saved()
+        table = self.leader._leader.claim_table
+        self._min_rebuild_count = self._get_rebuild_count() + 1
+        table._rebuild_signal.notify_waiters()
+        assert await table._rebuild_signal.wait_until(lambda: not self._is_rebuild_requested(), 60)
+
+    def _get_rebuild_count(self):
+        return self.leader._counters["claim_table_compactions_total"]
+
+    def _is_rebuild_requested(self):
+        return self._get_rebuild_count() < self._min_rebuild_count
 
     async def send_request(self, request, member_number=1):
         return await self.leader.handle_request(create_member(member_number), request)

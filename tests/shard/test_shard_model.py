@@ -84,8 +84,7 @@ async def run_step(harness, model, generator):
     elif action == "save":
         await generator.choice(harness.replicas).save_checkpoint()
     elif action == "compact":
-        await harness.wait_until_saved()
-        harness.leader._leader.claim_table.compact_rows(harness.leader._storage.done.list_unflushed_tags())
+        await harness.start_claim_table_rebuild()
     elif action == "restore":
         name = f"snapshot-{generator.getrandbits(64)}"
         (harness.directory / name).mkdir()

@@ -1,6 +1,7 @@
 """Fixed scenarios for the races and refusals of the claim path."""
 
 import asyncio
+import itertools
 
 import numpy as np
 import pytest
@@ -21,6 +22,7 @@ from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionO
 from bodega.protocol.receipts import sign_claims
 from bodega.protocol.shard_messages import ClaimTags, Sharing, TagState
 from bodega.runtime.checked_file import write_checked_file
+from bodega.shard import claim_table
 from bodega.shard.state import ApplyEvents, encode_command
 from bodega.shard.storage import CHECKPOINT_FILE_NAME, FORMAT_VERSION
 from tests.shard.shard_harness import RECEIPT_KEY, create_tags, run_ready_tasks, run_scenario, wait_until
@@ -99,9 +101,9 @@ def test_compaction_keeps_takeovers_uncommitted_grants_and_unflushed_done_tags(t
         assert (await harness.claim_tags(second, [199, 7, 5])).states == [WON, DONE, DONE]
         harness.leadership.is_paused = True
         uncommitted = asyncio.create_task(harness.claim_tags(second, [198]))
-        await run_ready_tasks()
-        assert harness.leader.get_metrics()["claim_table_compactions_total"] == 1
-        harness.leader._leader.claim_table.compact_rows(harness.leader._storage.done.list_unflushed_tags())
+        await wait_until(lambda: any(command for command, _ in harness.leadership.pending))
+        await harness.start_claim_table_rebuild()
+        await wait_until(lambda: harness.leader._leader.claim_table._previous_table is None)
         harness.leadership.resume_commits()
         assert (await uncommitted).offsets == [2]
         assert await harness.lookup_tags([0, 1, 7, 198, 199, 200]) == [
@@ -120,7 +122,8 @@ def test_refused_claims_do_not_accumulate_in_the_claim_table(tmp_path):
         for start in range(0, 2000, 100):
             with pytest.raises(RequestRefusedError):
                 await harness.claim_tags(session, range(start, start + 100))
-        assert harness.leader._leader.claim_table.row_count == 100
+        await harness.claim_tags(session, [])  # Any claim starts the rebuild that is due.
+        await wait_until(lambda: harness.leader._leader.claim_table.row_count == 0)
 
     run_scenario(tmp_path, scenario, max_open_tags_per_member=0, slice_tag_count=1)
 
@@ -337,7 +340,54 @@ def test_claims_survive_the_growth_of_the_claim_table(tmp_path):
         for _ in range(2):
             for numbers in batches:
                 assert (await harness.claim_tags(session, numbers)).offsets == list(numbers)
-            await wait_until(lambda: not harness.leader._leader.claim_table.needs_growth())
+            await wait_until(lambda: not harness.leader._leader.claim_table.needs_rebuild())
             await harness.change_leader()
 
     run_scenario(tmp_path, scenario, checkpoint_log_bytes=160)
+
+
+@pytest.mark.parametrize("moved_claim_count", range(1, 6))
+def test_claims_change_correctly_during_a_rebuild(tmp_path, monkeypatch, moved_claim_count):
+    async def scenario(harness):
+        first, second, third = [await harness.open_session(number) for number in (1, 2, 3)]
+        for session, start in ((first, 0), (second, 4), (first, 8), (second, 12)):
+            await harness.claim_tags(session, range(start, start + 4))
+        await harness.accept_update(second, (0, 1))
+        is_resumed = asyncio.Event()
+
+        async def pause_rebuild(steps, _):
+            list(itertools.islice(steps, moved_claim_count))
+            await is_resumed.wait()
+            list(steps)
+
+        monkeypatch.setattr(claim_table, "_run_in_slices", pause_rebuild)
+        await harness.start_claim_table_rebuild()
+        await harness.accept_update(first, (0, 5))
+        await harness.accept_update(second, (5, 6))
+        await harness.expire_session(second)
+        result = await harness.claim_tags(third, [0, 4, 5, 9, 12, 13])
+        assert result.states == [DONE, DONE, WON, CONTESTED, WON, DONE]
+        expected = [*[DONE] * 5, CONTESTED, *[UNCLAIMED] * 2, DONE, *[CONTESTED] * 4, DONE, *[UNCLAIMED] * 2]
+        assert await harness.lookup_tags(range(16)) == expected
+        is_resumed.set()
+        await wait_until(lambda: harness.leader._leader.claim_table._previous_table is None)
+        assert await harness.lookup_tags(range(16)) == expected
+        assert (await harness.claim_tags(first, [11, 9])).offsets == [7, 5]
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_checkpoint_of_many_parts_restores_the_same_state(tmp_path):
+    async def scenario(harness):
+        for start in range(0, 600_000, 60_000):
+            session = await harness.open_session()
+            for first_number in range(start, start + 60_000, 15_000):
+                await harness.claim_tags(session, range(first_number, first_number + 15_000))
+            await harness.accept_update(session, (0, 2), (5, 6))
+        await harness.open_session()
+        assert await harness.replicas[1].save_checkpoint() == len(harness.log)
+        await harness.replicas[1].close()
+        harness.replicas[1] = await harness.open_replica("second")
+        assert await harness.replicas[1].compute_state_digest() == await harness.leader.compute_state_digest()
+
+    run_scenario(tmp_path, scenario)

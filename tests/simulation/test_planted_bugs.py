@@ -17,7 +17,7 @@ from bodega.ledger.state import LedgerState, Session
 from bodega.raft.consensus.recovery import Recovery
 from bodega.raft.driver.leadership import TermLeadership
 from bodega.shard import storage
-from bodega.shard.leader import ShardLeader
+from bodega.shard.claim_table import ClaimTable
 from bodega.shard.state import ShardState
 from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.runner import run_scenario
@@ -68,7 +68,7 @@ def forget_flushed_tags(monkeypatch):
 
 
 def forget_claims_on_election(monkeypatch):
-    monkeypatch.setattr(ShardLeader, "_restore_claims", lambda self: asyncio.sleep(0))
+    monkeypatch.setattr(ClaimTable, "restore_claims", lambda self: asyncio.sleep(0))
 
 
 def cut_leases_short(monkeypatch):

@@ -5,8 +5,10 @@ writes. Opening, reading, mapping, linking, renaming and deleting use `os` direc
 block; call the ones that sync in a worker thread.
 """
 
+import contextlib
 import os
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
 
@@ -33,10 +35,16 @@ class Disk:
 
     def replace_file(self, path: Path, data: bytes | bytearray | memoryview) -> None:
         """Atomically and durably set the content of `path`, with mode 0600."""
+        with self.open_replacement(path) as descriptor:
+            self.write_at(descriptor, data, 0)
+
+    @contextlib.contextmanager
+    def open_replacement(self, path: Path) -> Iterator[int]:
+        """Like `replace_file`, for content that the caller writes to the yielded descriptor."""
         temporary_path = path.with_name(path.name + ".tmp")
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:
-            self.write_at(descriptor, data, 0)
+            yield descriptor
             self.sync_file(descriptor)
         finally:
             os.close(descriptor)

@@ -1,8 +1,8 @@
-"""The hash table under ClaimTable.
+"""The hash table under RowTable.
 
 Tags are appended to `row_tags`, with their states in `row_values`. A slot holds 32 bits of a tag's hash
 and its row plus one, so an insertion touches one random cache line, and a change of state touches none.
-Nothing is deleted. Probing is linear, and the slot count is a power of two.
+Nothing is deleted. Probing is linear.
 """
 
 from typing import Any
@@ -23,7 +23,7 @@ _HALF_BITS = np.uint64(32)
 _ROW_MASK = np.uint64(2**32 - 1)
 _ONE = np.uint64(1)
 _GROUP_SIZE = 64  # Slots that are prefetched together, one group ahead of their use.
-_UNCLAIMED, _WON, _CONTESTED, _DONE = (state.value for state in TagState)
+_WON, _CONTESTED, _DONE = TagState.WON.value, TagState.CONTESTED.value, TagState.DONE.value
 
 
 @compile_kernel
@@ -51,7 +51,7 @@ def _find_slot(slots: WordArray, row_tags: TagArray, tags: TagArray, hashes: Wor
             row = (slots[slot] & _ROW_MASK) - _ONE
             if row_tags[row, 0] == tags[index, 0] and row_tags[row, 1] == tags[index, 1]:
                 break
-        slot = (slot + _ONE) & np.uint64(len(slots) - 1)
+        slot = slot + _ONE if slot + _ONE < np.uint64(len(slots)) else np.uint64(0)
     return slot
 
 
@@ -65,43 +65,33 @@ def _find_lower_bound(values: WordArray, value: Any) -> int:
 
 
 @compile_kernel
-def index_rows(slots: WordArray, row_tags: TagArray, seed: np.uint64, start: int, stop: int) -> None:
-    tags = row_tags[start:stop]
-    hashes = _compute_hashes(tags, seed)
-    for index in range(len(tags)):
-        slot = _find_slot(slots, row_tags, tags, hashes, index)
-        slots[slot] = hashes[index] << _HALF_BITS | np.uint64(start + index + 1)
+def index_rows(
+    slots: WordArray, row_tags: TagArray, row_values: WordArray, seed: np.uint64, start: int, stop: int
+) -> None:
+    """Released rows are skipped, because another row may hold the same tag."""
+    for first_row in range(start, stop, MAX_CLAIM_TAGS):
+        tags = row_tags[first_row : min(first_row + MAX_CLAIM_TAGS, stop)]
+        hashes = _compute_hashes(tags, seed)
+        for index in range(len(tags)):
+            slot = _find_slot(slots, row_tags, tags, hashes, index)
+            if row_values[first_row + index] != RELEASED_VALUE:
+                slots[slot] = hashes[index] << _HALF_BITS | np.uint64(first_row + index + 1)
 
 
 @compile_kernel
-def copy_slots(source: WordArray, target: WordArray) -> None:
-    for content in source:
-        if content != 0:
-            slot = _compute_home(target, content >> _HALF_BITS)
-            while target[slot] != 0:
-                slot = (slot + _ONE) & np.uint64(len(target) - 1)
-            target[slot] = content
-
-
-@compile_kernel
-def lookup_states(
+def lookup_values(
     slots: WordArray,
     row_tags: TagArray,
     row_values: WordArray,
     seed: np.uint64,
     tags: TagArray,
-    done_values: WordArray,
-) -> Any:
+    values: WordArray,
+) -> None:
     hashes = _compute_hashes(tags, seed)
-    states = np.empty(len(tags), np.uint8)
     for index in range(len(tags)):
         content = slots[_find_slot(slots, row_tags, tags, hashes, index)]
-        value = row_values[(content & _ROW_MASK) - _ONE] if content != 0 else np.uint64(RELEASED_VALUE)
-        if done_values[index] != 0 or value == DONE_VALUE:
-            states[index] = _DONE
-        else:
-            states[index] = _UNCLAIMED if value == RELEASED_VALUE else _CONTESTED
-    return states
+        if content != 0 and values[index] == RELEASED_VALUE:
+            values[index] = row_values[(content & _ROW_MASK) - _ONE]
 
 
 @compile_kernel
@@ -112,11 +102,12 @@ def claim_tags(
     seed: np.uint64,
     first_row: int,
     tags: TagArray,
-    done_values: WordArray,
+    known_values: WordArray,
     own_claims: WordArray,
 ) -> tuple[Any, Any, WordArray, int]:
     """Append the unclaimed tags at `first_row`; return states, offsets, contested claim ids and their count.
 
+    `known_values` holds each tag's value outside this table, or RELEASED_VALUE.
     `own_claims` holds the ids of the asking session's claims in ascending order, ending with the new
     one, and then their first offsets.
     """
@@ -130,10 +121,9 @@ def claim_tags(
     won_count = contested_count = new_count = 0
     for index in range(len(tags)):
         slot = _find_slot(slots, row_tags, tags, hashes, index)
-        if done_values[index] != 0:
-            continue
-        content = slots[slot]
-        value = row_values[(content & _ROW_MASK) - _ONE] if content != 0 else np.uint64(RELEASED_VALUE)
+        content, value = slots[slot], known_values[index]
+        if content != 0 and value == RELEASED_VALUE:
+            value = row_values[(content & _ROW_MASK) - _ONE]
         if value == RELEASED_VALUE:
             row = np.uint64(first_row + new_count)
             slots[slot] = hashes[index] << _HALF_BITS | (row + _ONE)

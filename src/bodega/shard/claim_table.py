@@ -1,29 +1,39 @@
 """The leader's view of every tag that is claimed, or done but not yet in a run of the index.
 
 It includes uncommitted grants. A claim's tags are consecutive rows, so accepting or releasing them is a
-fill of that range. A compaction drops the rows that are released or have reached a run.
+fill of that range. Rows that are released or have reached a run stay until the next rebuild.
+
+A rebuild both compacts and resizes. It installs an empty RowTable, and then moves the live rows there in
+short steps. Meanwhile lookups probe both tables, and a claim's rows are in exactly one of them.
 """
 
 import asyncio
 import collections
-import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import msgspec
 import numpy as np
 import numpy.typing as npt
 
 from bodega.index.kernel import WordArray, view_read_only
-from bodega.protocol.tags import TagArray, decode_tags
-from bodega.shard import claim_kernels as kernels
+from bodega.index.tag_index import TagIndex
+from bodega.protocol.shard_messages import TagState
+from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.claim_kernels import DONE_VALUE, POSITION_BITS, RELEASED_VALUE
-from bodega.shard.state import Claim, EventEffects, Session
+from bodega.shard.row_table import RowTable
+from bodega.shard.settings import ShardSettings
+from bodega.shard.state import Claim, EventEffects, ShardState
 
 _MIN_CLAIM_COST = 16  # A claim's own objects take about as much memory as this many tags.
-_MIN_SLOT_COUNT = 64
-_MAX_LOAD = 0.75
-_EARLY_GROWTH_FACTOR = 1.125
-_EARLY_GROWTH_MIN_ROW_COUNT = 2**16
+_STEP_COST = 256  # The fixed cost of copying a range of rows, in rows.
+_MAX_RESTORE_SLICE_FACTOR = 32  # Of `slice_tag_count`. Copying a row is far cheaper than indexing it.
+_RESTORE_THREAD_ROW_COUNT = 2**20  # Indexed per call, which a cancellation cannot interrupt.
+_REBUILD_LOAD = 0.875  # Of the capacity. The rest serves claims while the next table is allocated.
+_CAPACITY_SLACK = 1.25  # Lets a table be reused although the row count varies between rebuilds.
+_SMALL_TABLE_GROWTH_FACTOR = 16
+# By value, with every claimed value reduced to 2.
+_STATES = np.array([TagState.UNCLAIMED, TagState.DONE, TagState.CONTESTED], np.uint8)
 
 
 class Decision(msgspec.Struct):
@@ -44,92 +54,140 @@ class SessionTail(msgspec.Struct):
 
 
 class _Rows(msgspec.Struct, gc=False):
+    table: RowTable
     start: int
     count: int
     first_offset: int  # Of the row at `start`.
 
+    @property
+    def values(self) -> WordArray:
+        return self.table.values[self.start : self.start + self.count]
+
 
 class ClaimTable:
-    def __init__(self, seed: int, sessions: dict[int, Session], expected_row_count: int) -> None:
-        """Pass each open claim to `restore_claim`, and each unflushed done tag to `add_done_tags`, first."""
-        self._seed = np.uint64(seed)
-        self._sessions = sessions
+    """Await `restore_claims` first. Then `run_rebuilds` must run for as long as the table is used."""
+
+    def __init__(
+        self,
+        seed: int,
+        state: ShardState,
+        done: TagIndex,
+        settings: ShardSettings,
+        counters: collections.Counter[str],
+    ) -> None:
+        self._counters = counters
+        self._seed = seed
+        self._state = state
+        self._done = done
+        self._slice_row_count = settings.slice_tag_count
+        self._min_row_count = 4 * settings.slice_tag_count
+        # What a busy shard collects between two rebuilds, if its open claims are few.
+        self._usual_row_count = settings.checkpoint_log_bytes // TAG_BYTES * 3 // 2
         self._tails: dict[int, SessionTail] = {}
-        self._claim_rows: dict[int, _Rows] = {}  # Of the open claims by id, in ascending order of rows.
-        self._slots = np.zeros(_MIN_SLOT_COUNT, np.uint64)
-        # Pages that are not written yet take no memory.
-        self._row_tags = np.empty((expected_row_count, 2), np.uint64)
-        self._row_values = np.empty(expected_row_count, np.uint64)
-        self.row_count = 0
-        self.open_row_count = 0  # Of `_claim_rows`.
+        self._claim_rows: dict[int, _Rows] = {}  # Of the open claims by id.
+        self._open_row_count = 0  # Of `_claim_rows`.
+        self._table = RowTable(seed, self._min_row_count)
+        self._table.clear_rows()
+        self._previous_table: RowTable | None = None  # During a rebuild.
+        self._unmoved_row_count = 0  # Reserved in `_table` for the live rows of `_previous_table`.
+        self._spare_table: RowTable | None = None  # Reusing it saves the page faults of a new one.
+        self._requested_row_count = 0  # By the last call of `wait_for_capacity`.
+        self._rebuild_signal = ChangeSignal()  # A rebuild is due, or has added capacity.
         self.member_costs: collections.Counter[int] = collections.Counter()  # Open tags, for the quota.
 
     @property
     def memory_bytes(self) -> int:
-        return self._slots.nbytes + self._row_tags.nbytes + self._row_values.nbytes
+        tables = (self._table, self._previous_table, self._spare_table)
+        return sum(table.memory_bytes for table in tables if table is not None)
 
-    def needs_growth(self) -> bool:
-        """Whether the table is near a resize whose page faults would stall the event loop."""
-        capacity = min(_MAX_LOAD * len(self._slots), len(self._row_values))
-        return _EARLY_GROWTH_FACTOR * self.row_count > max(capacity, _EARLY_GROWTH_MIN_ROW_COUNT)
+    @property
+    def row_count(self) -> int:
+        return self._table.row_count + self._unmoved_row_count
 
-    async def grow_in_thread(self, row_count: int = 0) -> None:
-        """Make room for more than `row_count` rows and than the present ones."""
-        required_count = math.ceil(_EARLY_GROWTH_FACTOR * max(row_count, self.row_count))
-        if required_count > _EARLY_GROWTH_MIN_ROW_COUNT:
-            self._move_to(*await asyncio.to_thread(self._allocate_arrays, required_count))
+    async def restore_claims(self) -> None:
+        """Add the open claims and the unflushed done tags. No command may be applied meanwhile."""
+        claims = [claim for session in self._state.sessions.values() for claim in session.claims]
+        row_count = sum(len(claim.tags) for claim in claims) // TAG_BYTES + self._done.unflushed_tag_count
+        if not row_count:
+            return
+        table = self._table = await self._prepare_table(row_count)
+
+        def append_rows() -> Iterator[int]:
+            for claim in claims:
+                self._restore_claim(claim)
+                yield claim.tag_count
+            for tags in self._split_chunks(self._done.list_unflushed_tags()):
+                table.append_rows(tags, DONE_VALUE)
+                yield len(tags)
+
+        await _run_in_slices(append_rows(), _MAX_RESTORE_SLICE_FACTOR * self._slice_row_count)
+        for start in range(0, table.row_count, _RESTORE_THREAD_ROW_COUNT):
+            stop = min(start + _RESTORE_THREAD_ROW_COUNT, table.row_count)
+            await asyncio.to_thread(table.index_rows, start, stop)
+
+    async def run_rebuilds(self) -> None:
+        while True:
+            await self._rebuild_signal.wait_until(self.needs_rebuild)
+            table = await self._prepare_table(self._count_live_rows())
+            await _run_in_slices(self._move_live_rows(table), self._slice_row_count)
+
+    def needs_rebuild(self) -> bool:
+        """Whether the table is nearly full, or two thirds of it are obsolete, as is usual after a flush."""
+        row_count = self.row_count
+        return (
+            row_count + self._requested_row_count > _REBUILD_LOAD * self._table.capacity
+            or row_count > 3 * self._count_live_rows() + self._min_row_count
+        )
+
+    async def wait_for_capacity(self, tag_count: int) -> None:
+        """Wait for room for `tag_count` tags, which stays reserved until the next call."""
+        self._requested_row_count = tag_count
+        if self.needs_rebuild():
+            self._rebuild_signal.notify_waiters()
+            await self._rebuild_signal.wait_until(lambda: self.row_count + tag_count <= self._table.capacity)
 
     def get_session_tail(self, session_id: int) -> SessionTail:
         tail = self._tails.get(session_id)
         if tail is None:
-            session = self._sessions[session_id]
+            session = self._state.sessions[session_id]
             tail = self._tails[session_id] = SessionTail(session.member_number, session.granted_count)
         return tail
 
-    def restore_claim(self, claim: Claim) -> None:
-        rows = _Rows(self.row_count, claim.tag_count, claim.first_offset)
-        first_value = claim.claim_id << POSITION_BITS
-        self._append_rows(
-            decode_tags(claim.tags), np.arange(first_value, first_value + rows.count, dtype=np.uint64)
-        )
-        self._add_claim(self.get_session_tail(claim.session_id), claim.claim_id, rows)
-        self._mark_accepted_rows(claim)
-
-    def add_done_tags(self, tags: TagArray) -> None:
-        self._append_rows(tags, DONE_VALUE)
-
     def lookup_states(self, tags: TagArray, done_values: WordArray) -> npt.NDArray[np.uint8]:
         """Return a TagState per tag. `done_values` are the tags' values in the runs of the done index."""
-        states: npt.NDArray[np.uint8] = kernels.lookup_states(
-            self._slots, self._row_tags, self._row_values, self._seed, view_read_only(tags), done_values
-        )
-        return states
+        tags = view_read_only(tags)
+        values = self.compute_known_values(tags, done_values)
+        self._table.lookup_values(tags, values)
+        return _STATES.take(values.view(np.int64), mode="clip")
+
+    def compute_known_values(self, tags: TagArray, done_values: WordArray) -> WordArray:
+        """Return the values of read-only `tags` outside the current table, valid for this loop step."""
+        values = np.minimum(done_values, DONE_VALUE)
+        if self._previous_table is not None:
+            self._previous_table.lookup_values(tags, values)
+        return values
 
     def claim_tags(
         self,
         tail: SessionTail,
         claim_id: int,
         tags: TagArray,
-        done_values: WordArray,
+        known_values: WordArray,
         propose_grant: Callable[[memoryview], None],
     ) -> Decision:
         """Give the unclaimed tags to `claim_id`. If `propose_grant` raises, they stay unclaimed."""
-        self._reserve_rows(len(tags))
-        start = self.row_count
+        table, start = self._table, self._table.row_count
         own_claims = np.array(
             [*tail.first_offsets, claim_id, *tail.first_offsets.values(), tail.granted_count], np.uint64
         )
-        states, offsets, contested_ids, new_tag_count = kernels.claim_tags(
-            self._slots, self._row_tags, self._row_values, self._seed, start, tags, done_values, own_claims
-        )
+        states, offsets, contested_ids, new_tag_count = table.claim_tags(tags, known_values, own_claims)
         if new_tag_count:
-            self.row_count += new_tag_count
             try:
-                propose_grant(self._row_tags[start : self.row_count].data)
+                propose_grant(table.tags[start : table.row_count].data)
             except BaseException:
-                self._row_values[start : self.row_count] = RELEASED_VALUE
+                table.values[start : table.row_count] = RELEASED_VALUE
                 raise
-            self._add_claim(tail, claim_id, _Rows(start, new_tag_count, tail.granted_count))
+            self._add_claim(tail, claim_id, _Rows(table, start, new_tag_count, tail.granted_count))
             tail.granted_count += new_tag_count
         return Decision(states.tobytes(), offsets.tobytes(), contested_ids.tobytes(), new_tag_count)
 
@@ -144,25 +202,67 @@ class ClaimTable:
                 values[np.frombuffer(claim.open_mask, np.bool_) if claim.open_mask else ...] = RELEASED_VALUE
             self._tails.pop(session_id, None)
 
-    def compact_rows(self, unflushed_done_tags: list[TagArray]) -> None:
-        """Keep only the open claims and `unflushed_done_tags`."""
-        self.row_count = 0
-        for rows in self._claim_rows.values():
-            for array in (self._row_tags, self._row_values):
-                array[self.row_count : self.row_count + rows.count] = array[
-                    rows.start : rows.start + rows.count
-                ]
-            rows.start = self.row_count
-            self.row_count += rows.count
-        self._slots.fill(0)
-        kernels.index_rows(self._slots, self._row_tags, self._seed, 0, self.row_count)
-        for tags in unflushed_done_tags:
-            self.add_done_tags(tags)
+    def _count_live_rows(self) -> int:
+        return self._open_row_count + self._done.unflushed_tag_count
+
+    async def _prepare_table(self, live_count: int) -> RowTable:
+        """Return an empty table with room for the present rows, and for `live_count` rows to double."""
+        required_count = max(
+            2 * (live_count + self._requested_row_count),
+            int((self.row_count + self._requested_row_count) / _REBUILD_LOAD) + 1,
+            min(_SMALL_TABLE_GROWTH_FACTOR * self.row_count, self._usual_row_count),
+            self._min_row_count,
+        )
+        table, self._spare_table = self._spare_table, None
+        if table is None or not required_count <= table.capacity <= 2 * required_count:
+            table = RowTable(self._seed, int(_CAPACITY_SLACK * required_count))
+        await asyncio.to_thread(table.clear_rows, live_count + self._usual_row_count * 2 // 3)
+        return table
+
+    def _move_live_rows(self, table: RowTable) -> Iterator[int]:
+        """Replace the current table by the empty `table`. Yield the number of rows of each step."""
+        live_count = self._count_live_rows()
+        if live_count + self._requested_row_count > table.capacity:
+            return  # The rows or the request grew while it was allocated.
+        previous = self._previous_table = self._table
+        self._table, self._unmoved_row_count = table, live_count
+        self._counters["claim_table_compactions_total"] += 1
+        self._rebuild_signal.notify_waiters()
+        done_chunks = self._done.list_unflushed_tags()
+        for rows in list(self._claim_rows.values()):  # Also if it ends meanwhile: its tags may be done.
+            values = rows.values
+            rows.start = table.append_rows(previous.tags[rows.start : rows.start + rows.count], values)
+            rows.table = table
+            values.fill(RELEASED_VALUE)
+            table.index_rows(rows.start, table.row_count)
+            self._unmoved_row_count -= rows.count
+            yield rows.count
+        for tags in self._split_chunks(done_chunks):
+            table.index_rows(table.append_rows(tags, DONE_VALUE), table.row_count)
+            self._unmoved_row_count -= len(tags)
+            yield len(tags)
+        self._previous_table = None
+        if previous.capacity <= 2 * self._usual_row_count:  # Larger ones are rebuilt rarely.
+            self._spare_table = previous
+
+    def _split_chunks(self, chunks: list[TagArray]) -> Iterator[TagArray]:
+        for tags in chunks:
+            for start in range(0, len(tags), self._slice_row_count):
+                yield tags[start : start + self._slice_row_count]
+
+    def _restore_claim(self, claim: Claim) -> None:
+        first_value = claim.claim_id << POSITION_BITS
+        values = np.arange(first_value, first_value + claim.tag_count, dtype=np.uint64)
+        start = self._table.append_rows(decode_tags(claim.tags), values)
+        rows = _Rows(self._table, start, len(values), claim.first_offset)
+        self._add_claim(self.get_session_tail(claim.session_id), claim.claim_id, rows)
+        if claim.open_mask:
+            self._mark_accepted_rows(claim)
 
     def _add_claim(self, tail: SessionTail, claim_id: int, rows: _Rows) -> None:
         self._claim_rows[claim_id] = rows
         tail.first_offsets[claim_id] = rows.first_offset
-        self.open_row_count += rows.count
+        self._open_row_count += rows.count
         self.member_costs[tail.member_number] += max(rows.count, _MIN_CLAIM_COST)
 
     def _remove_claim(self, claim: Claim) -> WordArray:
@@ -170,46 +270,22 @@ class ClaimTable:
         rows = self._claim_rows.pop(claim.claim_id)
         tail = self._tails[claim.session_id]
         del tail.first_offsets[claim.claim_id]
-        self.open_row_count -= rows.count
+        self._open_row_count -= rows.count
         self.member_costs[tail.member_number] -= max(rows.count, _MIN_CLAIM_COST)
-        return self._row_values[rows.start : rows.start + rows.count]
+        return rows.values
 
     def _mark_accepted_rows(self, claim: Claim) -> None:
         rows = self._claim_rows[claim.claim_id]
-        open_start = rows.start + claim.first_offset - rows.first_offset
-        self._row_values[rows.start : open_start] = DONE_VALUE
+        values, open_start = rows.values, claim.first_offset - rows.first_offset
+        values[:open_start] = DONE_VALUE
         if claim.open_mask:
-            self._row_values[open_start : rows.start + rows.count][
-                ~np.frombuffer(claim.open_mask, np.bool_)
-            ] = DONE_VALUE
+            values[open_start:][~np.frombuffer(claim.open_mask, np.bool_)] = DONE_VALUE
 
-    def _append_rows(self, tags: TagArray, values: WordArray | int) -> None:
-        self._reserve_rows(len(tags))
-        start, self.row_count = self.row_count, self.row_count + len(tags)
-        self._row_tags[start : self.row_count] = tags
-        self._row_values[start : self.row_count] = values
-        kernels.index_rows(self._slots, self._row_tags, self._seed, start, self.row_count)
 
-    def _reserve_rows(self, row_count: int) -> None:
-        self._move_to(*self._allocate_arrays(self.row_count + row_count))
-
-    def _allocate_arrays(self, row_count: int) -> tuple[WordArray | None, TagArray | None, WordArray | None]:
-        """Return new slots, row tags and row values, each only if `row_count` rows need it. Any thread."""
-        slots = row_tags = row_values = None
-        if row_count > _MAX_LOAD * len(self._slots):
-            slots = np.full(1 << int(row_count / _MAX_LOAD).bit_length(), 0, np.uint64)
-        if row_count > len(self._row_values):
-            row_tags, row_values = np.empty((2 * row_count, 2), np.uint64), np.empty(2 * row_count, np.uint64)
-            row_tags[:row_count:256] = row_values[:row_count:512] = 0  # Takes the page faults.
-        return slots, row_tags, row_values
-
-    def _move_to(
-        self, slots: WordArray | None, row_tags: TagArray | None, row_values: WordArray | None
-    ) -> None:
-        if slots is not None and len(slots) > len(self._slots):
-            kernels.copy_slots(self._slots, slots)
-            self._slots = slots
-        if row_tags is not None and row_values is not None and len(row_values) > len(self._row_values):
-            row_tags[: self.row_count] = self._row_tags[: self.row_count]
-            row_values[: self.row_count] = self._row_values[: self.row_count]
-            self._row_tags, self._row_values = row_tags, row_values
+async def _run_in_slices(steps: Iterator[int], slice_row_count: int) -> None:
+    """Exhaust `steps`, which yields row counts, and yield to the event loop after each slice."""
+    cost = 0
+    for row_count in steps:
+        if (cost := cost + row_count + _STEP_COST) >= slice_row_count:
+            cost = 0
+            await asyncio.sleep(0)

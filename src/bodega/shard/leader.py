@@ -56,8 +56,6 @@ from bodega.shard.watch import ClaimWatchers
 from bodega.transport.service import ServiceContext
 
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
-_RESTORE_STEP_COST = 256  # The fixed cost of restoring one claim, in tags.
-_MAX_RESTORE_SLICE_COST = 2**22  # In tags. Far less work than an election timeout.
 _DISK_CHECK_SECONDS = 1.0
 _MIN_LOW_DISK_TERM_SECONDS = 3.0  # Bounds the rate of elections while every replica is low on space.
 _REFUSAL_RETRY_SECONDS = 1.0
@@ -80,10 +78,8 @@ class ShardLeader:
         self._state = storage.state
         self._leadership = leadership
         self._counters = counters
-        expected_row_count = 2 * (settings.checkpoint_log_bytes // TAG_BYTES + self._state.open_tag_count)
-        self.claim_table = ClaimTable(
-            context.runtime.random.getrandbits(64), self._state.sessions, expected_row_count
-        )
+        seed = context.runtime.random.getrandbits(64)
+        self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
         self.watchers = ClaimWatchers(self._state, settings)
         self.freed_tags = FreedTagFeed(
             storage.release_log, storage.holders, self.claim_table, leadership, settings
@@ -102,13 +98,13 @@ class ShardLeader:
         try:
             await self._storage.done.enable_lookups(includes_memtable=False)
             await self._storage.holders.enable_lookups()
-            await self._restore_claims()
+            await self.claim_table.restore_claims()  # Nothing is applied, since only this leader proposes.
             self.is_ready = True
             self._progress_signal.notify_waiters()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.watchers.run_wakeups())
-                tasks.create_task(self._grow_claim_table())
+                tasks.create_task(self.claim_table.run_rebuilds())
                 await feed.run(self._state.progress, self._commit_events, self._leadership.resign_leadership)
         finally:
             self.is_ready = False
@@ -179,10 +175,11 @@ class ShardLeader:
     async def _evaluate_claims(self, claims: list[PendingClaim]) -> None:
         tags = decode_tags(b"".join([claim.request.tags for claim in claims]))
         has_foreign_tags = self._find_foreign_tag(tags) is not None
+        await self.claim_table.wait_for_capacity(len(tags))
         done_values = await self._storage.done.lookup_values(tags)
 
         # From here on is one event-loop step, in which `done_values` is current.
-        self._compact_claim_table()
+        known_values = self.claim_table.compute_known_values(tags, done_values)
         self._last_commit = None
         outcomes: list[ClaimResult | BodegaError] = []
         stop = 0
@@ -191,19 +188,17 @@ class ShardLeader:
             try:
                 if has_foreign_tags:
                     self._check_own_tags(tags[start:stop])
-                outcomes.append(self._evaluate_claim(claim, tags[start:stop], done_values[start:stop]))
+                outcomes.append(self._evaluate_claim(claim, tags[start:stop], known_values[start:stop]))
             except (InputError, QuotaExceededError, RetryableError) as error:
                 fail_claim(claim, error)
                 outcomes.append(error)
             except SessionExpiredError as error:
                 outcomes.append(error)
-        if self.claim_table.needs_growth():
-            self._progress_signal.notify_waiters()
         barrier = self._last_commit or asyncio.ensure_future(self._leadership.confirm_leadership())
         barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
         self._leadership.start_replication()
 
-    def _evaluate_claim(self, claim: PendingClaim, tags: TagArray, done_values: WordArray) -> ClaimResult:
+    def _evaluate_claim(self, claim: PendingClaim, tags: TagArray, known_values: WordArray) -> ClaimResult:
         session_id = claim.request.session_id
         claim_id = self._leadership.next_index
         if session_id not in self._state.sessions or session_id in self._expiring_session_ids:
@@ -218,7 +213,7 @@ class ShardLeader:
                 encode_command(GrantTags(session_id, cast(bytes, new_tags)))
             )
 
-        decision = self.claim_table.claim_tags(tail, claim_id, tags, done_values, propose_grant)
+        decision = self.claim_table.claim_tags(tail, claim_id, tags, known_values, propose_grant)
         contested_count = len(decision.claim_ids) // 8
         self._counters["claim_requests_total"] += 1
         self._counters["won_tags_total"] += decision.new_tag_count
@@ -232,36 +227,6 @@ class ShardLeader:
             ClaimReceipt(tail.granted_count, mac),
             self._state.progress.ledger_position,
         )
-
-    async def _restore_claims(self) -> None:
-        """No command is applied meanwhile, because only this leader proposes and it is not ready."""
-        table = self.claim_table
-        await table.grow_in_thread(self._state.open_tag_count + self._storage.done.unflushed_tag_count)
-        claims = [claim for session in self._state.sessions.values() for claim in session.claims]
-        steps = [functools.partial(table.restore_claim, claim) for claim in claims]
-        steps += [
-            functools.partial(table.add_done_tags, tags) for tags in self._storage.done.list_unflushed_tags()
-        ]
-        # Slices grow, because waiting clients make each iteration of the event loop long.
-        yielded_cost, slice_cost = 0, self._settings.slice_tag_count
-        for step_count, run_step in enumerate(steps):
-            run_step()
-            if (cost := table.row_count + _RESTORE_STEP_COST * step_count) >= yielded_cost + slice_cost:
-                yielded_cost, slice_cost = cost, min(4 * slice_cost, _MAX_RESTORE_SLICE_COST)
-                await asyncio.sleep(0)
-
-    def _compact_claim_table(self) -> None:
-        """Compact once two thirds of the rows are obsolete, which is normally right after a flush."""
-        table, done = self.claim_table, self._storage.done
-        live_count = table.open_row_count + done.unflushed_tag_count
-        if table.row_count > 3 * live_count + self._settings.slice_tag_count:
-            table.compact_rows(done.list_unflushed_tags())
-            self._counters["claim_table_compactions_total"] += 1
-
-    async def _grow_claim_table(self) -> None:
-        while True:
-            await self._progress_signal.wait_until(self.claim_table.needs_growth)
-            await self.claim_table.grow_in_thread()
 
     def _commit_events(self, batch: EventBatch) -> Awaitable[object]:
         commit = self._leadership.propose_command(encode_command(ApplyEvents(batch)))

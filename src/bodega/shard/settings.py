@@ -13,7 +13,7 @@ class ShardSettings(msgspec.Struct, frozen=True):
     checkpoint_spread: float = 0.3
     # After this long without a new index entry, a checkpoint frees the memtables and the inputs of merges.
     idle_checkpoint_seconds: float = 60.0
-    slice_tag_count: int = 65_536  # Claim table work between two yields to the event loop.
+    slice_tag_count: int = 16_384  # Claim table work between two yields to the event loop.
     readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.
 
     # Concurrent claims form one batch per interval, or sooner once either count is reached.

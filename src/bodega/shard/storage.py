@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
+import struct
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
@@ -16,7 +18,12 @@ from bodega.index.tag_index import IndexKind, IndexManifest, IndexSettings, TagI
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.shard_messages import CountDoneTags, DoneCounts
 from bodega.protocol.tags import TAG_BYTES, TagArray
-from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.checked_file import (
+    read_checked_file,
+    verify_checked_file,
+    write_checked_file,
+    write_checked_parts,
+)
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.freed_tags import Release, ReleaseLog
@@ -27,6 +34,11 @@ CHECKPOINT_FILE_NAME = "checkpoint"
 FORMAT_VERSION = 1
 RELEASES_FILE_NAME = "releases"  # Absent until a release is saved. It may be ahead of the checkpoint.
 RELEASES_FORMAT_VERSION = 1
+
+_PART_BYTES = 2**19
+_MAX_PART_ITEM_COUNT = 256
+_CONTAINER_HEADER = struct.Struct(">BI")  # MessagePack: the type, then the number of items.
+_ARRAY_TYPE, _MAP_TYPE = 0xDD, 0xDF
 
 
 class Checkpoint(msgspec.Struct):
@@ -52,10 +64,10 @@ class ShardStorage:
         self._settings = settings
         self.done = done
         self.holders = holders
-        self._record_checkpoint(checkpoint)
         self.state = ShardState(done, holders, checkpoint.progress, checkpoint.sessions)
         self.release_log = ReleaseLog(settings, releases)
         self._saved_release_positions = (self.release_log.start_position, self.release_log.stop_position)
+        self._record_checkpoint(checkpoint, self.state.open_tag_count)
         self._memtable_bytes = 0
         self._write: asyncio.Future[None] | None = None
 
@@ -88,7 +100,7 @@ class ShardStorage:
 
     async def save_checkpoint(self) -> int:
         progress = msgspec.structs.replace(self.state.progress)
-        sessions = self.state.copy_sessions()
+        sessions, open_tag_count = self.state.copy_sessions(), self.state.open_tag_count
         with (
             contextlib.closing(self.done.flush_memtable()) as done_flush,
             contextlib.closing(self.holders.flush_memtable()) as holders_flush,
@@ -96,8 +108,8 @@ class ShardStorage:
             done_manifest, holders_manifest = await done_flush, await holders_flush
         checkpoint = Checkpoint(progress, sessions, done_manifest, holders_manifest)
         await self._save_releases()
-        await self._write_file(CHECKPOINT_FILE_NAME, checkpoint, FORMAT_VERSION)
-        self._record_checkpoint(checkpoint)
+        await self._write_file(CHECKPOINT_FILE_NAME, _iter_checkpoint_items(checkpoint), FORMAT_VERSION)
+        self._record_checkpoint(checkpoint, open_tag_count)
         self.done.release_files(done_manifest)
         self.holders.release_files(holders_manifest)
         return progress.applied_index
@@ -113,9 +125,7 @@ class ShardStorage:
             if manifest is not None:
                 index.link_files(manifest, directory)
                 await index.verify_files(manifest)
-        await asyncio.to_thread(
-            read_checked_file, directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION
-        )
+        await asyncio.to_thread(verify_checked_file, directory / CHECKPOINT_FILE_NAME)
         await asyncio.to_thread(_load_releases, directory)
         return self._saved_index
 
@@ -151,22 +161,49 @@ class ShardStorage:
     async def _save_releases(self) -> None:
         log = self.release_log
         if (positions := (log.start_position, log.stop_position)) != self._saved_release_positions:
-            await self._write_file(RELEASES_FILE_NAME, log.releases.copy(), RELEASES_FORMAT_VERSION)
+            header = _CONTAINER_HEADER.pack(_ARRAY_TYPE, len(log.releases))
+            items = itertools.chain([header], map(msgspec.msgpack.encode, log.releases.copy()))
+            await self._write_file(RELEASES_FILE_NAME, items, RELEASES_FORMAT_VERSION)
             self._saved_release_positions = positions
 
-    async def _write_file(self, name: str, value: object, format_version: int) -> None:
+    async def _write_file(self, name: str, items: Iterator[bytes], format_version: int) -> None:
+        """`items` encodes the value piece by piece. One call would hold the GIL for tens of milliseconds."""
         self._write = asyncio.get_running_loop().run_in_executor(
-            None, write_checked_file, self._disk, self._directory / name, value, format_version
+            None, write_checked_parts, self._disk, self._directory / name, _join_items(items), format_version
         )
         await asyncio.shield(self._write)
 
-    def _record_checkpoint(self, checkpoint: Checkpoint) -> None:
+    def _record_checkpoint(self, checkpoint: Checkpoint, open_tag_count: int) -> None:
         self._saved_index = checkpoint.progress.applied_index
         self._saved_manifests = (checkpoint.done, checkpoint.holders)
-        self._saved_claim_bytes = sum(
-            len(claim.tags) for session in checkpoint.sessions.values() for claim in session.claims
-        )
+        self._saved_claim_bytes = TAG_BYTES * open_tag_count
         self._change_time = asyncio.get_running_loop().time()
+
+
+def _iter_checkpoint_items(checkpoint: Checkpoint) -> Iterator[bytes]:
+    """Yield the MessagePack encoding of `checkpoint` claim by claim, and remove its sessions meanwhile."""
+    encode = msgspec.msgpack.Encoder().encode
+    fields = msgspec.structs.asdict(checkpoint)
+    sessions = fields.pop("sessions")
+    # A container that is the last item of its parent can be encoded as its header, and continued later.
+    yield encode(fields | {"sessions": msgspec.Raw(_CONTAINER_HEADER.pack(_MAP_TYPE, len(sessions)))})
+    for session_id in list(sessions):
+        *counts, claims = msgspec.structs.astuple(sessions.pop(session_id))
+        claims_header = msgspec.Raw(_CONTAINER_HEADER.pack(_ARRAY_TYPE, len(claims)))
+        yield encode(session_id) + encode([*counts, claims_header])
+        yield from map(encode, claims)
+
+
+def _join_items(items: Iterator[bytes]) -> Iterator[bytes]:
+    part: list[bytes] = []
+    byte_count = 0
+    for item in items:
+        part.append(item)
+        byte_count += len(item)
+        if byte_count >= _PART_BYTES or len(part) >= _MAX_PART_ITEM_COUNT:
+            yield b"".join(part)
+            part, byte_count = [], 0
+    yield b"".join(part)
 
 
 def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:
