@@ -1,6 +1,7 @@
 import json
 import subprocess
 import sys
+import time
 
 
 def test_steady_scenario_settles_records_and_removes_its_cluster(tmp_path):
@@ -28,4 +29,17 @@ def test_unknown_setting_is_reported_as_bad_input(tmp_path):
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 2
     assert "unknown keys ['unknown']" in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_repeated_sigterm_stops_the_cluster_without_a_traceback(tmp_path):
+    options = ["--scenario", "hot-tags", "--sessions", "30", "--duration", "1", "--directory", str(tmp_path)]
+    command = [sys.executable, "-m", "bodega", "bench", *options]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        assert any("phase quiet" in line for line in process.stderr)
+        process.terminate()
+        time.sleep(0.05)
+        process.terminate()
+        output = process.stderr.read()
+    assert (process.returncode, "Traceback" in output, output.split()[-1]) == (1, False, "Aborted!"), output
     assert not list(tmp_path.iterdir())

@@ -32,8 +32,7 @@ def test_init_refuses_a_model_without_tensors(tmp_path):
     assert "no tensor" in run_command(*arguments, expected_exit_code=2).stderr
 
 
-def test_demo_takes_the_options_that_its_errors_suggest(tmp_path, monkeypatch):
-    monkeypatch.setattr("bodega.cli.demo.interrupt_on_termination", lambda: None)
+def test_demo_takes_the_options_that_its_errors_suggest(tmp_path):
     (tmp_path / "records").write_text("body\nfirst\n")
     assert "pass --format" in run_command("demo", tmp_path / "records", expected_exit_code=2).stderr
     result = run_command("demo", tmp_path / "records", "--format", "csv", expected_exit_code=2)

@@ -80,6 +80,8 @@ def test_a_shared_key_is_only_in_credentials(create_cluster, tmp_path):
         (["--nodes", 0], "node_count=0"),
         (["--shards", -1], "shard_count=-1"),
         (["--lease-seconds", 0], "lease_seconds=0"),
+        (["--lease-seconds", 0.001], "lease_seconds=0.001"),
+        (["--progress-timeout-seconds", 1e300], "progress_timeout_seconds=1e+300"),
         (["--lease-seconds", "nan"], "lease_seconds=nan"),
         (["--tag-scheme", "md5"], "md5"),
         (["--model", "missing.safetensors"], "missing.safetensors"),

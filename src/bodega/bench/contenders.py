@@ -275,7 +275,8 @@ class ContenderPool:
             for worker, plan in zip(self._workers, plans, strict=True)
         )
         try:
-            await asyncio.wait_for(asyncio.gather(*calls), self._timeout_seconds)
+            async with asyncio.timeout(self._timeout_seconds):
+                await asyncio.gather(*calls)
         except TimeoutError:
             raise OutcomeUnknownError(f"clients are still busy after {self._timeout_seconds:g} s") from None
 

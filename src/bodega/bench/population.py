@@ -25,6 +25,7 @@ from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.topology import ProcessRole
+from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -76,12 +77,18 @@ async def open_sessions(sessions: list[tuple[Session, Router]], process_names: l
 class BackgroundLoad(SteadyLoad):
     """A worker class: the steady load, in a phase that lasts until it is stopped."""
 
+    _phase_task: asyncio.Task[PhaseResult] | None = None
+
     async def __aenter__(self) -> Self:
         self._stores = self._sessions[0].router.topology.get_process_names(ProcessRole.STORE)
         await open_sessions([(load.session, load.router) for load in self._sessions], self._stores)
         for load in self._sessions:
             await _connect_relay(load.session, load.router)
         return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await cancel_tasks(filter(None, [self._phase_task]))
+        await super().__aexit__(*exception_info)
 
     async def refresh_connections(self) -> None:
         """Use every connection, so that no server closes it as idle."""
@@ -114,7 +121,7 @@ class BackgroundLoad(SteadyLoad):
 
     async def stop_phase(self) -> PhaseResult:
         self._phase.duration_seconds = 0.0
-        return await self._phase_task
+        return await self._phase_task if self._phase_task else PhaseResult()
 
 
 class Population:
@@ -165,9 +172,10 @@ class Population:
     async def finish_load(self, other_logs: list[AnswerLog], violations: dict[str, int]) -> dict[str, object]:
         """Settle the load, check every answer and return the figures that all scenarios have."""
         logger.info("settling the load and checking the answers")
-        calls = asyncio.gather(*(worker.call_method(BackgroundLoad.stop_phase) for worker in self.workers))
+        calls = [worker.call_method(BackgroundLoad.stop_phase) for worker in self.workers]
         try:
-            results = await asyncio.wait_for(calls, _SETTLE_TIMEOUT_SECONDS)
+            async with asyncio.timeout(_SETTLE_TIMEOUT_SECONDS):
+                results = await asyncio.gather(*calls)
         except TimeoutError:
             message = f"records are unsettled {_SETTLE_TIMEOUT_SECONDS:g} s after the load"
             raise OutcomeUnknownError(message) from None

@@ -1,7 +1,5 @@
 """`bodega bench`."""
 
-import asyncio
-import signal
 import tomllib
 from typing import Any
 
@@ -10,6 +8,7 @@ import click
 from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
 from bodega.cli.options import enable_progress_log, json_option, print_json
+from bodega.cli.signals import run_until_signalled
 from bodega.client.settings import ClientSettings
 from bodega.protocol import limits
 from bodega.protocol.config import convert_settings
@@ -104,11 +103,10 @@ def _parse_settings(
 def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
     """Measure a temporary cluster under pre-tagged load, and check every answer."""
     enable_progress_log()
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # Stops the cluster too.
     options["client"] = convert_settings(
         options["settings"].pop("client", {}), ClientSettings, "--set client"
     )
-    figures = asyncio.run(SCENARIOS[scenario](BenchOptions(**options)))
+    figures = run_until_signalled(SCENARIOS[scenario](BenchOptions(**options)))
     if as_json:
         print_json({"scenario": scenario, **figures})
     else:

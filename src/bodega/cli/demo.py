@@ -1,7 +1,5 @@
 """The demo command and its live progress view."""
 
-import asyncio
-import tempfile
 from pathlib import Path
 from typing import Any
 
@@ -14,13 +12,12 @@ from rich.text import Text
 
 from bodega.cli.member_options import add_format_options
 from bodega.cli.options import PATH, enable_progress_log, json_option
-from bodega.cli.simulate import interrupt_on_termination, report_summary
+from bodega.cli.signals import run_until_signalled
+from bodega.cli.simulate import report_summary
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import iter_texts
-from bodega.cluster.initialize import ClusterOptions
-from bodega.simulation.demo import generate_demo_corpus, write_demo_workload
+from bodega.simulation.demo import generate_demo_corpus, simulate_demo
 from bodega.simulation.processes.runner import ScheduleRunner
-from bodega.simulation.processes.simulate import simulate_workload
 
 _VISIBLE_EVENT_COUNT = 8
 
@@ -31,7 +28,6 @@ _VISIBLE_EVENT_COUNT = 8
 @json_option
 def run_demo(files: tuple[Path, ...], as_json: bool, **source_options: Any) -> None:
     """Run the main job on a temporary cluster, one client per FILE, kill processes, and check the model."""
-    interrupt_on_termination()
     options = SourceOptions(**source_options)
     client_texts = [list(iter_texts([path], options)) for path in files] or generate_demo_corpus()
     view = _ProgressView(len(set().union(*client_texts)))
@@ -39,14 +35,8 @@ def run_demo(files: tuple[Path, ...], as_json: bool, **source_options: Any) -> N
     console.print(f"Starting 3 servers, a key service and {len(client_texts)} clients.", highlight=False)
     if not console.is_interactive:
         enable_progress_log()
-    with (
-        tempfile.TemporaryDirectory(prefix="bodega-demo-") as name,
-        Live(view, console=console, transient=True),
-    ):
-        write_demo_workload(Path(name), client_texts)
-        summary = asyncio.run(
-            simulate_workload(Path(name), Path(name) / "output", ClusterOptions(), view.set_runner)
-        )
+    with Live(view, console=console, transient=True):
+        summary = run_until_signalled(simulate_demo(client_texts, view.set_runner))
     if console.is_interactive:
         console.print("\n".join(summary.events), style="dim", highlight=False)
     report_summary(summary, as_json)

@@ -1,7 +1,5 @@
 """The commands simulate, workload and check."""
 
-import asyncio
-import signal
 import sys
 from pathlib import Path
 from typing import Any
@@ -10,6 +8,7 @@ import click
 import msgspec
 
 from bodega.cli.options import PATH, enable_progress_log, json_option, print_json
+from bodega.cli.signals import run_until_signalled
 from bodega.cluster.initialize import ClusterOptions
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TagScheme
@@ -42,11 +41,11 @@ def run_simulation(
 ) -> None:
     """Run a workload on real processes, and check every promise."""
     enable_progress_log()
-    interrupt_on_termination()
     options = ClusterOptions(
         tag_scheme=TagScheme(tag_scheme) if tag_scheme else None, shard_count=shard_count
     )
-    report_summary(asyncio.run(simulate_workload(workload_directory, output_directory, options)), as_json)
+    summary = run_until_signalled(simulate_workload(workload_directory, output_directory, options))
+    report_summary(summary, as_json)
 
 
 @click.command()
@@ -95,12 +94,6 @@ def check_history_file(history_path: Path, max_clock_skew_seconds: float, as_jso
     else:
         _print_promises(report)
     sys.exit(1 if report.violation_count else 0)
-
-
-def interrupt_on_termination() -> None:
-    """Make SIGTERM and SIGHUP unwind like Ctrl-C, so that the started processes are ended."""
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
 
 
 def report_summary(summary: Summary, as_json: bool) -> None:

@@ -1,7 +1,6 @@
 """Creates a cluster directory."""
 
 import dataclasses
-import math
 import os
 import secrets
 import shutil
@@ -32,6 +31,9 @@ from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 MAX_LOCAL_NODE_COUNT = 256
 MAX_SHARD_COUNT = 4096
+
+_MIN_TIMEOUT_SECONDS = 0.1  # One tick of the ledger, for which a renewal waits.
+_MAX_TIMEOUT_SECONDS = 10**12  # The ledger stores milliseconds in 64 bits.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -127,8 +129,10 @@ def _validate_options(options: ClusterOptions) -> None:
         if (count := getattr(options, name)) is not None and not 1 <= count <= limit:
             raise InputError(f"{name}={count} must be from 1 to {limit}")
     for name in ("lease_seconds", "progress_timeout_seconds"):
-        if not 0 < (seconds := getattr(options, name)) < math.inf:
-            raise InputError(f"{name}={seconds} must be positive and finite")
+        if not _MIN_TIMEOUT_SECONDS <= (seconds := getattr(options, name)) <= _MAX_TIMEOUT_SECONDS:
+            raise InputError(
+                f"{name}={seconds} must be from {_MIN_TIMEOUT_SECONDS} to {_MAX_TIMEOUT_SECONDS:,}"
+            )
     if options.tag_key_path and options.tag_manifest_path:
         raise InputError("give either a tag key or a tag manifest, not both")
 

@@ -1,10 +1,15 @@
 """The demo's workload: a client and the leading server are killed, and a client joins late."""
 
 import random
-from collections.abc import Sequence
+import tempfile
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from bodega.cluster.initialize import ClusterOptions
 from bodega.simulation.generator import generate_texts
+from bodega.simulation.processes.results import Summary
+from bodega.simulation.processes.runner import ScheduleRunner
+from bodega.simulation.processes.simulate import simulate_workload
 from bodega.simulation.workload import (
     LEADER_NAME,
     ClientSpec,
@@ -29,7 +34,15 @@ def generate_demo_corpus() -> list[list[str]]:
     ]
 
 
-def write_demo_workload(directory: Path, client_texts: Sequence[list[str]]) -> None:
+async def simulate_demo(
+    client_texts: Sequence[list[str]], observe_runner: Callable[[ScheduleRunner], None]
+) -> Summary:
+    with tempfile.TemporaryDirectory(prefix="bodega-demo-") as name:
+        _write_demo_workload(Path(name), client_texts)
+        return await simulate_workload(Path(name), Path(name) / "output", ClusterOptions(), observe_runner)
+
+
+def _write_demo_workload(directory: Path, client_texts: Sequence[list[str]]) -> None:
     """The killed client restarts after its lease has expired, so every record must be trained."""
     schedule = Schedule({}, [], _LEASE_SECONDS)
     for number, texts in enumerate(client_texts, start=1):
