@@ -171,9 +171,12 @@ async def run_servers(arguments, config, barrier):
         coroutines.append(follow_feed(router, shard, plan.manifest.shard_count))
     for name in plan.topology.get_process_names(ProcessRole.STORE):
         storage = types.SimpleNamespace(
-            index=BlobIndex(), discard_partial_uploads=do_nothing, reclaim_space=do_nothing
+            index=BlobIndex(),
+            corrupt_blob_count=0,
+            discard_partial_uploads=do_nothing,
+            reclaim_space=do_nothing,
         )
-        coroutines.append(Collector(routers[name], storage, StoreSettings()).run())
+        coroutines.append(Collector(name, routers[name], storage, StoreSettings()).run())
 
     async def start_after_delay(coroutine):
         await asyncio.sleep(random.random())

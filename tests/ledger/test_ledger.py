@@ -328,7 +328,7 @@ def test_follower_relays_updates_in_one_call_and_each_gets_its_own_answer(with_l
             errors.NotLeaderError,
             errors.NotLeaderError,
         ]
-        assert [len(request.commands) for request in relayed_requests] == [3]
+        assert [len(request.updates) for request in relayed_requests] == [3]
 
         await ledger.call(messages.SetTopology(msgspec.structs.replace(CONFIG.topology, version=2)), NODE)
         with pytest.raises(errors.OutcomeUnknownError, match="topology_version=1"):

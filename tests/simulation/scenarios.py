@@ -7,7 +7,13 @@ import shutil
 import traceback
 
 from bodega.node.layout import get_control_path
-from bodega.protocol.errors import CorruptionError, RequestRefusedError, RetryableError, SessionExpiredError
+from bodega.protocol.errors import (
+    ConflictError,
+    CorruptionError,
+    RequestRefusedError,
+    RetryableError,
+    SessionExpiredError,
+)
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.topology import LEDGER_GROUP
@@ -585,6 +591,41 @@ async def wipe_each_store_between_upload_and_acceptance(cluster):
 @register_scenario()
 async def wipe_each_store_between_upload_and_publication(cluster):
     await wipe_stores_while_request_is_delayed(cluster, b"PublishModelVersion")
+
+
+async def submit_after_stores_restart(cluster, is_wiped, has_failover):
+    """A member pauses between its upload and its request, while its lease is renewed."""
+    cluster.get_node_servers("aggregator-1")[0].kill()
+    member = await ScriptedMember(cluster).open_session()
+    async with member.keep_renewing():
+        await member.train_texts(create_texts("earlier", 5))  # The leader now knows the incarnations.
+        request = await member.prepare_update(TEXTS)
+        for node in cluster.nodes:
+            store = cluster.servers[f"{node}-store"]
+            store.kill()
+            if is_wiped:
+                shutil.rmtree(store.data_directory)
+            store.start()
+            await asyncio.sleep(3)
+        if has_failover:
+            await fail_over(cluster)
+        with contextlib.suppress(*[ConflictError] if is_wiped else []):
+            assert (await member.router.call_leader(request)).accepted
+
+
+@register_scenario()
+async def submit_receipts_of_wiped_stores(cluster):
+    await submit_after_stores_restart(cluster, is_wiped=True, has_failover=False)
+
+
+@register_scenario(node_count=5)
+async def submit_receipts_of_wiped_stores_to_a_new_leader(cluster):
+    await submit_after_stores_restart(cluster, is_wiped=True, has_failover=True)
+
+
+@register_scenario()
+async def submit_receipts_of_restarted_stores(cluster):
+    await submit_after_stores_restart(cluster, is_wiped=False, has_failover=False)
 
 
 @register_scenario(shard_count=2)

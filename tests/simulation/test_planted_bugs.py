@@ -12,6 +12,7 @@ from bodega.client.pipeline.claimer import OffsetFilter
 from bodega.client.pipeline.record_queue import RecordQueue
 from bodega.index.tag_index import TagIndex
 from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.incarnations import StoreIncarnations
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.state import LedgerState, Session
 from bodega.raft.consensus.recovery import Recovery
@@ -99,6 +100,10 @@ def forget_verdicts(monkeypatch):
     monkeypatch.setattr(LedgerDatabase, "find_update", lambda self, session_id, update_id: None)
 
 
+def trust_old_receipts(monkeypatch):
+    monkeypatch.setattr(StoreIncarnations, "has_majority", lambda self, copies: True)
+
+
 def aggregate_twice(monkeypatch):
     def add_twice(original, accumulator, updates, weights):
         original(accumulator, [*updates, updates[0]], [*weights, weights[0]])
@@ -124,6 +129,7 @@ PLANTED_BUGS = [
     (ignore_freed_tags, "free_records_that_nobody_has_asked_for", "P4"),
     (forget_releases_on_restart, "restart_every_replica_after_freeing_unasked_records", "P4"),
     (forget_verdicts, "drop_reply_and_change_leader", "P1"),
+    (trust_old_receipts, "submit_receipts_of_wiped_stores", "P1"),
     (aggregate_twice, "resume_holder_after_takeover", "P1"),
     (drop_won_records, "stall_leader_in_fsync", "P3"),
 ]

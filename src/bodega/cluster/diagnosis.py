@@ -138,6 +138,12 @@ class Diagnosis:
         )
         if len(stores - self._survey.statuses.keys()) >= min(2, (len(stores) + 1) // 2):
             yield Problem("Too few stores respond, so uploads of updates wait.", "Bring the stores back.")
+        statuses = self._survey.statuses
+        if names := [name for name, status in statuses.items() if status.metrics.get("has_caught_up") == 0]:
+            yield Problem(
+                f"Restoring copies of updates: {_format_names(names)}.",
+                "Wait before you restart another node.",
+            )
 
     def _check_ledger(self, summary: LedgerSummary | None, control: ControlState | None) -> Iterator[Problem]:
         if summary is None and self._survey.find_leader(LEDGER_GROUP) is not None:

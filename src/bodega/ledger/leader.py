@@ -8,13 +8,10 @@ from bodega.ledger import commands
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
-from bodega.ledger.validation import build_accept_command, has_majority_of_stores, has_update_majority
+from bodega.ledger.submissions import Submissions
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.blobs import format_update_blob_name
-from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import (
     BodegaError,
-    ConflictError,
     InputError,
     NotLeaderError,
     OutcomeUnknownError,
@@ -25,9 +22,10 @@ from bodega.protocol.errors import (
     encode_error,
 )
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.topology import ControlState, Topology
+from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
+from bodega.transport.service import ServiceContext
 
 _MAX_LISTED_ROWS = 16_384
 _MIN_REPLIES_PER_ITERATION = 24
@@ -39,13 +37,14 @@ class LedgerLeader:
 
     def __init__(
         self,
-        config: NodeConfig,
+        context: ServiceContext,
         settings: LedgerSettings,
         state: LedgerState,
         database: LedgerDatabase,
         leadership: Leadership,
     ) -> None:
-        self._config = config
+        self._config = context.config
+        self._submissions = Submissions(context, state, leadership)
         self._settings = settings
         self._state = state
         self._live = state.live
@@ -148,30 +147,12 @@ class LedgerLeader:
     # Updates and model versions
 
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
-        command = build_accept_command(self._config, peer.member_number, request)
-        if has_update_majority(self._config, self._get_topology(), request):
-            return await self._commit_command(command)
-        # An earlier attempt may have been accepted under an earlier topology.
-        await self._leadership.confirm_leadership()
-        verdict = self._state.find_verdict(request.session_id, peer.member_number, request.update_id)
-        blob_name = format_update_blob_name(request.session_id, request.update_id)
-        return _raise_if_error(verdict or _create_minority_error(blob_name))
+        return _raise_if_error(await self._submissions.accept_update(peer.member_number, request))
 
     async def accept_relayed_updates(self, peer: Peer, request: messages.RelayUpdates) -> Any:
-        if request.topology_version != (version := self._get_topology().version):
-            raise ConflictError(f"{request.topology_version=} is not the leader's version {version}")
-        proposals = []
-        try:
-            for command in request.commands:
-                commands.check_command_version(command)
-                proposals.append(self._leadership.propose_command(command))
-        except RetryableError as error:
-            raise OutcomeUnknownError(f"only {len(proposals)} updates were proposed: {error}") from error
-        if proposals:
-            await proposals[-1]  # The earlier entries are applied before it.
         return [
             (None, encode_error(result)) if isinstance(result, BodegaError) else (result, None)
-            for result in map(asyncio.Future.result, proposals)
+            for result in await self._submissions.accept_relayed_updates(request)
         ]
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
@@ -207,15 +188,12 @@ class LedgerLeader:
         return self._database.read_models(versions[: min(request.max_count, _MAX_LISTED_ROWS)])
 
     async def publish_model_version(self, peer: Peer, request: messages.PublishModelVersion) -> Any:
-        receipt_lists = (request.blob_receipts, request.master_blob_receipts)
-        for (blob_name, digest), receipts in zip(request.model.blob_keys, receipt_lists, strict=False):
-            if not has_majority_of_stores(self._config, self._get_topology(), blob_name, digest, receipts):
-                raise _create_minority_error(blob_name)
-        return await self._commit_command(commands.PublishCommand(request.model))
+        return _raise_if_error(await self._submissions.publish_model(request))
 
     async def get_blob_retention(
         self, peer: Peer, request: messages.GetBlobRetention
     ) -> messages.BlobRetention:
+        self._submissions.incarnations.record_report(request.store, request.incarnation)
         await self._leadership.confirm_leadership()
         return messages.BlobRetention(
             self._live.model,
@@ -286,9 +264,6 @@ class LedgerLeader:
             sessions=sessions,
         )
 
-    def _get_topology(self) -> Topology:
-        return self._live.get_topology(self._config.topology)
-
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
         return _raise_if_error(await self._enqueue_lease_request(request))
 
@@ -334,7 +309,3 @@ def _raise_if_error(result: object) -> Any:
     if isinstance(result, BodegaError):
         raise result
     return result
-
-
-def _create_minority_error(blob_name: str) -> ConflictError:
-    return ConflictError(f"the receipts for blob {blob_name} are not from a majority of its stores")

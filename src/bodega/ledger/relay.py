@@ -17,7 +17,7 @@ from bodega.protocol.errors import (
     decode_error,
     encode_error,
 )
-from bodega.protocol.ledger_messages import RelayRenewals, RelayUpdates, RenewSession, Verdict
+from bodega.protocol.ledger_messages import ReceiptSummary, RelayRenewals, RelayUpdates, RenewSession, Verdict
 from bodega.transport.router import Router
 
 _MAX_CALLS_IN_FLIGHT = 2  # So a slow leader gets larger batches instead of more.
@@ -70,7 +70,9 @@ class UpdateRelay:
         self._batch: _UpdateBatch | None = None  # The one that takes further updates.
         self._unanswered_count = 0
 
-    async def relay_update(self, command: bytes, topology_version: int) -> Verdict | None:
+    async def relay_update(
+        self, command: bytes, receipts: ReceiptSummary, topology_version: int
+    ) -> Verdict | None:
         """Return the verdict about an encoded AcceptCommand, or raise the leader's error."""
         if self._unanswered_count >= self._settings.max_relayed_update_count:
             raise RequestRefusedError(f"{self._unanswered_count} relayed updates are waiting for the leader")
@@ -83,7 +85,7 @@ class UpdateRelay:
         ):
             self._batch = batch = _UpdateBatch(RelayUpdates(topology_version, []), [])
             self._router.start_background_task(self._send_batch(batch))
-        batch.request.commands.append(command)
+        batch.request.updates.append((command, receipts))
         batch.byte_count += len(command)
         batch.replies.append(asyncio.get_running_loop().create_future())
         self._unanswered_count += 1

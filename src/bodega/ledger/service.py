@@ -12,7 +12,7 @@ from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.relay import RenewalRelay, UpdateRelay
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import Feed, LedgerState, LiveState
-from bodega.ledger.validation import build_accept_command, has_update_majority
+from bodega.ledger.validation import build_accept_command, summarize_update_receipts
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
@@ -109,9 +109,7 @@ class LedgerService:
                 )
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
-        self._leader = LedgerLeader(
-            self._context.config, self._settings, self._state, self._database, leadership
-        )
+        self._leader = LedgerLeader(self._context, self._settings, self._state, self._database, leadership)
         try:
             await self._leader.run()
         finally:
@@ -131,8 +129,11 @@ class LedgerService:
             config = self._context.config
             command = build_accept_command(config, peer.member_number, request)
             topology = self._state.live.get_topology(config.topology)
-            if has_update_majority(config, topology, request):  # Otherwise only the leader can tell why.
-                return await self._update_relay.relay_update(encode_command(command), topology.version)
+            # Without a majority, only the leader can tell whether an earlier attempt was accepted.
+            if receipts := summarize_update_receipts(config, topology, request):
+                return await self._update_relay.relay_update(
+                    encode_command(command), receipts, topology.version
+                )
         raise NotLeaderError("this replica does not lead the ledger")
 
     def get_metrics(self) -> dict[str, float]:

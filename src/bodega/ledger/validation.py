@@ -7,9 +7,10 @@ from bodega.ledger.ranges import count_offsets
 from bodega.protocol.blobs import BlobReceipt, format_update_blob_name
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.protocol.ledger_messages import AcceptUpdate
+from bodega.protocol.ledger_messages import AcceptUpdate, ReceiptSummary
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.receipts import sign_blob, sign_claims
+from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 
 
@@ -39,18 +40,22 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
     )
 
 
-def has_update_majority(config: NodeConfig, topology: Topology, request: AcceptUpdate) -> bool:
+def summarize_update_receipts(
+    config: NodeConfig, topology: Topology, request: AcceptUpdate
+) -> ReceiptSummary | None:
     blob_name = format_update_blob_name(request.session_id, request.update_id)
-    return has_majority_of_stores(config, topology, blob_name, request.digest, request.blob_receipts)
+    return summarize_receipts(config, topology, (blob_name, request.digest), request.blob_receipts)
 
 
-def has_majority_of_stores(
-    config: NodeConfig, topology: Topology, blob_name: str, digest: bytes, receipts: list[BlobReceipt]
-) -> bool:
+def summarize_receipts(
+    config: NodeConfig, topology: Topology, key: BlobKey, receipts: list[BlobReceipt]
+) -> ReceiptSummary | None:
+    """Return None unless `receipts` are from a majority of the blob's stores."""
+    stores = topology.get_blob_stores(key[0])
+    summary = ReceiptSummary(len(stores) // 2 + 1, {})
     for receipt in receipts:
-        if not hmac.compare_digest(
-            receipt.mac, sign_blob(config.receipt_key, receipt.store, blob_name, digest)
-        ):
-            raise AccessDeniedError(f"a store's receipt is not valid for blob {blob_name}")
-    stores = topology.get_blob_stores(blob_name)
-    return 2 * len({receipt.store for receipt in receipts}.intersection(stores)) > len(stores)
+        if not hmac.compare_digest(receipt.mac, sign_blob(config.receipt_key, receipt.store, *key)):
+            raise AccessDeniedError(f"a store's receipt is not valid for blob {key[0]}")
+        if receipt.store in stores:
+            summary.incarnations[receipt.store] = receipt.incarnation
+    return summary if len(summary.incarnations) >= summary.majority_count else None

@@ -1,6 +1,7 @@
 """Names and receipts of the blobs in the update store."""
 
 import re
+from typing import Annotated
 
 import msgspec
 
@@ -14,9 +15,11 @@ class ParsedBlobName(msgspec.Struct, frozen=True):
     model_version: int = 0
 
 
-class BlobReceipt(msgspec.Struct, frozen=True):
+class BlobReceipt(msgspec.Struct, frozen=True, omit_defaults=True):
     store: str
     mac: bytes
+    # Changes whenever the store may have lost a copy; see ledger/incarnations.py.
+    incarnation: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
 
 
 def format_update_blob_name(session_id: int, update_id: str) -> str:

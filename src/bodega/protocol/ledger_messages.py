@@ -96,7 +96,8 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     """A retry with the same `update_id` gets the first verdict, even after the session has expired.
 
     Fails with ConflictError if `blob_receipts` are valid but not from a majority of the blob's stores
-    in the current topology: refresh the topology, upload again and retry.
+    in the current topology, or if stores have lost the blob since: refresh the topology, upload again and
+    retry.
     """
 
     roles = MEMBERS
@@ -111,12 +112,19 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     )
 
 
+class ReceiptSummary(msgspec.Struct, array_like=True, gc=False):
+    """The valid receipts of the stores that should hold one blob."""
+
+    majority_count: int
+    incarnations: dict[str, bytes]  # By store.
+
+
 class RelayUpdates(LedgerRequest[list[tuple[Verdict | None, ErrorBody | None]]]):
     """Commit updates whose receipts a follower has checked. Return the verdict or the error of each."""
 
     roles = NODES
     topology_version: int  # That the receipts were checked against. ConflictError if the leader's differs.
-    commands: list[bytes]  # Entries for the ledger's log.
+    updates: list[tuple[bytes, ReceiptSummary]]  # Each with its entry for the ledger's log.
 
 
 class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
@@ -205,6 +213,9 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     roles = NODES
     session_ids: list[int]
     after_session_id: Count = 0
+    # After the answer, no update is accepted on receipts from an earlier incarnation of this store.
+    store: str = ""
+    incarnation: bytes = b""
 
 
 class GetSessionOwner(LedgerRequest[int]):

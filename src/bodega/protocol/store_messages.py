@@ -60,6 +60,13 @@ class ReadBlobs(Request[list[bytes | None]]):
     keys: _BlobKeys
 
 
+class CheckBlob(Request[tuple[bool, bytes]]):
+    """Return whether the store holds a durable copy, and the incarnation that its receipt would name."""
+
+    roles = NODES
+    key: BlobKey
+
+
 class FindBlobs(Request[list[bool]]):
     """Return for each key whether the store holds a durable copy."""
 

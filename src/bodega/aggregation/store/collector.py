@@ -28,7 +28,7 @@ _LATE_UPLOAD_TIMEOUT_SECONDS = 10.0
 
 
 class Collector:
-    def __init__(self, router: Router, storage: BlobStorage, settings: StoreSettings) -> None:
+    def __init__(self, name: str, router: Router, storage: BlobStorage, settings: StoreSettings) -> None:
         self.model: ModelVersion | None = None
         self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
         self.collected_update_number = 0
@@ -37,6 +37,8 @@ class Collector:
         self.pass_count = 0
         self.deleted_blob_count = 0
         self.pass_finished = ChangeSignal()
+        self._name = name
+        self._nonce = router.runtime.random.randbytes(8)
         self._router = router
         self._storage = storage
         self._index = storage.index
@@ -45,6 +47,11 @@ class Collector:
         self._listed_session_id = 0
         # Aggregated updates that were not here when collection passed them. A last copy may still arrive.
         self._late_keys: collections.OrderedDict[BlobKey, None] = collections.OrderedDict()
+
+    @property
+    def incarnation(self) -> bytes:
+        """Differs after each start and each lost copy, so that the ledger distrusts earlier receipts."""
+        return self._nonce + self._storage.corrupt_blob_count.to_bytes(4, "little")
 
     async def run(self) -> None:
         while True:
@@ -57,7 +64,9 @@ class Collector:
     async def _run_pass(self) -> None:
         topology = self._router.topology
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *self.session_owners]))
-        retention = await self._router.call_leader(GetBlobRetention(session_ids, self._listed_session_id))
+        retention = await self._router.call_leader(
+            GetBlobRetention(session_ids, self._listed_session_id, self._name, self.incarnation)
+        )
         self.session_owners.update(retention.session_owners)
         self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
         if retention.model and (self.model is None or retention.model.version > self.model.version):

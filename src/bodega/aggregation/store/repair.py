@@ -31,6 +31,7 @@ class Repairer:
     ) -> None:
         self.missing_blob_count = 0
         self.repaired_blob_count = 0
+        self.has_caught_up = False  # It has every needed blob that it lacked at its start.
         self._name = context.process_name
         self._router = context.router
         self._storage = storage
@@ -50,7 +51,9 @@ class Repairer:
         while True:
             await self._wait_for_pass(self._collector.pass_count + 1 if previous_keys is not None else 1)
             keys = self._find_missing_keys()
-            await self._repair_blobs([key for key in keys if previous_keys is None or key in previous_keys])
+            due_keys = [key for key in keys if previous_keys is None or key in previous_keys]
+            await self._repair_blobs(due_keys)
+            self.has_caught_up = self.has_caught_up or not any(map(self._is_missing, due_keys))
             previous_keys = frozenset(keys)
             self.missing_blob_count = sum(map(self._is_missing, keys))
 

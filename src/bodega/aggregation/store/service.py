@@ -23,6 +23,7 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UPDATE_BYTES
 from bodega.protocol.receipts import sign_blob
 from bodega.protocol.store_messages import (
     BlobChunk,
+    CheckBlob,
     FindBlobs,
     ReadBlobs,
     ReadChunk,
@@ -48,7 +49,7 @@ class StoreService:
         self._version_byte_count = estimate_version_bytes(schema)
         self._storage = BlobStorage(context.data_directory, context.runtime.disk, schema, settings)
         self._index = self._storage.index
-        self._collector = Collector(context.router, self._storage, settings)
+        self._collector = Collector(self._name, context.router, self._storage, settings)
         self._repairer = Repairer(context, self._storage, self._collector, settings, self._update_byte_count)
         self._is_loaded = False
         self._buffered_byte_count = 0
@@ -62,11 +63,13 @@ class StoreService:
             ReadChunk: self._read_chunk,
             ReadBlobs: self._read_blobs,
             FindBlobs: self._find_blobs,
+            CheckBlob: self._check_blob,
         }
 
     def get_metrics(self) -> dict[str, float]:
         return {
             "is_synchronized": float(self._collector.pass_count > 0),  # Until then, nothing is known missing.
+            "has_caught_up": float(self._repairer.has_caught_up),
             "blob_count": len(self._index.blobs),
             "stored_bytes": self._index.member_byte_counts.total(),
             "partial_upload_count": len(self._storage.partial_uploads),
@@ -101,6 +104,7 @@ class StoreService:
                 f"{self._name} has {self._buffered_byte_count} bytes waiting for its disk",
                 retry_after_seconds=_BUSY_RETRY_SECONDS,
             )
+        incarnation = self._collector.incarnation  # Read first: the copy may be lost before this returns.
         self._buffered_byte_count += len(request.data)
         try:
             if (
@@ -118,7 +122,7 @@ class StoreService:
             return UploadProgress(next_offset)
         self._receipt_count += 1
         mac = sign_blob(self._receipt_key, self._name, request.blob_name, request.digest)
-        return UploadProgress(next_offset, BlobReceipt(self._name, mac))
+        return UploadProgress(next_offset, BlobReceipt(self._name, mac, incarnation))
 
     async def _store_chunk(self, peer: Peer, session_id: int | None, request: UploadChunk) -> int:
         key = (request.blob_name, request.digest)
@@ -216,6 +220,10 @@ class StoreService:
     async def _find_blobs(self, _peer: Peer, request: FindBlobs) -> list[bool]:
         self._check_loaded()
         return [key in self._index.blobs for key in request.keys]
+
+    async def _check_blob(self, _peer: Peer, request: CheckBlob) -> tuple[bool, bytes]:
+        self._check_loaded()
+        return request.key in self._index.blobs, self._collector.incarnation
 
     def _check_loaded(self) -> None:
         if not self._is_loaded:
