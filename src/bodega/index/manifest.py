@@ -30,8 +30,8 @@ class IndexSettings(msgspec.Struct, frozen=True):
     step_pause_ratio: float = 1.0
     # Bounds the dirty pages that an fsync of the Raft log may have to wait for.
     sync_interval_bytes: int = 32 * 2**20
-    # While lookups are disabled, the buckets of a run of this size leave the page cache once they are
-    # written or merged. That leaves the cache to leaders, and recycles pages instead of touching new ones.
+    # While lookups are disabled, the buckets of a run of this size are written past the page cache, and
+    # leave it once they are merged. That leaves the cache to leaders, and saves a copy and page faults.
     eviction_entry_count: int = 2**19
     scrub_interval_seconds: float = 10.0  # Between steps: one pass over a billion entries per day.
     # Entries per 64-byte filter line. Every run adds its false positives to a lookup, so small

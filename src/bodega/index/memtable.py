@@ -1,21 +1,32 @@
-"""The tags that are not in a run yet: a list of the caller's arrays, hashed only for lookups."""
+"""The tags that are not in a run yet: a list of arrays, hashed only for lookups.
+
+Each array is sorted by *partition*, the top bits of a tag's key, while it is in the CPU cache. So a flush
+reads a range of keys from each, and needs no buffer for the whole memtable.
+"""
 
 from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.index.kernel import WordArray, compile_kernel, load_word, prefetch
+from bodega.index.kernel import (
+    WordArray,
+    compile_inner_kernel,
+    compile_kernel,
+    load_word,
+    prefetch_address,
+    store_word,
+)
 from bodega.index.manifest import SHARED_VALUE, IndexKind
-from bodega.index.run_format import compute_bucket, compute_key, get_key_shift
+from bodega.index.run_format import compute_key, get_key_shift
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.index.tag_table import TagTable
 from bodega.protocol.tags import TAG_BYTES, TagArray
 
 Chunk = tuple[TagArray, int]
 
-_PARTITION_ENTRY_COUNT = 2**14  # Fits in the L2 cache.
-_MAX_PARTITION_COUNT = 1024
+_PARTITION_BITS = 10
+_PARTITION_SHIFT = np.uint64(64 - _PARTITION_BITS)
 
 
 class Memtable:
@@ -34,7 +45,7 @@ class Memtable:
         return self.tag_count * TAG_BYTES + self.table.memory_bytes
 
     def append_chunk(self, tags: TagArray, value: int) -> None:
-        self.chunks.append((tags, value))
+        self.chunks.append((sort_by_partition(tags, self._seed), value))
         self.tag_count += len(tags)
 
     def remove_oldest_chunks(self, chunk_count: int) -> None:
@@ -66,50 +77,96 @@ class Memtable:
         return self.table.lookup_values(tags)
 
 
+def sort_by_partition(tags: TagArray, seed: int) -> TagArray:
+    """Return a read-only copy of read-only `tags`."""
+    sorted_tags = np.empty_like(tags)
+    _sort_tags(tags, np.uint64(seed), sorted_tags)
+    sorted_tags.setflags(write=False)
+    return sorted_tags
+
+
+@compile_inner_kernel
+def _compute_partition(address: Any, seed: Any) -> Any:
+    return compute_key(load_word(address), load_word(address + 8), seed, np.uint64(0)) >> _PARTITION_SHIFT
+
+
 @compile_kernel
-def _partition_chunks(
-    chunks: npt.NDArray[np.int64], seed: np.uint64, key_shift: np.uint64, ends: Any, entries: WordArray
+def _sort_tags(tags: TagArray, seed: np.uint64, sorted_tags: TagArray) -> None:
+    source, target = np.int64(tags.ctypes.data), np.int64(sorted_tags.ctypes.data)
+    partitions = np.empty(len(tags), np.uint16)
+    words = tags.reshape(-1)
+    for index in range(len(tags)):
+        partitions[index] = (
+            compute_key(words[2 * index], words[2 * index + 1], seed, np.uint64(0)) >> _PARTITION_SHIFT
+        )
+    addresses = np.zeros(2**_PARTITION_BITS, np.int64)
+    for index in range(len(tags)):
+        addresses[partitions[index]] += TAG_BYTES
+        prefetch_address(target + index * TAG_BYTES)
+    for partition in range(len(addresses)):
+        addresses[partition], target = target, target + addresses[partition]
+    for index in range(len(tags)):
+        address = addresses[partitions[index]]
+        addresses[partitions[index]] = address + TAG_BYTES
+        store_word(address, load_word(source + index * TAG_BYTES))
+        store_word(address + 8, load_word(source + index * TAG_BYTES + 8))
+
+
+@compile_kernel
+def _find_partition(chunks: npt.NDArray[np.int64], seed: np.uint64, partition: int, rows: Any) -> None:
+    """Set `rows` to each chunk's first row that is in `partition` or a later one.
+
+    A row of `chunks` is (address, tag count, value).
+    """
+    for chunk in range(len(chunks)):
+        start, stop = 0, chunks[chunk, 1]
+        while start < stop:
+            middle = (start + stop) // 2
+            is_before = _compute_partition(chunks[chunk, 0] + middle * TAG_BYTES, seed) < np.uint64(partition)
+            start, stop = (middle + 1, stop) if is_before else (start, middle)
+        rows[chunk] = start
+
+
+@compile_kernel
+def _gather_entries(
+    chunks: npt.NDArray[np.int64],
+    seed: np.uint64,
+    key_shift: np.uint64,
+    starts: Any,
+    stops: Any,
+    entries: WordArray,
 ) -> None:
-    """One radix pass. A row of `chunks` is (address, tag count, value); `ends` must be zeroed."""
-    partition_count = len(ends) - 1
-    for is_scatter in (False, True):
-        for chunk in range(len(chunks)):
-            start, value = chunks[chunk, 0], chunks[chunk, 2]
-            for address in range(start, start + chunks[chunk, 1] * TAG_BYTES, TAG_BYTES):
-                second_word = load_word(address + 8)
-                key = compute_key(load_word(address), second_word, seed, key_shift)
-                partition = compute_bucket(key, partition_count)
-                if is_scatter:
-                    row = np.uint64(ends[np.uint64(partition)])
-                    ends[np.uint64(partition)] += 1
-                    prefetch(entries, np.int64(row) + 8)
-                    entries[row, 0] = key
-                    entries[row, 1] = second_word
-                    entries[row, 2] = value
-                else:
-                    ends[np.uint64(partition + 1)] += 1
-        if not is_scatter:
-            for partition in range(partition_count):
-                ends[partition + 1] += ends[partition]
+    row = np.uint64(0)
+    for chunk in range(len(chunks)):
+        base, value = chunks[chunk, 0], chunks[chunk, 2]
+        for address in range(base + starts[chunk] * TAG_BYTES, base + stops[chunk] * TAG_BYTES, TAG_BYTES):
+            prefetch_address(address + 1024)
+            second_word = load_word(address + 8)
+            entries[row, 0] = compute_key(load_word(address), second_word, seed, key_shift)
+            entries[row, 1] = second_word
+            entries[row, 2] = value
+            row += np.uint64(1)
 
 
 class PartitionedChunks:
-    """Contiguous tag arrays as an `EntrySource`. The constructor blocks."""
+    """Results of `sort_by_partition` as an `EntrySource`. Every method blocks."""
 
     def __init__(self, kind: IndexKind, seed: int, chunks: list[Chunk], buffer: ScratchBuffer) -> None:
         # One kernel call for all chunks: each call would have to wait for the GIL afterwards.
         rows = [(tags.__array_interface__["data"][0], len(tags), value) for tags, value in chunks]
-        table = np.array(rows, np.int64).reshape(-1, 3)
+        self._table = table = np.array(rows, np.int64).reshape(-1, 3)
         self.entry_count = int(table[:, 1].sum())
         max_value = SHARED_VALUE if kind is IndexKind.HOLDERS else int(table[:, 2].max(initial=1))
         self.value_bytes = (max_value.bit_length() + 7) // 8
-        self._partition_count = min(self.entry_count // _PARTITION_ENTRY_COUNT + 1, _MAX_PARTITION_COUNT)
-        self._ends = np.zeros(self._partition_count + 1, np.int64)
-        self._entries = buffer.get_rows(self.entry_count, 3)
-        _partition_chunks(table, np.uint64(seed), np.uint64(get_key_shift(kind)), self._ends, self._entries)
+        self._chunks = chunks  # Keeps the addresses valid.
+        self._seed = np.uint64(seed)
+        self._key_shift = np.uint64(get_key_shift(kind))
+        self._buffer = buffer
 
     def read_entries(self, first_prefix: int, end_prefix: int) -> WordArray:
-        first_partition = first_prefix * self._partition_count >> 32
-        last_partition = (end_prefix - 1) * self._partition_count >> 32
-        start = self._ends[first_partition - 1] if first_partition else 0
-        return self._entries[start : self._ends[last_partition]]
+        starts, stops = np.empty((2, len(self._table)), np.int64)
+        _find_partition(self._table, self._seed, first_prefix >> (32 - _PARTITION_BITS), starts)
+        _find_partition(self._table, self._seed, ((end_prefix - 1) >> (32 - _PARTITION_BITS)) + 1, stops)
+        entries = self._buffer.get_rows(int((stops - starts).sum()), 3)
+        _gather_entries(self._table, self._seed, self._key_shift, starts, stops, entries)
+        return entries

@@ -30,7 +30,7 @@ from bodega.index.run_format import (
 )
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.protocol.errors import CorruptionError
-from bodega.runtime.disk import Disk
+from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
 
 # Magic, format version, kind, seed, and the fields of the descriptor.
 _HEADER = struct.Struct("<8sQ8sQQQQQ")
@@ -216,9 +216,12 @@ class RunWriter:
         self._lines = ScratchBuffer()
         self._data = buffer
         self._file = _OpenFile(directory.get_run_path(number), os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        self._direct_file = _OpenFile(self._file.path, os.O_WRONLY)
+        enable_direct_io(self._direct_file.descriptor)
+        self._partial_block = b""  # The encoded buckets past the last block boundary, not written yet.
 
     def write_step(self, evicts_buckets: bool) -> Run | None:
-        """Return the run once it is complete and durable. `evicts_buckets` applies to synced data."""
+        """Return the run once it is complete and durable. `evicts_buckets` bypasses the page cache."""
         try:
             return self._write_buckets(evicts_buckets)
         except OSError:
@@ -234,27 +237,44 @@ class RunWriter:
         )
         lines = self._lines.get_rows(end_bucket - first_bucket + 1, 8)
         max_bytes = len(entries) * int(self._layout["entry_bytes"][0]) + len(lines) * CHECKSUM_BYTES
-        data = self._data.get_bytes(max_bytes + PADDING_BYTES)
         first_entry = self._descriptor.entry_count
-        end_entry = encode_buckets(self._layout, entries, first_bucket, first_entry, lines, data)
         start = compute_bucket_offset(self._layout, first_bucket, first_entry)
+        base = start - start % DIRECT_BLOCK_BYTES  # The file offset of `blocks`.
+        memory = self._data.get_bytes(2 * DIRECT_BLOCK_BYTES + max_bytes + PADDING_BYTES)
+        blocks = memory[-memory.ctypes.data % DIRECT_BLOCK_BYTES :]
+        end_entry = encode_buckets(
+            self._layout, entries, first_bucket, first_entry, lines, blocks[start - base :]
+        )
         end = compute_bucket_offset(self._layout, end_bucket, end_entry)
         # The next step overwrites the final line.
         disk.write_at(descriptor, lines.data, compute_line_offset(first_bucket))
-        disk.write_at(descriptor, data[: end - start].data, start)
+        self._write_blocks(blocks[: end - base].data, base, start - base, evicts_buckets)
         self._descriptor = msgspec.structs.replace(self._descriptor, entry_count=end_entry)
         self._next_bucket = end_bucket
         self._unsynced_bytes += end - start
         is_complete = end_bucket == bucket_count
         if is_complete:
-            disk.write_at(descriptor, bytes(PADDING_BYTES), end)
+            disk.write_at(
+                descriptor, self._partial_block + bytes(PADDING_BYTES), end - len(self._partial_block)
+            )
             disk.write_at(descriptor, self._directory.encode_header(self._descriptor), 0)
         if is_complete or self._unsynced_bytes >= self._directory.settings.sync_interval_bytes:
             disk.sync_file(descriptor)
-            if evicts_buckets:
-                self._file.evict_pages(end - self._unsynced_bytes, end)
             self._unsynced_bytes = 0
         if not is_complete:
             return None
         disk.sync_directory(self._directory.path)
         return Run(self._directory, self._descriptor)
+
+    def _write_blocks(self, blocks: memoryview, offset: int, new_start: int, is_direct: bool) -> None:
+        """Write `_partial_block` and `blocks[new_start:]` up to the last block boundary."""
+        disk, start = self._directory.disk, new_start - len(self._partial_block)
+        blocks[start:new_start] = self._partial_block
+        end = max(start, len(blocks) - len(blocks) % DIRECT_BLOCK_BYTES)
+        # The first block of the buckets also holds lines.
+        direct_start = min(start + -start % DIRECT_BLOCK_BYTES, end) if is_direct else end
+        if start < direct_start:
+            disk.write_at(self._file.descriptor, blocks[start:direct_start], offset + start)
+        if direct_start < end:
+            disk.write_at(self._direct_file.descriptor, blocks[direct_start:end], offset + direct_start)
+        self._partial_block = bytes(blocks[end:])

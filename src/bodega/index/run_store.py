@@ -24,8 +24,6 @@ from bodega.index.worker_threads import WorkerThreads
 
 _logger = logging.getLogger(__name__)
 
-_MAX_RETAINED_BUFFER_ENTRY_COUNT = 5_000_000
-
 
 def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> list[Run]:
     """Open the given runs, and only then delete all other runs of this kind. Blocks."""
@@ -85,8 +83,7 @@ class RunStore:
         start_time = asyncio.get_running_loop().time()
         while (run := await self.workers.run_function(writer.write_step, self._should_evict(source))) is None:
             start_time = await self._pause_after_step(start_time)
-        if source.entry_count <= _MAX_RETAINED_BUFFER_ENTRY_COUNT:
-            self._flush_buffers = buffers
+        self._flush_buffers = buffers
         self.counters["flushed_bytes"] += run.size_bytes
         return run
 

@@ -17,7 +17,7 @@ from bodega.index import audit
 from bodega.index.cold_reader import ColdReader
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
-from bodega.index.memtable import Memtable
+from bodega.index.memtable import Memtable, sort_by_partition
 from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_set import RunSet
@@ -94,7 +94,7 @@ class TagIndex:
         return bool(self._store.retired_runs)
 
     def add_tags(self, tags: TagArray, value: int) -> None:
-        """Map `tags` to `value`. The index retains the array, so the caller must not modify it."""
+        """Map `tags` to `value`."""
         tags = self._validate_chunk(tags, value)
         if len(tags):
             self._memtable.append_chunk(tags, value)
@@ -155,11 +155,12 @@ class TagIndex:
         return self._flush_chunks(self._flushed_chunk_count + len(self._memtable.chunks))
 
     async def preload_tags(self, tags: TagArray, value: int) -> None:
-        """Write `tags` directly as one run, which the next manifest names. Needs 24 bytes of RAM per tag."""
+        """Write `tags` directly as one run, which the next manifest names. Needs 18 bytes of RAM per tag."""
         tags = self._validate_chunk(tags, value)
         if len(tags):
             async with self._flush_lock:
                 await self._store.limit_run_count()
+                tags = await self._store.workers.run_function(sort_by_partition, tags, self._directory.seed)
                 self._store.replace_runs([], [await self._store.write_run([(tags, value)])])
 
     def release_files(self, manifest: IndexManifest) -> None:

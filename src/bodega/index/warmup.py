@@ -6,7 +6,7 @@ from bodega.index import page_cache, run_format, run_set
 from bodega.index.buffered_reader import BufferedReader
 from bodega.index.kernel import view_read_only
 from bodega.index.manifest import IndexKind
-from bodega.index.memtable import PartitionedChunks
+from bodega.index.memtable import PartitionedChunks, sort_by_partition
 from bodega.index.scratch_buffer import ScratchBuffer
 from bodega.index.tag_table import TagTable
 
@@ -14,7 +14,8 @@ from bodega.index.tag_table import TagTable
 def compile_kernels() -> None:
     """Call every kernel with its one signature, on inputs too small to touch a file."""
     TagTable(seed=0).insert_values(np.zeros((64, 2), np.uint64), 1)
-    PartitionedChunks(IndexKind.DONE, seed=0, chunks=[], buffer=ScratchBuffer())
+    chunk = sort_by_partition(view_read_only(np.zeros((1, 2), np.uint64)), seed=0), 1
+    PartitionedChunks(IndexKind.DONE, seed=0, chunks=[chunk], buffer=ScratchBuffer()).read_entries(0, 1)
     layout = np.zeros(1, run_format.LAYOUT_DTYPE)
     rows = np.zeros((0, 8), np.uint64)
     data = np.zeros(64, np.uint8)

@@ -8,8 +8,6 @@ Frame layout: the log's random marker, frame number, body length, XXH3-64 of the
 frame number (all little-endian), then the MessagePack body. A segment is named after its first frame.
 """
 
-import contextlib
-import fcntl
 import mmap
 import os
 import secrets
@@ -27,14 +25,13 @@ from bodega.raft.consensus.log import Log
 from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
-from bodega.runtime.disk import Disk
+from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
 
 FORMAT_VERSION = 1
 METADATA_NAME = "metadata"
 _HEADER = struct.Struct("<8sQIQ")
 _SUFFIX = ".segment"
 _SPARE_SUFFIX = ".spare"
-_BLOCK_BYTES = 4096
 _BUFFER_BYTES = 1 << 20
 
 
@@ -154,20 +151,22 @@ class SegmentStore:
             self.metadata.marker, self._next_number, len(body), checksum
         )
         end = len(prefix) + len(body)
-        padding_count = -end % _BLOCK_BYTES
+        padding_count = -end % DIRECT_BLOCK_BYTES
         size = end + padding_count
         blocks = self._aligned_buffer[:size] if size <= _BUFFER_BYTES else memoryview(mmap.mmap(-1, size))
         blocks[: len(prefix)] = prefix
         blocks[len(prefix) : end] = body
         blocks[end:] = bytes(padding_count)
-        self._staged_blocks, self._partial_block = blocks, bytes(blocks[end - end % _BLOCK_BYTES : end])
+        self._staged_blocks, self._partial_block = blocks, bytes(blocks[end - end % DIRECT_BLOCK_BYTES : end])
         return self._locate_batch(batch, self._segment, self._offset, _HEADER.size + len(body))
 
     def write_frame(self) -> None:
         """Make the staged frame durable. After ENOSPC the call may be repeated."""
         if self._descriptor is None:
             self._descriptor = self._create_segment()
-        self._disk.write_at(self._descriptor, self._staged_blocks, self._offset - self._offset % _BLOCK_BYTES)
+        self._disk.write_at(
+            self._descriptor, self._staged_blocks, self._offset - self._offset % DIRECT_BLOCK_BYTES
+        )
         self._disk.sync_file(self._descriptor)
 
     def _create_segment(self) -> int:
@@ -177,9 +176,7 @@ class SegmentStore:
         path.touch(0o600)
         self._disk.sync_directory(self._directory)
         descriptor = os.open(path, os.O_WRONLY)
-        # Direct I/O only saves CPU time, so a file system that refuses it, as older tmpfs does, is fine.
-        with contextlib.suppress(OSError):
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        enable_direct_io(descriptor)
         return descriptor
 
     def record_frame(self, location: FrameLocation) -> None:

@@ -6,10 +6,19 @@ block; call the ones that sync in a worker thread.
 """
 
 import contextlib
+import fcntl
 import os
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+
+DIRECT_BLOCK_BYTES = 4096  # The alignment of the address, offset and size of a direct write.
+
+
+def enable_direct_io(descriptor: int) -> None:
+    """It only saves CPU time and page cache, so a file system may refuse it, as older tmpfs does."""
+    with contextlib.suppress(OSError):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
 
 
 class Disk:

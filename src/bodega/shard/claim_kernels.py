@@ -22,7 +22,7 @@ POSITION_BITS = (MAX_CLAIM_TAGS - 1).bit_length()
 _HALF_BITS = np.uint64(32)
 _ROW_MASK = np.uint64(2**32 - 1)
 _ONE = np.uint64(1)
-_GROUP_SIZE = 64  # Slots that are prefetched together, one group ahead of their use.
+_GROUP_SIZE = 128  # Slots that are prefetched together, one group ahead of their use.
 _WON, _CONTESTED, _DONE = TagState.WON.value, TagState.CONTESTED.value, TagState.DONE.value
 
 
@@ -40,16 +40,30 @@ def _compute_home(slots: WordArray, hashed: Any) -> Any:
 
 
 @compile_inner_kernel
-def _find_slot(slots: WordArray, row_tags: TagArray, tags: TagArray, hashes: WordArray, index: int) -> Any:
-    """Return the slot of `tags[index]`, or the empty one where it belongs. Call with `index` = 0, 1, ..."""
-    if index % _GROUP_SIZE == 0:
-        for ahead in range(index + _GROUP_SIZE if index else 0, min(index + 2 * _GROUP_SIZE, len(hashes))):
-            prefetch(slots, np.int64(_compute_home(slots, hashes[ahead])))
-    slot = _compute_home(slots, hashes[index])
+def _prefetch_group(
+    slots: WordArray, row_tags: TagArray, row_values: WordArray, hashes: WordArray, start: int
+) -> None:
+    """Load the slots of the next group, and the rows that this group's home slots match."""
+    for index in range(start + _GROUP_SIZE if start else 0, min(start + 2 * _GROUP_SIZE, len(hashes))):
+        prefetch(slots, np.int64(_compute_home(slots, hashes[np.uint64(index)])))
+    for index in range(start, min(start + _GROUP_SIZE, len(hashes))):
+        hashed = hashes[np.uint64(index)]
+        home = _compute_home(slots, hashed)
+        content = slots[home]
+        row = np.int64((content & _ROW_MASK) * np.uint64(content >> _HALF_BITS == hashed)) - 1
+        prefetch(row_tags, row)
+        prefetch(row_values, row)
+        prefetch(slots, np.int64(home) + 2 * (content != 0))
+
+
+@compile_inner_kernel
+def _find_slot(slots: WordArray, row_tags: TagArray, first_word: Any, second_word: Any, hashed: Any) -> Any:
+    """Return the slot of the tag, or the empty one where it belongs."""
+    slot = _compute_home(slots, hashed)
     while slots[slot] != 0:
-        if slots[slot] >> _HALF_BITS == hashes[index]:
+        if slots[slot] >> _HALF_BITS == hashed:
             row = (slots[slot] & _ROW_MASK) - _ONE
-            if row_tags[row, 0] == tags[index, 0] and row_tags[row, 1] == tags[index, 1]:
+            if row_tags[row, 0] == first_word and row_tags[row, 1] == second_word:
                 break
         slot = slot + _ONE if slot + _ONE < np.uint64(len(slots)) else np.uint64(0)
     return slot
@@ -73,7 +87,9 @@ def index_rows(
         tags = row_tags[first_row : min(first_row + MAX_CLAIM_TAGS, stop)]
         hashes = _compute_hashes(tags, seed)
         for index in range(len(tags)):
-            slot = _find_slot(slots, row_tags, tags, hashes, index)
+            if index % _GROUP_SIZE == 0:
+                _prefetch_group(slots, row_tags, row_values, hashes, index)
+            slot = _find_slot(slots, row_tags, tags[index, 0], tags[index, 1], hashes[index])
             if row_values[first_row + index] != RELEASED_VALUE:
                 slots[slot] = hashes[index] << _HALF_BITS | np.uint64(first_row + index + 1)
 
@@ -89,7 +105,9 @@ def lookup_values(
 ) -> None:
     hashes = _compute_hashes(tags, seed)
     for index in range(len(tags)):
-        content = slots[_find_slot(slots, row_tags, tags, hashes, index)]
+        if index % _GROUP_SIZE == 0:
+            _prefetch_group(slots, row_tags, row_values, hashes, index)
+        content = slots[_find_slot(slots, row_tags, tags[index, 0], tags[index, 1], hashes[index])]
         if content != 0 and values[index] == RELEASED_VALUE:
             values[index] = row_values[(content & _ROW_MASK) - _ONE]
 
@@ -114,19 +132,30 @@ def claim_tags(
     claim_ids, first_offsets = own_claims[: len(own_claims) // 2], own_claims[len(own_claims) // 2 :]
     first_value = claim_ids[-1] << np.uint64(POSITION_BITS)
     new_first_offset = first_offsets[-1]
-    hashes = _compute_hashes(tags, seed)
+    indexes = np.empty(len(tags) + 1, np.uint32)  # Of the tags that are not known to be done.
+    index_count = 0
+    for index in range(len(tags)):
+        indexes[np.uint64(index_count)] = index
+        index_count += known_values[index] != DONE_VALUE
+    all_hashes = _compute_hashes(tags, seed)
+    hashes = np.empty(index_count, np.uint64)
+    for position in range(index_count):
+        hashes[position] = all_hashes[indexes[position]]
     states = np.full(len(tags), _DONE, np.uint8)
     offsets = np.empty(len(tags), np.uint32)
     contested_ids = np.empty(len(tags), np.uint64)
     won_count = contested_count = new_count = 0
-    for index in range(len(tags)):
-        slot = _find_slot(slots, row_tags, tags, hashes, index)
+    for position in range(index_count):
+        if position % _GROUP_SIZE == 0:
+            _prefetch_group(slots, row_tags, row_values, hashes, position)
+        index, hashed = indexes[position], hashes[position]
+        slot = _find_slot(slots, row_tags, tags[index, 0], tags[index, 1], hashed)
         content, value = slots[slot], known_values[index]
         if content != 0 and value == RELEASED_VALUE:
             value = row_values[(content & _ROW_MASK) - _ONE]
         if value == RELEASED_VALUE:
             row = np.uint64(first_row + new_count)
-            slots[slot] = hashes[index] << _HALF_BITS | (row + _ONE)
+            slots[slot] = hashed << _HALF_BITS | (row + _ONE)
             row_tags[row, 0] = tags[index, 0]
             row_tags[row, 1] = tags[index, 1]
             row_values[row] = first_value + np.uint64(new_count)

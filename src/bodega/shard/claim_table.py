@@ -31,7 +31,7 @@ _MAX_RESTORE_SLICE_FACTOR = 32  # Of `slice_tag_count`. Copying a row is far che
 _RESTORE_THREAD_ROW_COUNT = 2**20  # Indexed per call, which a cancellation cannot interrupt.
 _REBUILD_LOAD = 0.875  # Of the capacity. The rest serves claims while the next table is allocated.
 _CAPACITY_SLACK = 1.25  # Lets a table be reused although the row count varies between rebuilds.
-_SMALL_TABLE_GROWTH_FACTOR = 16
+_SMALL_TABLE_GROWTH_FACTOR = 64
 # By value, with every claimed value reduced to 2.
 _STATES = np.array([TagState.UNCLAIMED, TagState.DONE, TagState.CONTESTED], np.uint8)
 
@@ -133,11 +133,8 @@ class ClaimTable:
 
     def needs_rebuild(self) -> bool:
         """Whether the table is nearly full, or two thirds of it are obsolete, as is usual after a flush."""
-        row_count = self.row_count
-        return (
-            row_count + self._requested_row_count > _REBUILD_LOAD * self._table.capacity
-            or row_count > 3 * self._count_live_rows() + self._min_row_count
-        )
+        is_full = self.row_count + self._requested_row_count > _REBUILD_LOAD * self._table.capacity
+        return is_full or self._is_mostly_obsolete()
 
     async def wait_for_capacity(self, tag_count: int) -> None:
         """Wait for room for `tag_count` tags, which stays reserved until the next call."""
@@ -202,21 +199,26 @@ class ClaimTable:
                 values[np.frombuffer(claim.open_mask, np.bool_) if claim.open_mask else ...] = RELEASED_VALUE
             self._tails.pop(session_id, None)
 
+    def _is_mostly_obsolete(self) -> bool:
+        return self.row_count > 3 * self._count_live_rows() + self._min_row_count
+
     def _count_live_rows(self) -> int:
         return self._open_row_count + self._done.unflushed_tag_count
 
     async def _prepare_table(self, live_count: int) -> RowTable:
-        """Return an empty table with room for the present rows, and for `live_count` rows to double."""
-        required_count = max(
-            2 * (live_count + self._requested_row_count),
-            int((self.row_count + self._requested_row_count) / _REBUILD_LOAD) + 1,
-            min(_SMALL_TABLE_GROWTH_FACTOR * self.row_count, self._usual_row_count),
-            self._min_row_count,
-        )
+        """Return an empty table with room for `live_count` rows and further claims."""
+        required_count = 2 * (live_count + self._requested_row_count) + self._min_row_count
+        if not self._is_mostly_obsolete():
+            small_table_count = min(_SMALL_TABLE_GROWTH_FACTOR * self.row_count, self._usual_row_count)
+            grown_count = int(self.row_count / _REBUILD_LOAD) + 2 * self._requested_row_count + 1
+            required_count = max(required_count, grown_count, small_table_count)
+        elif live_count < self._usual_row_count // 3:
+            # The rows soon move back. That copies a few twice, but needs no second table of the usual size.
+            required_count -= live_count
         table, self._spare_table = self._spare_table, None
-        if table is None or not required_count <= table.capacity <= 2 * required_count:
+        if table is None or table.capacity < required_count:
             table = RowTable(self._seed, int(_CAPACITY_SLACK * required_count))
-        await asyncio.to_thread(table.clear_rows, live_count + self._usual_row_count * 2 // 3)
+        await asyncio.to_thread(table.clear_rows, live_count + self._usual_row_count // 2)
         return table
 
     def _move_live_rows(self, table: RowTable) -> Iterator[int]:

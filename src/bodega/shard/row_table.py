@@ -30,7 +30,7 @@ class RowTable:
     def clear_rows(self, resident_row_count: int = 0) -> None:
         """Call this before the first use. It takes the page faults of `resident_row_count` rows. Blocks."""
         self.row_count = 0
-        self._slots[:] = 0
+        self._slots.view(np.uint8)[:] = 0
         self.tags[: resident_row_count : _PAGE_WORD_COUNT // 2] = 0
         self.values[:resident_row_count:_PAGE_WORD_COUNT] = 0
 
