@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import logging
 from collections.abc import Iterator
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
@@ -26,6 +28,12 @@ logger = logging.getLogger(__name__)
 _STATE_NAMES = {state.value: state.name.lower() for state in Sharing}
 _LISTING_RECORD_COUNT = 65_536
 _PROGRESS_SECONDS = 5.0
+
+
+class _ListedRecord(msgspec.Struct, gc=False):
+    file: str
+    line: int
+    state: str
 
 
 @click.command(name="overlap")
@@ -91,33 +99,37 @@ def report_overlap(
 
 def _iter_listed_records(
     corpus: CachedCorpus, states: npt.NDArray[np.uint8], listed_states: tuple[str, ...]
-) -> Iterator[tuple[str, int, str]]:
+) -> Iterator[list[_ListedRecord]]:
+    """Yield non-empty chunks, because the whole list may be huge."""
     listed_values = [value for value, name in _STATE_NAMES.items() if name in listed_states]
     for start in range(0, len(states), _LISTING_RECORD_COUNT):
         indexes = start + np.flatnonzero(
             np.isin(states[start : start + _LISTING_RECORD_COUNT], listed_values)
         )
-        for (file, line), state in zip(corpus.locate_records(indexes), states[indexes].tolist(), strict=True):
-            yield file, line, _STATE_NAMES[state]
+        if len(indexes):
+            rows = zip(corpus.locate_records(indexes), states[indexes].tolist(), strict=True)
+            yield [_ListedRecord(file, line, _STATE_NAMES[state]) for (file, line), state in rows]
 
 
-def _print_json_report(counts: dict[str, int], records: Iterator[tuple[str, int, str]] | None) -> None:
-    if records is None:
+def _print_json_report(counts: dict[str, int], chunks: Iterator[list[_ListedRecord]] | None) -> None:
+    if chunks is None:
         print(json.dumps(counts))
         return
-    print(json.dumps(counts).removesuffix("}") + ', "records": [')  # Streamed: the list may be huge.
-    for index, (file, line, state) in enumerate(records):
-        print("," if index else " ", json.dumps({"file": file, "line": line, "state": state}))
+    print(json.dumps(counts).removesuffix("}") + ', "records": [')
+    quote_name = functools.cache(json.dumps)
+    for index, records in enumerate(chunks):
+        lines = [f'{{"file": {quote_name(r.file)}, "line": {r.line}, "state": "{r.state}"}}' for r in records]
+        print("," if index else " ", "\n, ".join(lines))
     print("]}")
 
 
-def _print_text_report(counts: dict[str, int], records: Iterator[tuple[str, int, str]] | None) -> None:
-    for file, line, state in records or ():
-        print(f"{file}:{line}\t{state}")
+def _print_text_report(counts: dict[str, int], chunks: Iterator[list[_ListedRecord]] | None) -> None:
+    for records in chunks or ():
+        print("\n".join([f"{record.file}:{record.line}\t{record.state}" for record in records]))
     summary = (
         "{record_count:,} records ({distinct_record_count:,} distinct): {unique_record_count:,} unique, "
         "{shared_record_count:,} shared, {done_record_count:,} done"
     ).format(**counts)
     if counts["invalid_record_count"]:
         summary += f"; skipped {counts['invalid_record_count']:,} invalid records"
-    click.echo(summary, err=records is not None)
+    click.echo(summary, err=chunks is not None)

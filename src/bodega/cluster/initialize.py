@@ -4,6 +4,7 @@ import dataclasses
 import os
 import secrets
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +33,7 @@ from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 MAX_LOCAL_NODE_COUNT = 256
 MAX_SHARD_COUNT = 4096
 
+_SYNC_THREAD_COUNT = 16  # Each replica needs nine syncs, and concurrent ones share a journal commit.
 _MIN_TIMEOUT_SECONDS = 0.1  # One tick of the ledger, for which a renewal waits.
 _MAX_TIMEOUT_SECONDS = 10**12  # The ledger stores milliseconds in 64 bits.
 
@@ -208,12 +210,18 @@ def _write_cluster(
 
 def _bootstrap_replicas(cluster: ClusterDirectory, topology: Topology) -> None:
     disk = Disk()
-    for group, voters in topology.replicas.items():
-        for name in voters:
+
+    def bootstrap_group(group: str) -> None:
+        for name in (voters := topology.replicas[group]):
             node_directory = cluster.get_node_directory(topology.processes[name].node)
             group_directory = layout.get_group_directory(node_directory, name, group)
             group_directory.parent.mkdir(parents=True, exist_ok=True)
             bootstrap_replica(disk, group_directory, voters)
-    for path, _, _ in os.walk(cluster.path):
-        os.chmod(path, 0o700)
-        disk.sync_directory(Path(path))
+
+    def finish_directory(path: Path) -> None:
+        path.chmod(0o700)
+        disk.sync_directory(path)
+
+    with ThreadPoolExecutor(_SYNC_THREAD_COUNT) as pool:
+        list(pool.map(bootstrap_group, topology.replicas))
+        list(pool.map(finish_directory, [Path(path) for path, _, _ in os.walk(cluster.path)]))
