@@ -10,7 +10,7 @@ import sys
 
 _YOUNG_INTERVAL_SECONDS = 0.1
 _YOUNG_COLLECTIONS_PER_CHECK = 20
-_FULL_COLLECTION_GROWTH = 1.25  # Of the allocated block count, over its minimum since the last one.
+_FULL_COLLECTION_GROWTH = 1.75  # Of the allocated block count, over its minimum since the last one.
 
 
 async def run_garbage_collector() -> None:

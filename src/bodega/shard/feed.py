@@ -12,6 +12,8 @@ from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
+_HEDGE_DELAY_SECONDS = 0.25  # Shards are few, so they can look for a new leader sooner than clients do.
+
 
 class LedgerFeed:
     """Outlives terms of leadership, so that the resignation timeout backs off across them."""
@@ -57,7 +59,9 @@ class LedgerFeed:
         deadline = loop.time() + self._stale_seconds
         try:
             batch = await self._router.call_leader(
-                ReadEvents(self._shard, position, settings.feed_wait_seconds), self._stale_seconds
+                ReadEvents(self._shard, position, settings.feed_wait_seconds),
+                self._stale_seconds,
+                _HEDGE_DELAY_SECONDS,
             )
         except BodegaError as error:
             logger.warning("shard %d resigns because its ledger feed is stale: %s", self._shard, error)

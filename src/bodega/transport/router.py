@@ -26,12 +26,13 @@ from bodega.transport.channel import Channel
 logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_SECONDS = 5.0
-HEDGE_DELAY_SECONDS = 0.5
+HEDGE_DELAY_SECONDS = 1.0  # No election ends sooner.
 # A busy server is silent too, and each new connection costs it a handshake.
 _MAX_SILENCE_SECONDS = 14.0
-_MIN_BACKOFF_SECONDS = 0.01
+_MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 0.3
-_TOPOLOGY_REFRESH_SECONDS = 2.0
+_TOPOLOGY_REFRESH_SECONDS = 2.0  # Longer than an election.
+_TOPOLOGY_SOURCE_COUNT = 3
 _MAX_RECONNECTION_DELAY_SECONDS = 20.0  # About as long as one process needs for 4,000 handshakes.
 
 
@@ -72,8 +73,12 @@ class Router:
         # Old credentials may name only registries that have since been replaced.
         for role in (ProcessRole.REGISTRY, ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR):
             names = self.topology.get_process_names(role)
-            sample = self.runtime.random.sample(names, min(3, len(names)))
-            if any(await asyncio.gather(*map(ask_process, sample))):
+            # The cause may be overload, which further handshakes would make worse.
+            connected_names = [n for n in names if n in self._channels and self._channels[n].transport]
+            if len(connected_names) >= _TOPOLOGY_SOURCE_COUNT:
+                names = connected_names
+            sample = self.runtime.random.sample(names, min(_TOPOLOGY_SOURCE_COUNT, len(names)))
+            if any(await asyncio.gather(*map(ask_process, sample))) or connected_names:
                 return
 
     def send_notification(self, process_name: str, request: Request[None]) -> None:
@@ -147,6 +152,8 @@ class Router:
         attempts: dict[str, asyncio.Future[ResponseT]] = {}
         delay = hedge_delay + getattr(request, "wait_seconds", 0.0)
         failure_count = 0
+        loop = asyncio.get_running_loop()
+        refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
         try:
             while not self._is_closed:
                 if target not in attempts:
@@ -163,6 +170,8 @@ class Router:
                     self.last_error = error
                     failure_count += 1
                     target = self._choose_retry_target(group, finished_name, error, attempts)
+                    if _suggests_old_topology(error, self.topology, loop.time() >= refresh_time):
+                        self.schedule_topology_refresh()
                     if backoff := self._compute_backoff(error, failure_count):
                         await _wait_for_any(attempts, backoff)
                 else:
@@ -181,7 +190,6 @@ class Router:
         if isinstance(error, NotLeaderError) and error.leader in self.topology.processes:
             self._leaders[group] = error.leader
             return error.leader
-        self.schedule_topology_refresh()
         return self._choose_next_host(group, failed_name, attempts)
 
     def _choose_next_host(self, group: str, previous_name: str, attempts: dict[str, Any]) -> str:
@@ -263,6 +271,12 @@ class Router:
         timer = loop.call_later(timeout_seconds, expire_attempt)
         attempt.add_done_callback(finish_attempt)
         return attempt
+
+
+def _suggests_old_topology(error: RetryableError, topology: Topology, is_overdue: bool) -> bool:
+    if isinstance(error, NotLeaderError) and error.leader is not None:
+        return error.leader not in topology.processes
+    return is_overdue and not (isinstance(error, RequestRefusedError) and error.retry_after_seconds)
 
 
 async def _wait_for_any(attempts: dict[str, asyncio.Future[Any]], timeout_seconds: float) -> None:

@@ -1,10 +1,11 @@
 """The serving side of RPC: decodes requests, checks the caller's role and runs handlers."""
 
 import asyncio
+import collections
 import functools
 import logging
 import operator
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
 from typing import Any, TypeAlias
 
 import msgspec
@@ -21,6 +22,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.request import Request
 from bodega.runtime.network import Network
+from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.framing import FramedConnection, FrameKind
 
 logger = logging.getLogger(__name__)
@@ -32,6 +34,9 @@ NotificationHandlers: TypeAlias = Mapping[type[Request[Any]], Callable[[Peer, An
 _MAX_CONNECTIONS_PER_MEMBER = 1024
 _MAX_REQUEST_BYTES_PER_MEMBER = 64 * 2**20  # Of requests that are being handled.
 _REFUSAL_RETRY_SECONDS = 0.05
+# Of members. A commit takes several iterations of the event loop, so if a burst of retries made those
+# long, every call would time out and be retried (journal/scale-reconnection.md).
+_MAX_REQUESTS_PER_ITERATION = 128
 
 
 class RpcServer:
@@ -46,7 +51,7 @@ class RpcServer:
             request_union
         ).decode
         self.connections: dict[_ServerConnection, None] = {}
-        self.tasks: dict[asyncio.Task[None], None] = {}
+        self.scheduler = _RequestScheduler()
         self.member_usage: dict[int, _MemberUsage] = {}
         self.revoked_members: frozenset[int] = frozenset()
         self.listening = asyncio.Event()
@@ -64,14 +69,45 @@ class RpcServer:
             listener.close()
             for connection in list(self.connections):
                 connection.abort_connection()
-            for task in self.tasks:
-                task.cancel()
-            await asyncio.gather(*self.tasks, return_exceptions=True)
+            await self.scheduler.close()
 
     def revoke_members(self, member_numbers: Collection[int]) -> None:
         self.revoked_members |= frozenset(member_numbers)
         for connection in list(self.connections):
             connection.close_if_revoked()
+
+
+class _RequestScheduler:
+    """Owns the handlers' tasks. Those of members start in order, a bounded number per iteration."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[asyncio.Task[None], None] = {}
+        self._queue: collections.deque[Coroutine[Any, Any, None]] = collections.deque()
+        self._start_count = 0  # In this iteration. While it is positive, `_start_iteration` is scheduled.
+
+    def start_handler(self, handler: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(handler)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
+
+    def schedule_handler(self, handler: Coroutine[Any, Any, None]) -> None:
+        if self._start_count >= _MAX_REQUESTS_PER_ITERATION:
+            self._queue.append(handler)
+            return
+        self.start_handler(handler)
+        self._start_count += 1
+        if self._start_count == 1:
+            asyncio.get_running_loop().call_soon(self._start_iteration)
+
+    async def close(self) -> None:
+        while self._queue:
+            self._queue.pop().close()
+        await cancel_tasks(self._tasks)
+
+    def _start_iteration(self) -> None:
+        self._start_count = 0
+        for _ in range(min(len(self._queue), _MAX_REQUESTS_PER_ITERATION)):
+            self.schedule_handler(self._queue.popleft())
 
 
 class _MemberUsage(msgspec.Struct):
@@ -141,9 +177,11 @@ class _ServerConnection(FramedConnection):
             return
         self._call_count += 1
         self._usage.request_byte_count += len(body)
-        task = asyncio.create_task(self._answer_request(call_id, request, len(body)))
-        self._server.tasks[task] = None
-        task.add_done_callback(self._server.tasks.pop)
+        handler = self._answer_request(call_id, request, len(body))
+        if self._peer.role == Role.MEMBER:
+            self._server.scheduler.schedule_handler(handler)
+        else:
+            self._server.scheduler.start_handler(handler)
 
     def _decode_request(self, body: memoryview) -> Request[Any]:
         try:

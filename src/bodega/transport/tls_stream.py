@@ -7,6 +7,7 @@ A handshake costs as much as 15 claims, and thousands of clients reconnect at on
 import asyncio
 import contextlib
 import errno
+import functools
 import os
 import ssl
 from collections.abc import Callable, Sequence
@@ -31,13 +32,20 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
     ) -> None:
         """Without `server_hostname` this is the server's side."""
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_hostname is None, server_hostname)
+        self._context = context
+        self._server_hostname = server_hostname
         self._on_connect = on_connect
         self._protocol: asyncio.Protocol | None = None
         self._handshake_buffer = b""  # A thread may be using `_incoming`.
         self._waiter: asyncio.Future[Any] | None = None
         self._needs_data = False
         self._close_timer: asyncio.TimerHandle | None = None
+
+    @functools.cached_property
+    def _tls(self) -> ssl.SSLObject:
+        """Created by the first step of the handshake, because it waits for locks that other ones hold."""
+        hostname = self._server_hostname
+        return self._context.wrap_bio(self._incoming, self._outgoing, hostname is None, hostname)
 
     async def peek_handshake_data(self) -> bytes:
         """Wait for bytes from the peer, and return them without consuming them."""

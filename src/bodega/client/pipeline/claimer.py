@@ -125,7 +125,7 @@ class Claimer:
             return None
         stages = [Stage.FREED]  # These are claimed at once, however long the hot queue is.
         if self._needs_records():
-            stages += [Stage.UNIQUE, Stage.SHARED] if self._backlog.is_shared_claimable else [Stage.UNIQUE]
+            stages += [Stage.UNIQUE, Stage.SHARED] if self._can_claim_shared() else [Stage.UNIQUE]
         for stage in stages:
             if (
                 stage not in self._backoff_timers
@@ -133,6 +133,12 @@ class Claimer:
             ):
                 return stage, order_index
         return None
+
+    def _can_claim_shared(self) -> bool:
+        """A claim of shared records must not overtake the last claims of unique ones."""
+        return self._backlog.is_shared_claimable and (
+            self._backlog.is_tagging or not any(c.is_unique and not c.is_stalled for c in self.calls.calls)
+        )
 
     def _needs_records(self) -> bool:
         settings, in_flight_count = self._settings, self.calls.active_record_count
@@ -165,7 +171,9 @@ class Claimer:
             self._advance_shard_walk(order_index, len(entries))
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
         stall_factor = min(2**self.calls.stalled_shard_count, _MAX_STALL_FACTOR)
-        return self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor)
+        call = self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor)
+        call.is_unique = stage == Stage.UNIQUE
+        return call
 
     def _advance_shard_walk(self, order_index: int, record_count: int) -> None:
         """Stay on a shard for at least one update's records, so that an update draws on few shards."""
@@ -181,6 +189,7 @@ class Claimer:
             await self._defer_shared_entries(call, scan_count)
             if not len(call.entries):
                 self.calls.remove_call(call)
+                self._backlog.changed.notify_waiters()
                 return
         # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
         with contextlib.suppress(SessionExpiredError):

@@ -15,6 +15,7 @@ class ShardCall:
     entries: Entries
     stall_timer: asyncio.TimerHandle = dataclasses.field(init=False)
     is_stalled: bool = False
+    is_unique: bool = False  # It claims records that no other member is known to have.
 
 
 class ShardCalls:
