@@ -50,7 +50,7 @@ class ScriptedLedger:
         self.events.append(event)
         self._signal.notify_waiters()
 
-    async def call_leader(self, request, timeout_seconds):
+    async def call_leader(self, request, timeout_seconds, hedge_delay_seconds=None):
         if not self.is_reachable:
             raise OutcomeUnknownError("the ledger is unreachable")
         await self._signal.wait_until(lambda: len(self.events) > request.after_position, request.wait_seconds)

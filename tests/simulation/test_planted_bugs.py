@@ -98,6 +98,7 @@ def forget_releases_on_restart(monkeypatch):
 
 def forget_verdicts(monkeypatch):
     monkeypatch.setattr(LedgerDatabase, "find_update", lambda self, session_id, update_id: None)
+    trust_old_receipts(monkeypatch)  # Otherwise a retry after the blob's deletion gets no second verdict.
 
 
 def trust_old_receipts(monkeypatch):
