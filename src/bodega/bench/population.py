@@ -93,7 +93,8 @@ class BackgroundLoad(SteadyLoad):
     async def refresh_connections(self) -> None:
         """Use every connection, so that no server closes it as idle."""
         for load in self._sessions:
-            await connect_router(load.router, self._stores)
+            with contextlib.suppress(OutcomeUnknownError):  # It finds a connection that a restart broke.
+                await connect_router(load.router, self._stores)
             await _connect_relay(load.session, load.router)
 
     async def reconnect_sessions(self) -> None:
