@@ -8,7 +8,6 @@ import pkgutil
 import resource
 import signal
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import uvloop
@@ -22,6 +21,7 @@ from bodega.node.server import ServerProcess
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.runtime.config_file import read_config_file
+from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
 from bodega.transport.tls import TlsNetwork, create_network_runtime
 
@@ -46,7 +46,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
             logger.info("reloaded %s", config_path)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_MAX_THREAD_COUNT))
+    asyncio.get_running_loop().set_default_executor(LoopExecutor(_MAX_THREAD_COUNT))
     config = read_config_file(config_path, NodeConfig)
     network = TlsNetwork(config.tls, is_node=True)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))

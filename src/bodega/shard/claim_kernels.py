@@ -79,6 +79,15 @@ def _find_lower_bound(values: WordArray, value: Any) -> int:
 
 
 @compile_kernel
+def find_foreign_tag(tags: TagArray, shard: int, shard_count: int) -> int:
+    """Return the index of the first tag that `compute_shards` gives to another shard, or -1."""
+    for index in range(len(tags)):
+        if ((tags[index, 1] >> _HALF_BITS) * np.uint64(shard_count)) >> _HALF_BITS != np.uint64(shard):
+            return index
+    return -1
+
+
+@compile_kernel
 def index_rows(
     slots: WordArray, row_tags: TagArray, row_values: WordArray, seed: np.uint64, start: int, stop: int
 ) -> None:

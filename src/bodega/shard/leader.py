@@ -42,10 +42,11 @@ from bodega.protocol.shard_messages import (
     TagState,
     WaitUntilSaved,
 )
-from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
+from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.batching import ClaimBatcher, PendingClaim, fail_claim
+from bodega.shard.claim_kernels import find_foreign_tag
 from bodega.shard.claim_table import ClaimTable, SessionTail
 from bodega.shard.feed import LedgerFeed
 from bodega.shard.freed_tags import FreedTagFeed
@@ -174,7 +175,7 @@ class ShardLeader:
 
     async def _evaluate_claims(self, claims: list[PendingClaim]) -> None:
         tags = decode_tags(b"".join([claim.request.tags for claim in claims]))
-        has_foreign_tags = self._find_foreign_tag(tags) is not None
+        has_foreign_tags = self._find_foreign_tag(tags) >= 0
         await self.claim_table.wait_for_capacity(len(tags))
         done_values = await self._storage.done.lookup_values(tags)
 
@@ -256,12 +257,11 @@ class ShardLeader:
         return tags
 
     def _check_own_tags(self, tags: TagArray) -> None:
-        if (index := self._find_foreign_tag(tags)) is not None:
+        if (index := self._find_foreign_tag(tags)) >= 0:
             raise InputError(f"the tag at index {index} does not belong to shard {self._shard}")
 
-    def _find_foreign_tag(self, tags: TagArray) -> int | None:
-        is_foreign = compute_shards(tags, self._context.config.manifest.shard_count) != self._shard
-        return int(is_foreign.argmax()) if is_foreign.any() else None
+    def _find_foreign_tag(self, tags: TagArray) -> int:
+        return find_foreign_tag(tags, self._shard, self._context.config.manifest.shard_count)
 
     def _check_term(self) -> None:
         if self._has_ended:

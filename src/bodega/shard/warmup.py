@@ -4,6 +4,7 @@ import numpy as np
 
 from bodega.index import warmup as index_warmup
 from bodega.protocol.tags import TAG_BYTES, decode_tags
+from bodega.shard.claim_kernels import find_foreign_tag
 from bodega.shard.row_table import RowTable
 
 
@@ -16,3 +17,4 @@ def compile_kernels() -> None:
     table.index_rows(0, 0)
     table.lookup_values(tags, values)
     table.claim_tags(tags, values, np.ones(2, np.uint64))
+    find_foreign_tag(tags, 0, 1)
