@@ -26,3 +26,16 @@ def test_wrongly_edited_credentials_are_refused(create_member, pattern, replacem
     credentials.write_text(re.sub(pattern, replacement, credentials.read_text()))
     with pytest.raises(bodega.InputError, match=expected_message):
         bodega.Client(credentials, data)
+
+
+@pytest.mark.parametrize(
+    "name", ["max_claims_in_flight", "max_registrations_in_flight", "max_contested_record_count"]
+)
+def test_a_limit_that_allows_no_progress_is_refused(name):
+    with pytest.raises(bodega.InputError, match=f"{name}=0"):
+        bodega.ClientSettings(**{name: 0})
+
+
+def test_texts_refuses_a_generator():
+    with pytest.raises(bodega.InputError, match="got generator"):
+        bodega.Texts(text for text in ["a"])

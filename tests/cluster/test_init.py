@@ -253,6 +253,16 @@ def test_commands_name_a_wrong_directory(tmp_path, command):
     assert "not a cluster directory" in run_command(*command, tmp_path, expected_exit_code=2).stderr
 
 
+def test_commands_that_need_the_ledger_name_a_stopped_cluster(create_cluster, tmp_path):
+    cluster = create_cluster()
+    for arguments in (
+        ["model", "export", cluster.path, "--output", tmp_path / "model.safetensors"],
+        ["node", "add", cluster.path],
+        ["node", "remove", cluster.path, "server-1"],
+    ):
+        assert "bodega up" in run_command(*arguments, expected_exit_code=1).stderr
+
+
 def test_a_newer_format_is_refused(create_cluster):
     cluster = create_cluster()
     text = cluster.config_path.read_text().replace("format_version = 1", "format_version = 2")

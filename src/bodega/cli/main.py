@@ -54,7 +54,7 @@ class _LazyGroup(click.Group):
             os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         try:
             return super().invoke(ctx)
-        except (click.exceptions.Exit, click.Abort):
+        except (click.exceptions.Exit, click.Abort, BrokenPipeError):  # Click ends quietly after the last.
             raise
         except Exception as error:
             if as_json:

@@ -26,6 +26,7 @@ def export_model(cluster: ClusterDirectory, output_path: Path) -> None:
     output_path = output_path.resolve()
     if not output_path.parent.is_dir() or (output_path.exists() and not output_path.is_file()):
         raise InputError(f"--output {output_path} must name a regular file in an existing directory")
+    cluster.check_started()
     model, data = asyncio.run(fetch_model_file(cluster))
     try:
         Disk().replace_file(output_path, data)

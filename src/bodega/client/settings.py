@@ -62,6 +62,9 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
             "register_tag_count": MAX_REGISTER_TAGS,
             "max_watch_seconds": MAX_WAIT_SECONDS,
             "min_watch_seconds": self.max_watch_seconds,
+            "max_claims_in_flight": math.inf,
+            "max_registrations_in_flight": math.inf,
+            "max_contested_record_count": math.inf,
             "freed_tag_poll_seconds": math.inf,
         }
         for name, limit in limits.items():

@@ -55,10 +55,7 @@ class AuditReport(msgspec.Struct):
 async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
     """A cluster that is local and wholly stopped is started, and stopped again."""
     report = AuditReport()
-    processes = cluster.read_topology().processes.values()
-    is_stopped = all(
-        cluster.is_local(p) and cluster.get_local_process(p).read_pid() is None for p in processes
-    )
+    is_stopped = cluster.is_stopped()
     try:
         if is_stopped:
             report.findings += await _start_for_audit(cluster)

@@ -21,7 +21,7 @@ from bodega.cluster.planning import OPERATOR, ClusterPlan, plan_credentials
 from bodega.node import layout
 from bodega.node.supervisor import LocalProcess
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
-from bodega.protocol.errors import InputError, QuotaExceededError
+from bodega.protocol.errors import InputError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role, TlsIdentity, get_holder_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.topology import ProcessInfo, Topology
@@ -97,6 +97,16 @@ class ClusterDirectory:
 
     def get_local_process(self, process: ProcessInfo) -> LocalProcess:
         return LocalProcess(self.get_node_directory(process.node), process.name)
+
+    def is_stopped(self) -> bool:
+        """Tell whether the whole cluster is on this host, and none of its processes runs."""
+        processes = self.read_topology().processes.values()
+        return all(self.is_local(p) and self.get_local_process(p).read_pid() is None for p in processes)
+
+    def check_started(self) -> None:
+        """Fail at once where a call to the ledger could only time out."""
+        if self.is_stopped():
+            raise RequestRefusedError(f"the cluster is not running; run `bodega up {self.path} --detach`")
 
     def list_local_processes(self) -> list[ProcessInfo]:
         return [process for process in self.read_topology().processes.values() if self.is_local(process)]

@@ -80,10 +80,14 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
 
 async def retire_nodes(cluster: ClusterDirectory, nodes: Collection[str]) -> None:
     """Start moving the nodes' data away. Repeating this for a node that has left changes nothing."""
-    machines = cluster.read_config().machines
-    if unknown_nodes := [node for node in nodes if node not in machines]:
-        raise InputError(f"the cluster in {cluster.path} has no node {unknown_nodes[0]!r}")
-    await _change_topology(cluster, lambda topology: topology_changes.retire_nodes(topology, nodes))
+
+    def retire_known_nodes(topology: Topology) -> Topology:
+        known_nodes = {*topology.removed_nodes, *(process.node for process in topology.processes.values())}
+        if unknown_nodes := [node for node in nodes if node not in known_nodes]:
+            raise InputError(f"the cluster in {cluster.path} has no node {unknown_nodes[0]!r}")
+        return topology_changes.retire_nodes(topology, nodes)
+
+    await _change_topology(cluster, retire_known_nodes)
 
 
 async def remove_nodes(cluster: ClusterDirectory, nodes: Collection[str], timeout_seconds: float) -> None:
@@ -122,7 +126,11 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
     started = list_started_processes(cluster.get_node_directory(node))
     if any(p.name in survey.statuses for p in processes) or any(p.read_pid() for p in started):
         raise InputError(f"{node} is still running, and two nodes must never share a name; stop it first")
-    _write_empty_node(cluster, cluster.read_config().machines[node])
+    if (machine := cluster.read_config().machines.get(node)) is None:
+        raise InputError(
+            f"{cluster.config_path} is older than node {node}; add another node, then remove this one"
+        )
+    _write_empty_node(cluster, machine)
     return processes
 
 
@@ -154,6 +162,7 @@ async def _fetch_topology(router: Router, timeout_seconds: float | None = None) 
 
 
 async def _change_topology(cluster: ClusterDirectory, change: Callable[[Topology], Topology]) -> None:
+    cluster.check_started()
     async with cluster.connect_as_operator() as router:
         for _ in range(_MAX_CONFLICT_COUNT):
             topology = await _fetch_topology(router, _LEDGER_TIMEOUT_SECONDS)

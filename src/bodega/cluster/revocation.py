@@ -5,7 +5,7 @@ import msgspec
 from bodega.cluster.directory import ClusterDirectory, Member
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.errors import OutcomeUnknownError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
 
 _LEDGER_TIMEOUT_SECONDS = 5.0
@@ -19,10 +19,11 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
     """
     cluster.mark_member_revoked(name)
     try:
+        cluster.check_started()
         cluster.mark_member_revoked(name, await _fetch_connected_members(cluster))
         cluster.get_member(name)  # Raises InputError for an unknown name.
         await deliver_revocations(cluster)
-    except OutcomeUnknownError as error:
+    except RetryableError as error:
         cluster.get_member(name)
         _write_revocations_to_nodes(cluster)
         if not all(map(cluster.is_local, cluster.read_topology().processes.values())):

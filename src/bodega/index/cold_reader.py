@@ -9,7 +9,7 @@ from bodega.index.buffered_reader import BufferedReader
 from bodega.index.direct_reader import DirectReader
 from bodega.index.manifest import IndexSettings
 from bodega.index.page_cache import ResidencySampler
-from bodega.index.worker_threads import WorkerThreads
+from bodega.runtime.tasks import WorkerThreads
 
 RangeReader: TypeAlias = BufferedReader | DirectReader
 

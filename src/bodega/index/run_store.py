@@ -20,7 +20,7 @@ from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import EntrySource, ResidentFilter, Run, RunDirectory, RunReader, RunWriter
 from bodega.index.run_set import RunSet
 from bodega.index.scratch_buffer import ScratchBuffer
-from bodega.index.worker_threads import WorkerThreads
+from bodega.runtime.tasks import WorkerThreads
 
 _logger = logging.getLogger(__name__)
 

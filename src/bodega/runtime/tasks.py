@@ -21,6 +21,23 @@ async def run_blocking(
     return await wait_uninterrupted(future, on_cancel)
 
 
+class WorkerThreads:
+    """Unlike with `run_blocking`, a cancelled caller returns at once; the files' owner waits instead."""
+
+    def __init__(self) -> None:
+        self._futures: set[asyncio.Future[Any]] = set()
+
+    async def run_function(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+        future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+        self._futures.add(future)
+        future.add_done_callback(self._futures.discard)
+        return await asyncio.shield(future)
+
+    async def wait_until_idle(self) -> None:
+        if self._futures:
+            await asyncio.wait(self._futures)
+
+
 async def run_subtask(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     """Run `coroutine` as a task that is cancelled at most once, and never swallows a cancellation.
 

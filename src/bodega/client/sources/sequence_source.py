@@ -37,6 +37,8 @@ class Texts:
     def __post_init__(self) -> None:
         if isinstance(self.texts, str):
             raise InputError("Texts takes a sequence of strings, got one string")
+        if not hasattr(self.texts, "__getitem__"):
+            raise InputError(f"Texts takes a sequence such as a list, got {type(self.texts).__name__}")
 
 
 @dataclass(frozen=True)

@@ -39,7 +39,7 @@ def open_source(
     if not (is_indexable or isinstance(value, Texts)):
         raise InputError(
             f"source has type {type(value).__name__}, expected paths or a sequence of records; "
-            "convert it to a list of dicts or save it to a file"
+            "convert it to a list of paths or of dicts, or save it to a file"
         )
     if isinstance(value, Sequence) and len(value) and isinstance(value[0], str | os.PathLike):
         if not all(isinstance(element, str | os.PathLike) for element in value):
