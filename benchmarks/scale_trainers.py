@@ -3,7 +3,7 @@
 Each load process runs `run` with its own --process-index and the same --start-time; the operator sets the
 network's delay and loss, and stops a machine. Afterwards `finish` records the ledger's list of updates,
 `summarize` reads all output directories and attributes the idle time to its causes, and `check` checks the
-history. The machines' clocks must agree to well within the one-way delay.
+history. The machines' clocks must agree to within --max-clock-skew-seconds.
 """
 
 import argparse
@@ -227,10 +227,10 @@ def summarize_run(directory):
     print(f"over {MIN_SLOW_CALL_SECONDS:g} s:", dict(slow_calls.most_common(12)))
 
 
-def check_run(cluster, directory):
+def check_run(cluster, directory, max_clock_skew_seconds):
     records = read_client_records(directory)
     history = merge_recordings(directory.rglob("*.calls"))
-    report = check_history(history)
+    report = check_history(history, max_clock_skew_seconds=max_clock_skew_seconds)
     check_training(
         report,
         get_listed_updates(history),
@@ -259,6 +259,7 @@ def main():
     parser.add_argument("--process-count", type=int, default=1)
     parser.add_argument("--start-time", type=float, default=time.time(), help="Unix time")
     parser.add_argument("--departures-per-hour", type=float, default=0.1, help="per client")
+    parser.add_argument("--max-clock-skew-seconds", type=float, default=0.2, help="between any two machines")
     arguments = parser.parse_args()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
@@ -266,7 +267,7 @@ def main():
     if arguments.command == "summarize":
         summarize_run(arguments.output_directory)
     elif arguments.command == "check":
-        check_run(cluster, arguments.output_directory)
+        check_run(cluster, arguments.output_directory, arguments.max_clock_skew_seconds)
     else:
         uvloop.run(run_command(arguments, cluster))
 

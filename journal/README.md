@@ -65,6 +65,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Placing and moving replicas](placement.md)
 - [Local processes and the audit](operator-tools.md)
 - [Command latency and first-use failures](command-latency.md)
+- [Defaults that could give a wrong result](unsafe-defaults.md)
 - [Soak test](soak.md)
 
 ## Verification

@@ -21,3 +21,14 @@ Bugs that only another environment showed:
 - `contextlib.redirect_stdout` does not cover native code, whose output corrupted `train --json`.
 - Numba raises at import if neither site-packages nor the home directory is writable. Its cache is unpickled, so a shared temporary
   directory is not a safe fallback; the error now names `NUMBA_CACHE_DIR`.
+
+## Inputs that nothing was tuned to
+
+Two runs each, alternating, on a machine with a load average of about 25 and with `PYTHONUNBUFFERED=1`.
+
+| Command | Before | After | Cause |
+|---|---|---|---|
+| `overlap --list done --json`, 1 million cached records | 16.1, 15.8 s | 3.5, 6.5 s | One `json.dumps` and `print` per record; now one write per 65,536. |
+| `init --nodes 48 --shards 1024` | Both stopped at 40 s; 23 s at another time | 18.8, 20.1 s | 28,000 syncs in sequence; now 16 threads. The guess was placement, which takes under a second. |
+
+Not fixed: with a model of 20,000 tensors, `member add` takes 2.4 s and `status` 3.4 s. `cluster.toml` holds the schema and is parsed several times.
