@@ -15,7 +15,7 @@ from bodega.protocol.errors import (
     SessionExpiredError,
 )
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
-from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState, WaitUntilSaved
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.disk import damage_file
@@ -87,6 +87,21 @@ async def elect_more_often_than_the_lease(cluster):
         await fail_over(cluster)
         cluster.counters["forced election"] += 1
     assert cluster.counters["forced election"] >= 4
+
+
+@register_scenario()
+async def restart_preferred_leader_with_many_connected_members(cluster):
+    preferred = cluster.servers[cluster.router.topology.replicas[SHARD_GROUP][0]]
+    await cluster.wait_until(lambda: cluster.find_leader(SHARD_GROUP) is preferred)
+    members = [ScriptedMember(cluster) for _ in range(800)]
+    await asyncio.gather(*(member.router.call_leader(WaitUntilSaved(0, 0, 0.0)) for member in members))
+    preferred.kill()
+    await cluster.wait_until(lambda: cluster.find_leader(SHARD_GROUP))
+    preferred.start()
+    await cluster.wait_until(lambda: cluster.find_leader(SHARD_GROUP) is preferred, 30)
+    assert len(preferred.server.rpc_server.connections) >= 0.9 * len(members)
+    for member in members:
+        await member.router.close()
 
 
 @register_scenario()
