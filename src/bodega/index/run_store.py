@@ -126,10 +126,16 @@ class RunStore:
             pending = [resident for resident in self.filters.values() if not resident.is_loaded]
             if not pending:
                 return False
-            remaining_bytes = self._settings.filter_step_bytes
-            for resident in sorted(pending, key=lambda resident: len(resident.lines)):
-                if remaining_bytes > 0 and resident.run in self.filters:
-                    remaining_bytes -= await self.workers.run_function(resident.load_lines, remaining_bytes)
+            pending.sort(key=lambda resident: len(resident.lines))
+
+            def load_step() -> None:
+                """One call for all runs: a new leader waits an iteration of a busy loop for each call."""
+                remaining_bytes = self._settings.filter_step_bytes
+                for resident in pending:
+                    if remaining_bytes > 0:
+                        remaining_bytes -= resident.load_lines(remaining_bytes)
+
+            await self.workers.run_function(load_step)
             self.replace_runs([], [])
             return True
 

@@ -124,7 +124,12 @@ class RegistryService:
             ) from None
 
     async def _admit_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
-        """A follower redirects without queuing. A refusal would make the client come back to it."""
+        """A follower redirects without queuing. A refusal would make the client come back to it.
+
+        During an election it waits first, so that clients learn the outcome at once and without polling.
+        """
+        if self.host.get_leader(request.group) != self._context.process_name:
+            await self.host.wait_for_live_leader(request.group)
         if self.host.get_leader(request.group) != self._context.process_name:
             return await self._call_group(peer, request)
         return await self._admission.run_request(peer, request, self._call_group)

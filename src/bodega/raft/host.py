@@ -148,6 +148,11 @@ class ReplicaHost:
         replica = self._get_replica(group)
         return None if replica is None else replica.core.leader_name
 
+    async def wait_for_live_leader(self, group: str) -> None:
+        """Wait out an election, if this replica expects one."""
+        if (replica := self._get_replica(group)) is not None:
+            await replica.wait_for_live_leader(self._settings.election_ticks * self._settings.tick_seconds)
+
     def get_status(self) -> dict[str, ReplicaStatus]:
         return {group: supervisor.get_status() for group, supervisor in self._supervisors.items()}
 

@@ -28,7 +28,7 @@ from bodega.shard.state import Claim, EventEffects, ShardState
 _MIN_CLAIM_COST = 16  # A claim's own objects take about as much memory as this many tags.
 _STEP_COST = 256  # The fixed cost of copying a range of rows, in rows.
 _MAX_RESTORE_SLICE_FACTOR = 32  # Of `slice_tag_count`. Copying a row is far cheaper than indexing it.
-_RESTORE_THREAD_ROW_COUNT = 2**20  # Indexed per call, which a cancellation cannot interrupt.
+_RESTORE_THREAD_ROW_COUNT = 2**23  # Indexed per call, which a cancellation cannot interrupt.
 _REBUILD_LOAD = 0.875  # Of the capacity. The rest serves claims while the next table is allocated.
 _CAPACITY_SLACK = 1.25  # Lets a table be reused although the row count varies between rebuilds.
 _SMALL_TABLE_GROWTH_FACTOR = 64

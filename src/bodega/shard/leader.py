@@ -7,6 +7,7 @@ every earlier proposal is applied and a majority has confirmed the term.
 import asyncio
 import collections
 import functools
+import logging
 import math
 from collections.abc import Awaitable
 from typing import Any, cast
@@ -56,6 +57,8 @@ from bodega.shard.storage import ShardStorage
 from bodega.shard.watch import ClaimWatchers
 from bodega.transport.service import ServiceContext
 
+logger = logging.getLogger(__name__)
+
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
 _DISK_CHECK_SECONDS = 1.0
 _MIN_LOW_DISK_TERM_SECONDS = 3.0  # Bounds the rate of elections while every replica is low on space.
@@ -97,9 +100,15 @@ class ShardLeader:
 
     async def run(self, feed: LedgerFeed) -> None:
         try:
-            await self._storage.done.enable_lookups(includes_memtable=False)
-            await self._storage.holders.enable_lookups()
-            await self.claim_table.restore_claims()  # Nothing is applied, since only this leader proposes.
+            start_time = asyncio.get_running_loop().time()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._storage.done.enable_lookups(includes_memtable=False))
+                tasks.create_task(self._storage.holders.enable_lookups())
+                await self.claim_table.restore_claims()  # Nothing is applied: only this leader proposes.
+            logger.info(
+                "shard %d serves after loading %d claimed or recent tags in %.2f s",
+                *(self._shard, self.claim_table.row_count, asyncio.get_running_loop().time() - start_time),
+            )
             self.is_ready = True
             self._progress_signal.notify_waiters()
             async with asyncio.TaskGroup() as tasks:

@@ -110,6 +110,12 @@ class RaftCore:
             return Readiness.VOTING
         return Readiness.RESIGNED if self._resignation_ticks else Readiness.READY
 
+    @property
+    def has_live_leader(self) -> bool:
+        """Whether this replica leads, or has heard from its leader within about two heartbeats."""
+        is_recent = self._elapsed_ticks <= 2 * self.settings.heartbeat_ticks
+        return self.leader is not None or (self.leader_name is not None and is_recent)
+
     def _can_campaign(self) -> bool:
         return self.is_state_machine_open and not self.is_retiring and not self.is_disk_stalled
 

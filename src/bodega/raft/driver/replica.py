@@ -36,6 +36,7 @@ class Replica:
         self._is_installing = False
         self._has_missing_entries = asyncio.Event()
         self._recovery_progress = ChangeSignal()
+        self._leader_heard = ChangeSignal()
 
     @property
     def runner(self) -> StateMachineRunner | None:
@@ -114,6 +115,11 @@ class Replica:
         if core.log.missing_index is not None:
             self._has_missing_entries.set()
         self._recovery_progress.notify_waiters()
+        if core.has_live_leader:
+            self._leader_heard.notify_waiters()
+
+    async def wait_for_live_leader(self, timeout_seconds: float) -> None:
+        await self._leader_heard.wait_until(lambda: self.core.has_live_leader, timeout_seconds)
 
     async def _run_with_retries(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         """Repeat a blocking call for as long as it fails for lack of a resource."""
