@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from bodega.ledger import commands
+from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
@@ -50,6 +51,9 @@ class LedgerLeader:
         self._live = state.live
         self._database = database
         self._leadership = leadership
+        self._clock = LedgerClock(
+            settings, context.config.manifest.lease_seconds, asyncio.get_running_loop().time()
+        )
         self._is_leading = True
         self._lease_requests: list[tuple[commands.Opening | commands.Renewal, asyncio.Future[Any]]] = []
         self._feed_cursors: dict[int, int] = {}
@@ -59,24 +63,20 @@ class LedgerLeader:
         self._control_signal = ChangeSignal()
         self._notified_position = self._live.position
 
+    def excuse_reconnection(self, seconds: float, connection_count: int) -> None:
+        """Do not count `seconds` against leases if sessions may still be waiting for a connection."""
+        if connection_count < len(self._live.sessions):
+            self._clock.hold_time(seconds)
+
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
         loop = asyncio.get_running_loop()
-        max_advance_seconds = max(
-            2 * self._settings.tick_seconds,
-            self._settings.max_tick_advance_lease_fraction * self._config.manifest.lease_seconds,
-        )
-        last_tick_time = loop.time()
-        pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead and shorten leases.
         try:
             while True:
-                await asyncio.sleep(last_tick_time + self._settings.tick_seconds - loop.time())
-                now = loop.time()
-                pending_ms += 1000 * min(now - last_tick_time, max_advance_seconds)
-                elapsed_ms, pending_ms = divmod(pending_ms, 1)
-                last_tick_time = now
+                await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
+                elapsed_ms = self._clock.take_elapsed_ms(loop.time())
                 if self._live.sessions or self._lease_requests or self._feed_cursors:
-                    await self._commit_tick(int(elapsed_ms))
+                    await self._commit_tick(elapsed_ms)
         finally:
             self._is_leading = False
             self._answer_lease_requests(

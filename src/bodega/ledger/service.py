@@ -115,6 +115,10 @@ class LedgerService:
         finally:
             self._leader = None
 
+    def excuse_reconnection(self, seconds: float, connection_count: int) -> None:
+        if self._leader is not None:
+            self._leader.excuse_reconnection(seconds, connection_count)
+
     async def close(self) -> None:
         self._database.close()
 

@@ -84,7 +84,7 @@ class ServerProcess:
                 tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
                 tasks.create_task(follow_control_state(router, self._control_path, self._apply_control_state))
                 if self.registry:
-                    tasks.create_task(self._postpone_leadership_during_reconnection(self.registry))
+                    tasks.create_task(self._detect_reconnection(self.registry))
         finally:
             await router.close()
 
@@ -120,14 +120,13 @@ class ServerProcess:
             for request_type, handler in handlers.items()
         }
 
-    async def _postpone_leadership_during_reconnection(self, registry: "RegistryService") -> None:
-        """A leader that clients are still connecting to would stall their claims for many seconds."""
+    async def _detect_reconnection(self, registry: "RegistryService") -> None:
+        connections = self.rpc_server.connections
         while True:
-            count = len(self.rpc_server.connections)
+            count = len(connections)
             await asyncio.sleep(_CONNECTION_SAMPLE_SECONDS)
-            growth = len(self.rpc_server.connections) - count
-            if growth > max(_MIN_RECONNECTION_COUNT, _MIN_RECONNECTION_FRACTION * count):
-                registry.host.postpone_preferred_leadership()
+            if len(connections) - count > max(_MIN_RECONNECTION_COUNT, _MIN_RECONNECTION_FRACTION * count):
+                registry.handle_reconnection(_CONNECTION_SAMPLE_SECONDS, len(connections))
 
     def _apply_control_state(self, control: ControlState) -> None:
         self.context.router.update_topology(control.topology)
