@@ -39,9 +39,9 @@ async def free_shared_tags(harness, numbers):
 
 def test_only_unclaimed_tags_of_another_member_are_listed(tmp_path):
     async def scenario(harness):
-        await harness.register_tags(1, range(6))
+        await harness.register_tags(100_000, range(6))
         await harness.register_tags(OTHER_MEMBER, range(2, 8))
-        holder, successor = await harness.open_session(), await harness.open_session(3)
+        holder, successor = await harness.open_session(100_000), await harness.open_session(3)
         await harness.claim_tags(holder, range(10))
         await harness.accept_update(holder, (3, 4))
         assert await list_freed_tags(harness) == (b"", 0)

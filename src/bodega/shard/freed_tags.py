@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from bodega.index.tag_index import TagIndex
+from bodega.protocol.identity import get_holder_value
 from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
 from bodega.protocol.shard_messages import FreedTags, TagState
 from bodega.protocol.tags import TAG_BYTES, TagArray, compute_fingerprints, decode_tags
@@ -76,20 +77,20 @@ class ReleaseLog:
         del self.releases[: max(old_count, excess_count)]
 
     def read_tags(self, position: int, max_count: int) -> tuple[TagArray, np.typing.NDArray[np.uint64], int]:
-        """Return the retained tags from `position`, the member that held each, and the next position."""
-        parts, member_numbers, counts = [], [], []
+        """Return the tags from `position`, the holder value of each one's session, and the next position."""
+        parts, holder_values, counts = [], [], []
         index = bisect.bisect_right(self.releases, position, key=_get_stop_position)
         while max_count and index < len(self.releases):
             release = self.releases[index]
             start = max(0, position - release.start_position)
             part = release.tags[start * TAG_BYTES : (start + max_count) * TAG_BYTES]
             parts.append(part)
-            member_numbers.append(release.member_number)
+            holder_values.append(get_holder_value(release.member_number))
             counts.append(len(part) // TAG_BYTES)
             position = release.start_position + start + counts[-1]
             max_count -= counts[-1]
             index += 1
-        return decode_tags(b"".join(parts)), np.repeat(np.array(member_numbers, np.uint64), counts), position
+        return decode_tags(b"".join(parts)), np.repeat(np.array(holder_values, np.uint64), counts), position
 
 
 @dataclasses.dataclass(slots=True)
@@ -142,11 +143,11 @@ class FreedTagFeed:
         async with self._filter_lock:
             if self._filtered_position > position or self._log.stop_position <= position:
                 return
-            tags, member_numbers, stop_position = self._log.read_tags(position, _PAGE_TAG_COUNT)
+            tags, holder_values, stop_position = self._log.read_tags(position, _PAGE_TAG_COUNT)
             is_unclaimed = await self._find_unclaimed_tags(tags)
             tags = tags.compress(is_unclaimed, axis=0)
             holders = await self._holders.lookup_values(tags)
-            tags = tags.compress((holders != 0) & (holders != member_numbers[is_unclaimed]), axis=0)
+            tags = tags.compress((holders != 0) & (holders != holder_values[is_unclaimed]), axis=0)
             if len(tags):
                 now = asyncio.get_running_loop().time()
                 self._pages.append(_Page(stop_position, tags, compute_fingerprints(tags).tobytes(), now))
