@@ -1,7 +1,8 @@
 """The main job from raw text, on every core that this process may use, with the exported model checked.
 
 Each member runs `bodega train` on its own JSON Lines file with an empty tag cache. The clock runs from
-the start of the first client to the exit of the last. Exits with 1 if the model is wrong.
+the start of the first client to the exit of the last. Exits with 1 if the model is wrong, or if no
+record is accepted for a minute. The temporary directory needs 1.5 GiB and 650 bytes per record.
 
     taskset -c 0-31 python benchmarks/tagging_end_to_end.py --scheme ristretto255
 """
@@ -13,6 +14,9 @@ import contextlib
 import json
 import os
 import resource
+import select
+import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -26,10 +30,13 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
 from bodega.cluster.model import fetch_model
+from bodega.cluster.status import fetch_status
 from bodega.protocol.manifest import TagScheme
 
 FILLER = "The collection was catalogued, digitised and released for research. " * 7  # 476 bytes.
-CLIENT_TIMEOUT_SECONDS = 3600
+STALL_TIMEOUT_SECONDS = 60
+DISK_BYTES_PER_RECORD = 650  # The corpus, the tag cache and the servers' files.
+RESERVED_DISK_BYTES = 3 * 2**29  # With under 1 GiB free, a store refuses updates and its clients wait.
 
 
 def format_text(record_number):
@@ -67,7 +74,22 @@ def read_child_cpu_seconds():
     return usage.ru_utime + usage.ru_stime
 
 
-def run_clients(directory, client_count, worker_count):
+def wait_for_clients(directory, cluster, processes):
+    """Exit with the cluster's problems and each client's last log lines if the run stalls."""
+    accepted_count = 0
+    for process in processes:
+        while not select.select([process.stdout], [], [], STALL_TIMEOUT_SECONDS)[0]:
+            status = asyncio.run(fetch_status(cluster))
+            if (status.accepted_record_count or 0) <= accepted_count:
+                lines = [f"no record was accepted for {STALL_TIMEOUT_SECONDS} s, after {accepted_count}"]
+                lines += [problem.description for problem in status.problems]
+                for path in sorted(directory.glob("client-*.log")):
+                    lines += [f"{path.stem}: {line}" for line in path.read_text().splitlines()[-2:]]
+                sys.exit("\n".join(lines))
+            accepted_count = status.accepted_record_count
+
+
+def run_clients(directory, cluster, client_count, worker_count):
     with contextlib.ExitStack() as stack:
         processes = []
         for client in range(client_count):
@@ -80,9 +102,10 @@ def run_clients(directory, client_count, worker_count):
                 stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log))
             )
             stack.callback(processes[-1].kill)
+        wait_for_clients(directory, cluster, processes)
         reports = []
         for client, process in enumerate(processes):
-            output, _ = process.communicate(timeout=CLIENT_TIMEOUT_SECONDS)
+            output, _ = process.communicate(timeout=STALL_TIMEOUT_SECONDS)
             if process.returncode:
                 sys.exit(
                     f"client {client} failed:\n" + (directory / f"client-{client}.log").read_text()[-2000:]
@@ -105,7 +128,7 @@ def measure_main_job(directory, arguments):
         initial_seconds = read_server_cpu_seconds(credentials.topology, pids)
         initial_seconds["client"] = read_child_cpu_seconds()
         start_time = time.monotonic()
-        reports = run_clients(directory, arguments.clients, arguments.workers)
+        reports = run_clients(directory, cluster, arguments.clients, arguments.workers)
         elapsed_seconds = time.monotonic() - start_time
         final_seconds = read_server_cpu_seconds(credentials.topology, pids)
         final_seconds["client"] = read_child_cpu_seconds()
@@ -138,7 +161,14 @@ def main():
     parser.add_argument("--workers", type=int, default=2, help="tagging workers per client")
     parser.add_argument("--key-processes", type=int, default=-(-core_count // 5), help="per key node, of two")
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Also stop the cluster and delete the files.
     with tempfile.TemporaryDirectory() as directory:
+        required_bytes = RESERVED_DISK_BYTES + DISK_BYTES_PER_RECORD * arguments.records
+        if (free_bytes := shutil.disk_usage(directory).free) < required_bytes:
+            sys.exit(
+                f"--records {arguments.records} needs {required_bytes} free bytes in {directory}, which has "
+                f"{free_bytes}; set TMPDIR to a larger file system"
+            )
         result = measure_main_job(Path(directory), arguments)
     print(json.dumps({"core_count": core_count} | result))
     sys.exit(0 if result["is_model_exact"] else 1)

@@ -58,3 +58,23 @@ A process writes an upper bound before it evaluates, 65,536 evaluations ahead, w
 4 s of ristretto255 work. A crash therefore never refunds evaluations, and costs a member at most that many. When
 the write fails, the request is refused and the client fails over. Deleting or restoring a process's data
 directory resets its counts, which only the key service's operator can do.
+
+## Six runs that never ended
+
+On one kind of virtual machine, six runs of `benchmarks/tagging_end_to_end.py --records 4000000` did not end within 300 s, and
+later runs of 2 million did. No logs were kept. Each row is one run of 4 million records with 16 clients, on another machine:
+
+| Suspect | Run | Result |
+|---|---|---|
+| A bug that has since been fixed | Commits 2460ae4, 3c4bd09, 8efc401 and 433abe5 | All exact, in 47 to 85 s |
+| Slow cores: worker pipes, or timeouts at the key service | One of those, with 16 clients, 32 workers and 14 key processes on 8 cores | Exact, in 85 s |
+| The quota | Not run: a member needs 252,000 of its 17 million evaluations per process, and exhaustion raises an error | |
+| The disk | A temporary directory of 2,700 MiB | **Nothing was trained in 150 s, and nothing failed** |
+
+The corpora take 2 GB, a store refuses updates with under 1 GiB free, and clients rightly wait for the operator. So with
+about 2.3 to 3.4 GB free, 2 million records work and 4 million wait. The clients said so, but in log files that the script showed only
+when a client exited, and its timeout was an hour. A run that was then terminated also left its files and its servers behind, so
+the next had less space. This reproduces every symptom; it does not prove that it happened there.
+
+The script now checks the free space first, gives up with the cluster's problems and the clients' logs when a minute passes
+without an accepted record, and cleans up on SIGTERM.
