@@ -19,6 +19,11 @@ A batch whose texts were never read cannot be in the delta, so the commonest `br
 the body, which is what "train, then break" means. The warning comes before anything is sent, so a warnings filter turns it into the third
 option. The remaining risk is a user who trains, breaks and ignores the warning.
 
+Refusing by default was examined a second time. `if too_long(batch.texts): break` and `train(batch.texts); break` make the same
+calls, so any default that protects the second also fails the first, which follows the published rule. Returning a rejection
+instead of raising only turns the failure into a loop that never gets an update accepted. The default stayed. The text is now also
+logged for each update, because Python shows a warning once and training scripts often ignore all warnings.
+
 For prefetching, `auto_mark=False` and `mark_trained(task_indexes)` mark single records, since a shuffling loader mixes batches.
 
 ## Smaller decisions

@@ -81,7 +81,7 @@ async def test_leaving_the_loop_early_trains_each_record_once(harness, exit_kind
 
 
 @simulate()
-async def test_break_after_reading_warns_before_anything_is_sent(harness):
+async def test_break_after_reading_warns_before_anything_is_sent(harness, caplog):
     async with harness.create_client(TEXTS) as client:
         task = await anext(client.iter_tasks(50))
         batches = task.iter_batches(10)
@@ -92,6 +92,7 @@ async def test_break_after_reading_warns_before_anything_is_sent(harness):
         assert harness.list_requests(client, UploadChunk) == []
         with warnings.catch_warnings(action="ignore"):
             assert (await task.submit(harness.compute_delta(first.texts))).record_count == 10
+        assert f"update {task.update_id}: the loop over iter_batches was left" in caplog.text
         assert await anext(batches, None) is None
         assert task.record_count == 10
         with pytest.raises(InputError, match="submitted or abandoned"):

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import logging
 import warnings
 from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
@@ -10,6 +11,8 @@ from bodega.client.batch import Batch, UnfinishedBatchWarning
 from bodega.client.task_state import Delta, SubmitResult, TaskState
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -82,14 +85,15 @@ class _BaseTask:
     def _warn_of_unfinished_batches(self) -> None:
         records = self._state.records
         if not records.is_sealed and (record_count := records.count_ambiguous_records()):
-            warnings.warn(
+            message = (
                 f"the loop over iter_batches was left during a batch, so the update does not cover its "
                 f"{record_count} records and they will be trained again. If the delta contains them, call "
                 f"batch.mark_trained() first, or task.stop() instead of break; if it does not, call "
-                f"batch.mark_untrained()",
-                UnfinishedBatchWarning,
-                stacklevel=3,
+                f"batch.mark_untrained()"
             )
+            warnings.warn(message, UnfinishedBatchWarning, stacklevel=3)
+            # Python shows a warning only once, and training scripts often ignore all of them.
+            logger.warning("update %s: %s", self.update_id, message)
 
 
 class Task(_BaseTask):
