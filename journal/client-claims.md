@@ -1,7 +1,7 @@
 # How far ahead to claim, and how to wait
 
 **Problem.** Claiming early hoards: other members idle, and more is stranded when the client dies. Claiming late idles the trainer. The same
-code must suit 10 and 500,000 records per second, and updates of 1 to 500,000 records. These rules come from reasoning and are pinned by
+code must suit 10 and 500,000 records per second, and updates of 1 to 500,000 records. These rules came from reasoning and are pinned by
 `tests/client/test_pipeline.py`; except where a figure is given, the alternatives were not built.
 
 | Rule | Without it |
@@ -15,6 +15,21 @@ code must suit 10 and 500,000 records per second, and updates of 1 to 500,000 re
 
 Duplicates within a client need no table of tags, which would take 800 MB at 50 million records. The shard answers a repeated tag with the
 same offset, so one byte per granted offset finds them. A high-water mark is not enough, because answers arrive out of order.
+
+## The window, measured
+
+`benchmarks/client_claim_window.py` varies the size of a claim and the lookahead in virtual time;
+[the table](../docs/performance/client.md#the-claim-window) has the figures.
+
+- **Without a window the trainer idles 58 to 60%.** Each batch waits for a refresh and a claim, two round trips of 80 ms.
+- **1,000 tags per claim stays.** Against 100 it sends a seventh to a ninth of the claims, and strands 10 to 23% more. At 4,000 a
+  trainer of 100 records/s holds a whole update in advance, 2.4 times as much, and idles more, not less.
+- **10 s ahead stays.** It matters only above about 50 records/s, where it exceeds the minimum of half a claim. At 1,000 records/s,
+  1 s idles 2.3%, 3 s 0.26% and 10 s 0.09%; 30 s gains nothing. Against 3 s it triples the untrained claims and nearly doubles the
+  contested answers. Neither loses work, since untrained claims are taken over, whereas idle time is lost.
+
+The first sweep had a floor of 1% idle in every variant. Its batches took 0.1 s, and `AsyncTask` pauses for 1 ms after a step
+longer than that. The batches now take 0.08 s; a trainer whose steps take just over 0.1 s on the event loop does pay that 1%.
 
 ## Watching contested records
 
@@ -31,7 +46,7 @@ submitted long ago. When an 8 s poll ends empty, an idle client therefore claims
 
 ## Queues
 
-An entry is 24 bytes: tag, record index and offset. At 50 million records that is 1.2 GB, so blocks of 2,048 entries beyond 128 MiB go to
+An entry is 24 bytes: tag, record index and offset. At 50 million records that is 1.2 GB, so blocks of 128 entries beyond 128 MiB go to
 an unlinked file in the state directory. Queues are bytearrays rather than lists of arrays, so a queue's overhead does not depend on how
-small its appends were. The 48 KB reads and writes of the spill file run on the event loop. They are never synced; a stalled disk delays
+small its appends were. The 3 KB reads and writes of the spill file run on the event loop. They are never synced; a stalled disk delays
 claims, but not the lease.

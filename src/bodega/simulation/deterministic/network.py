@@ -7,7 +7,7 @@ import errno
 from collections.abc import Callable
 from typing import Any, cast
 
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import Listener, ProtocolFactory
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
@@ -19,6 +19,7 @@ _LINK_POLL_SECONDS = 0.2
 @dataclasses.dataclass
 class NetworkConditions:
     mean_latency_seconds: float = 0.001
+    member_delay_seconds: float = 0.0  # Added to each frame from or to a member.
     loss_probability: float = 0.0
     duplicate_probability: float = 0.0  # Not of requests: the history would lack the copy.
     reorder_probability: float = 0.0
@@ -148,6 +149,8 @@ class _Transport(asyncio.Transport):
 
     def _send_in_order(self, callback: Callable[[Any], None], argument: object) -> None:
         arrival_time = self._network.scheduler.now + self._network.draw_latency()
+        if Role.MEMBER in (self.endpoint.peer.role, self.remote.endpoint.peer.role):
+            arrival_time += self._network.conditions.member_delay_seconds
         self._last_arrival_time = max(self._last_arrival_time, arrival_time)
         self.remote.endpoint.loop.call_at_scheduler_time(self._last_arrival_time, callback, argument)
 
