@@ -1,48 +1,38 @@
 """The synchronous client: an AsyncClient whose event loop runs on a background thread."""
 
 import asyncio
+import inspect
 import threading
-from collections.abc import Iterator
-from typing import Self
+from collections.abc import Callable, Iterator
+from typing import Any, Concatenate, ParamSpec, Self
 
 import uvloop
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
-from bodega.client.opening import PathArgument
-from bodega.client.settings import ClientSettings
-from bodega.client.sources.source import Source
 from bodega.client.statistics import Statistics
 from bodega.client.task import Task, call_on_loop
-from bodega.protocol.config import Credentials
+
+Parameters = ParamSpec("Parameters")
+
+
+def _copy_signature(
+    source: Callable[Concatenate[Any, Parameters], None],
+) -> Callable[[Callable[..., None]], Callable[Concatenate[Any, Parameters], None]]:
+    """Give a method the parameters of `source`, for type checkers, `help` and `inspect`."""
+
+    def set_signature(method: Callable[..., None]) -> Callable[..., None]:
+        vars(method)["__signature__"] = inspect.signature(source)
+        return method
+
+    return set_signature
 
 
 class Client:
     """See AsyncClient. Use it with `with`; tagging, claiming and takeovers go on during training steps."""
 
-    def __init__(
-        self,
-        credentials: PathArgument | Credentials,
-        source: Source,
-        state_directory: PathArgument | None = None,
-        *,
-        text_field: str = "text",
-        encoding: str = "utf-8",
-        format: str | None = None,
-        skip_invalid: bool = False,
-        tagging_worker_count: int | None = None,
-        settings: ClientSettings | None = None,
-    ) -> None:
-        self._client = AsyncClient(
-            credentials,
-            source,
-            state_directory,
-            text_field=text_field,
-            encoding=encoding,
-            format=format,
-            skip_invalid=skip_invalid,
-            tagging_worker_count=tagging_worker_count,
-            settings=settings,
-        )
+    @_copy_signature(AsyncClient.__init__)
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        self._client = AsyncClient(*arguments, **options)
         self.credentials = self._client.credentials
         self._loop = uvloop.new_event_loop()
         self._closing = asyncio.Event()
