@@ -6,6 +6,7 @@ The leader is a real process, which one connection polls. The client's queues ar
 import argparse
 import asyncio
 import contextlib
+import random
 import tempfile
 import time
 from pathlib import Path
@@ -76,7 +77,7 @@ async def measure_leader(holder, waiter, leader_process, freed_counts):
 
 async def measure_search(directory, record_count, shard_count, freed_counts):
     with contextlib.closing(BlockStore(directory, ClientSettings().max_queue_memory_bytes)) as store:
-        backlog = Backlog(shard_count, store)
+        backlog = Backlog(shard_count, store, random.Random(0))
         for start in range(0, record_count, 1_000_000):
             backlog.distribute_entries(Stage.SHARED, create_entries(create_tags(1_000_000), start))
         for freed_count in filter(None, freed_counts):

@@ -81,7 +81,7 @@ None gives a wrong answer. Each was reproduced on one host at commit d65677f.
 | 3 | `holder-without-stores` | A member that cannot reach the stores keeps its claims for ever, past the progress timeout. A healthy member with the same records never finishes, and `status` says healthy. | Waiting for any service call counts as progress, without a bound. |
 | 4 | `unreachable-leader` | A member that reaches two servers of three cannot open a session. In the run, no update was accepted for the 45 s of that partition. | Only renewals are relayed to a leader. |
 | 5 | `slow-sync` | With 0.8 s per fsync, a killed holder's records were trained after 82 s and 86 s, against a lease of 30 s plus 30 s. | One tick is in the log at a time and adds at most 0.3 s, so ledger time runs at 0.3 s per commit. |
-| 6 | `cold-queue` | A record in a live member's cold queue is still unclaimed 35 s after its holder's expiry. | Only contested records are watched. The guarantee says so; the original requirement covered the whole cold queue. |
+| 6 | `cold-queue` | A record in a live member's cold queue is still unclaimed 35 s after its holder's expiry. | Only contested records are watched. [Since fixed](takeover-of-unasked-records.md). |
 
 For stall 1, a copy with `TCP_USER_TIMEOUT` of 5 s on every connection finished the same job 2.3 s after the 60 s
 partition, instead of 48.7 s.

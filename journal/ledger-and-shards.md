@@ -53,8 +53,7 @@ update is a few ranges, and overlap is a comparison of two integers in the usual
 ## Which waiting records are taken over at once
 
 The first plan had every client follow a per-shard cursor of all ended claims, which costs claims × clients. A contested
-answer instead carries the claim's log index, and the client watches only those ids. The consequence is that a client hears
-only about records that it has asked for. A shared record that it has not asked for yet is simply unclaimed when its turn
-comes. Telling every client about every freed tag would be 400 × 125,000 × 16 bytes to each of 3,600 clients.
+answer instead carries the claim's log index, and the client watches only those ids. That covers only
+the records that it has asked for. The others are found through [a filtered list of freed tags](takeover-of-unasked-records.md).
 
 `spec/claims.pml` checks the protocol for 3 sessions and 2 shards (13,751 states), and finds each of four planted bugs.

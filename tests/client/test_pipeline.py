@@ -1,6 +1,7 @@
 """What is registered and claimed, in which order, and how far ahead."""
 
 import asyncio
+import contextlib
 
 import msgspec
 import pytest
@@ -206,3 +207,34 @@ async def test_mirrors_finish_together_without_deadlock(harness):
     assert min(trained_counts) > 100
     assert max(end_times) - min(end_times) < 1.0
     await harness.check_model(texts)
+
+
+@pytest.mark.parametrize("shuffle", [True, False])
+@simulate(shard_count=1)
+async def test_batches_mix_the_whole_source_unless_shuffling_is_off(harness, shuffle):
+    async with harness.create_client(create_texts(16_000), shuffle=shuffle) as client:
+        task = await anext(client.iter_tasks(1000))
+        batches = [batch.record_indexes async for batch in task.iter_batches(50)]
+    if shuffle:
+        assert min(max(indexes) - min(indexes) for indexes in batches) > 4000
+    else:
+        assert [index for indexes in batches for index in indexes] == list(range(1000))
+
+
+@simulate(shard_count=1)
+async def test_few_clients_race_for_freed_records_that_all_have_queued(harness):
+    hot_texts = create_texts(10, "hot")
+    hot_tag = compute_simulated_tags(hot_texts[:1]).tobytes()
+    async with contextlib.AsyncExitStack() as stack:
+        holder = await stack.enter_async_context(harness.create_client(hot_texts))
+        await anext(holder.iter_tasks(10))
+        clients = [harness.create_client(create_texts(30, f"own {n}") + hot_texts) for n in range(20)]
+        for client in clients:
+            await stack.enter_async_context(client)
+            await anext(client.iter_tasks(10))
+        await holder.close()
+        await asyncio.sleep(20)
+        taken_over_counts = [client.get_statistics().taken_over_record_count for client in clients]
+    assert sorted(taken_over_counts) == [0] * 19 + [10]
+    racers = [c for c in clients if any(hot_tag in r.tags for r in harness.list_requests(c, ClaimTags))]
+    assert len(racers) <= 4

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import inspect
 import random
 import subprocess
 import sys
@@ -49,15 +50,15 @@ def test_record_queues_match_deques_whatever_spills(tmp_path, max_memory_bytes):
 
 
 @pytest.mark.parametrize("max_memory_bytes", [0, 2**30])
-@pytest.mark.parametrize("pop_count", [0, 700, 5000])
+@pytest.mark.parametrize("pop_count", [0, 700, 40_000])
 def test_search_leaves_no_match_and_loses_nothing_while_the_queue_is_used(
     tmp_path, max_memory_bytes, pop_count
 ):
-    entries = create_random_entries(30_000)
-    freed_indexes = [150, 2047, 2048, 9000, 9001, 22_000, 29_999]
+    entries = create_random_entries(200_000)
+    freed_indexes = [150, 2047, 2048, 9000, 9001, *range(20_000, 200_000, 7000), 199_999]
     matcher = create_fingerprint_matcher(compute_fingerprints(entries["tag"][freed_indexes]).tobytes())
     with contextlib.closing(BlockStore(tmp_path, max_memory_bytes)) as store:
-        queue, record_count = RecordQueue(store), len(entries)
+        queue, record_count = RecordQueue(store, random.Random(0)), len(entries)
         queue.append_entries(entries)
         popped, removed = queue.pop_entries(100)["record_index"].tolist(), []
         for matches in queue.remove_matching_entries(matcher):
@@ -128,6 +129,11 @@ def test_state_directory_that_is_a_file_is_refused(tmp_path):
 def test_invalid_settings_are_refused():
     with pytest.raises(bodega.InputError, match="claim_tag_count=0"):
         bodega.ClientSettings(claim_tag_count=0)
+
+
+def test_both_clients_show_the_same_parameters():
+    assert inspect.signature(bodega.Client) == inspect.signature(bodega.AsyncClient)
+    assert "state_directory" in inspect.signature(bodega.Client).parameters
 
 
 def test_every_export_resolves():

@@ -20,6 +20,9 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     refresh_timeout_seconds: float = 0.5
     refresh_pause_seconds: float = 30.0
 
+    # Mix records from the whole source; False keeps its order within a shard (journal/client-shuffle.md).
+    shuffle: bool = True
+
     claim_tag_count: int = 1000
     max_claims_in_flight: int = 16
     # The hot queue is refilled to what the trainer consumes in this time, up to one update.

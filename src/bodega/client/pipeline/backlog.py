@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+import random
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -13,7 +14,6 @@ from bodega.protocol.tags import TagArray, compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32
-_SCAN_BLOCKS_PER_STEP = 16  # Between two yields to the event loop.
 
 
 class Stage(enum.IntEnum):
@@ -21,6 +21,9 @@ class Stage(enum.IntEnum):
     UNIQUE = 1  # Also records that return from an expired session.
     SHARED = 2
     FREED = 3  # The claim that held them has ended.
+
+
+_UNASKED_STAGES = (Stage.UNIQUE, Stage.SHARED)
 
 
 def split_by_shard(entries: Entries, shard_count: int) -> Iterator[tuple[int, Entries]]:
@@ -47,7 +50,9 @@ def create_entries(tags: TagArray, first_record_index: int) -> Entries:
 class Backlog:
     """State that the stages of the pipeline share. It outlives sessions."""
 
-    def __init__(self, shard_count: int, store: BlockStore) -> None:
+    def __init__(
+        self, shard_count: int, store: BlockStore, shuffle_generator: random.Random | None = None
+    ) -> None:
         self.shard_count = shard_count
         self.store = store
         self.changed = ChangeSignal()  # Notified for any change in the client, not only in these queues.
@@ -60,8 +65,14 @@ class Backlog:
         self.skipped_record_count = 0  # Done already, or a duplicate of another local record.
         self.taken_over_record_count = 0
         self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
-        self.scan_counts = [0] * shard_count  # Completed searches of UNIQUE for freed tags.
-        self._queues = [[RecordQueue(store) for _ in range(shard_count)] for _ in Stage]
+        self.search_counts = [0] * shard_count  # Completed searches of UNIQUE for freed tags.
+        self._queues = [
+            [
+                RecordQueue(store, shuffle_generator if stage in _UNASKED_STAGES else None)
+                for _ in range(shard_count)
+            ]
+            for stage in Stage
+        ]
 
     def add_tags(self, tags: TagArray) -> None:
         self.distribute_entries(Stage.UNREGISTERED, create_entries(tags, self.record_count))
@@ -84,15 +95,13 @@ class Backlog:
         self, shard: int, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
     ) -> None:
         """UNIQUE is searched too, because the first member to register a tag is not told of the others."""
-        for stage in (Stage.UNIQUE, Stage.SHARED):
-            steps = self._queues[stage][shard].remove_matching_entries(match_entries)
-            for step_count, entries in enumerate(steps, 1):
+        for stage in _UNASKED_STAGES:
+            for entries in self._queues[stage][shard].remove_matching_entries(match_entries):
                 if len(entries):
                     self._add_count(stage, shard, -len(entries))
                     self.append_entries(Stage.FREED, shard, entries)
-                if step_count % _SCAN_BLOCKS_PER_STEP == 0:
-                    await asyncio.sleep(0)
-            self.scan_counts[shard] += stage == Stage.UNIQUE
+                await asyncio.sleep(0)
+            self.search_counts[shard] += stage == Stage.UNIQUE
 
     def record_saved_position(self, shard: int, ledger_position: int) -> None:
         self.saved_positions[shard] = max(self.saved_positions[shard], ledger_position)

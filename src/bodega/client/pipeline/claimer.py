@@ -113,7 +113,9 @@ class Claimer:
                 while choice := self._choose_queue():
                     stage, order_index = choice
                     call = self._prepare_claim(stage, order_index)
-                    tasks.create_task(self._claim_entries(stage, call, self._backlog.scan_counts[call.shard]))
+                    tasks.create_task(
+                        self._claim_entries(stage, call, self._backlog.search_counts[call.shard])
+                    )
 
     def _choose_queue(self) -> tuple[Stage, int] | None:
         """Return the stage and the index in the shard order of the next claim, if one is due."""
@@ -156,6 +158,12 @@ class Claimer:
     def _find_shard_index(self, stage: Stage) -> int | None:
         if not self._backlog.total_counts[stage]:
             return None
+        order_index = self._order_index % len(self._shard_order)
+        shard = self._shard_order[order_index]
+        if self._backlog.counts[stage, shard] and not (
+            self.calls.stalled_call_counts[shard] or self._is_probing[shard]
+        ):
+            return order_index  # The usual case, without work per shard.
         is_eligible = (self._backlog.counts[stage] > 0) & (self.calls.stalled_call_counts == 0)
         indexes = (is_eligible & ~self._is_probing)[self._shard_order].nonzero()[0]
         return int(indexes[indexes.searchsorted(self._order_index) % len(indexes)]) if len(indexes) else None
@@ -167,6 +175,8 @@ class Claimer:
             # Small updates make small claims, which grow while most tags turn out done or contested.
             tag_count = min(tag_count, round(self._base_claim_count / max(self._win_ratio, 1 / tag_count)))
         entries = self._backlog.pop_entries(stage, shard, tag_count)
+        if settings.shuffle:  # Tags are pseudorandom, so this interleaves the queue's blocks.
+            entries = entries.take(entries["tag"][:, 0].argsort())
         if stage != Stage.FREED:
             self._advance_shard_walk(order_index, len(entries))
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
@@ -184,9 +194,9 @@ class Claimer:
         if self._visit_record_count >= visit_limit:
             self._order_index, self._visit_record_count = order_index + 1, 0
 
-    async def _claim_entries(self, stage: Stage, call: ShardCall, scan_count: int) -> None:
+    async def _claim_entries(self, stage: Stage, call: ShardCall, search_count: int) -> None:
         if stage == Stage.UNIQUE and self._should_refresh_sharing():
-            await self._defer_shared_entries(call, scan_count)
+            await self._defer_shared_entries(call, search_count)
             if not len(call.entries):
                 self.calls.remove_call(call)
                 self._backlog.changed.notify_waiters()
@@ -233,7 +243,7 @@ class Claimer:
             and records_per_second < settings.max_refresh_records_per_second
         )
 
-    async def _defer_shared_entries(self, call: ShardCall, scan_count: int) -> None:
+    async def _defer_shared_entries(self, call: ShardCall, search_count: int) -> None:
         entries = call.entries
         request = RegisterTags(call.shard, entries["tag"].tobytes())
         try:
@@ -242,7 +252,7 @@ class Claimer:
             self._next_refresh_time = asyncio.get_running_loop().time() + self._settings.refresh_pause_seconds
             return
         if (
-            self._backlog.scan_counts[call.shard] == scan_count
+            self._backlog.search_counts[call.shard] == search_count
         ):  # Otherwise a search has missed these entries.
             is_shared = np.frombuffer(result.sharing, np.uint8) == Sharing.SHARED
             self.calls.replace_entries(call, entries.compress(~is_shared))

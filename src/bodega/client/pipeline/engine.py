@@ -56,7 +56,11 @@ class Engine:
         self._renewal_identity = credentials.tls if use_renewal_process else None
 
         shard_count = credentials.manifest.shard_count
-        self._backlog = Backlog(shard_count, BlockStore(spill_directory, settings.max_queue_memory_bytes))
+        self._backlog = Backlog(
+            shard_count,
+            BlockStore(spill_directory, settings.max_queue_memory_bytes),
+            router.runtime.random if settings.shuffle else None,
+        )
         self.changed = self._backlog.changed
         self._registrar = Registrar(router, self._backlog, settings)
         self._watcher = ClaimWatcher(router, self._backlog, settings)

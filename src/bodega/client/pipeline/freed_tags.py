@@ -13,8 +13,8 @@ from bodega.protocol.shard_messages import ListFreedTags
 from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
 from bodega.transport.router import Router
 
-_MAX_SCAN_BYTES = 2**20  # Fingerprints are collected up to this size for one pass over a shard's queues.
-_PREFIX_BITS = 18
+_MAX_SEARCH_BYTES = 2**20  # Fingerprints are collected up to this size for one pass over a shard's queues.
+_PREFIX_BITS = 21
 
 
 class FreedTagPoller:
@@ -40,7 +40,7 @@ class FreedTagPoller:
                 freed = await self._router.call_leader(ListFreedTags(shard, position))
                 fingerprints += freed.fingerprints
                 position, has_more = freed.position, freed.has_more
-                if fingerprints and (not has_more or len(fingerprints) >= _MAX_SCAN_BYTES):
+                if fingerprints and (not has_more or len(fingerprints) >= _MAX_SEARCH_BYTES):
                     await backlog.free_matching_entries(shard, create_fingerprint_matcher(fingerprints))
                     fingerprints = bytearray()
             await asyncio.sleep(self._interval_seconds)

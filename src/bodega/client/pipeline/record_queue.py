@@ -1,7 +1,9 @@
-"""FIFO queues of packed entries that spill to disk."""
+"""Queues of packed entries that spill to disk."""
 
 import collections
+import itertools
 import os
+import random
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -15,7 +17,9 @@ ENTRY_DTYPE = np.dtype([("tag", "<u8", 2), ("record_index", "<u4"), ("offset", "
 ENTRY_BYTES = ENTRY_DTYPE.itemsize
 Entries: TypeAlias = npt.NDArray[np.void]
 
-_BLOCK_BYTES = 2048 * ENTRY_BYTES
+_BLOCK_ENTRY_COUNT = 128  # Also the unit of shuffling (journal/client-shuffle.md).
+_BLOCK_BYTES = _BLOCK_ENTRY_COUNT * ENTRY_BYTES
+_SEARCH_STEP_BLOCK_COUNT = 256
 
 _Block: TypeAlias = bytearray | int  # The bytes, or their position in the spill file.
 
@@ -67,33 +71,43 @@ class BlockStore:
 
     def _get_file(self) -> IO[bytes]:
         if self._file is None:
-            self._file = tempfile.TemporaryFile(dir=self._directory)  # noqa: SIM115 - closed by `close`.
+            self._file = tempfile.TemporaryFile(buffering=_BLOCK_BYTES, dir=self._directory)  # noqa: SIM115
         return self._file
 
 
 class RecordQueue:
-    def __init__(self, store: BlockStore) -> None:
+    """First in, first out; or with `shuffle_generator`, whole blocks in a uniformly random order."""
+
+    def __init__(self, store: BlockStore, shuffle_generator: random.Random | None = None) -> None:
         self._store = store
+        self._shuffle_generator = shuffle_generator
         self._head = bytearray()
+        self._unsearched_blocks: collections.deque[_Block] = collections.deque()  # Only during a search.
         self._blocks: collections.deque[_Block] = collections.deque()
         self._tail = bytearray()
 
     def __len__(self) -> int:
-        return (len(self._head) + len(self._blocks) * _BLOCK_BYTES + len(self._tail)) // ENTRY_BYTES
+        block_count = len(self._unsearched_blocks) + len(self._blocks)
+        return (len(self._head) + len(self._tail)) // ENTRY_BYTES + block_count * _BLOCK_ENTRY_COUNT
 
     def append_entries(self, entries: Entries) -> None:
         self._tail += entries.tobytes()
-        while len(self._tail) >= _BLOCK_BYTES:
-            self._blocks.append(self._store.store_block(self._tail[:_BLOCK_BYTES]))
-            del self._tail[:_BLOCK_BYTES]
+        blocks, byte_count = self._blocks, len(self._tail) // _BLOCK_BYTES * _BLOCK_BYTES
+        for start in range(0, byte_count, _BLOCK_BYTES):
+            blocks.append(self._store.store_block(self._tail[start : start + _BLOCK_BYTES]))
+            if self._shuffle_generator:
+                index = self._shuffle_generator.randrange(len(blocks))
+                blocks[index], blocks[-1] = blocks[-1], blocks[index]
+        del self._tail[:byte_count]
 
     def prepend_entries(self, entries: Entries) -> None:
         self._head[:0] = entries.tobytes()
 
     def pop_entries(self, max_count: int) -> Entries:
         byte_count = max_count * ENTRY_BYTES
-        while len(self._head) < byte_count and self._blocks:
-            self._head += self._store.remove_block(self._blocks.popleft())
+        for blocks in (self._unsearched_blocks, self._blocks):
+            block_count = min(len(blocks), -((len(self._head) - byte_count) // _BLOCK_BYTES))
+            self._head += b"".join([self._store.remove_block(blocks.popleft()) for _ in range(block_count)])
         if len(self._head) < byte_count:
             self._head += self._tail
             self._tail.clear()
@@ -104,24 +118,23 @@ class RecordQueue:
     def remove_matching_entries(
         self, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
     ) -> Iterator[Entries]:
-        """Yield the removed entries one block at a time. Entries may be popped and appended in between.
+        """Yield the removed entries in short steps. Entries may be popped and appended in between.
 
-        The blocks rotate once, and only one with a match is rewritten, to the end of the queue.
+        Only a block with a match is rewritten.
         """
-        block_count = len(self._blocks)
+        self._unsearched_blocks, self._blocks = self._unsearched_blocks + self._blocks, collections.deque()
         self._tail, matches = _split_matches(self._tail, match_entries)
         yield matches
-        for _ in range(block_count):
-            if not self._blocks:
-                break
-            block = self._blocks.popleft()
-            if match_entries(decode_entries(self._store.read_block(block))).any():
-                rest, matches = _split_matches(self._store.remove_block(block), match_entries)
-                self.append_entries(decode_entries(rest))
-                yield matches
-            else:
-                self._blocks.append(block)
-                yield matches[:0]
+        while count := min(len(self._unsearched_blocks), _SEARCH_STEP_BLOCK_COUNT):
+            blocks = [self._unsearched_blocks.popleft() for _ in range(count)]
+            entries = decode_entries(b"".join(map(self._store.read_block, blocks)))
+            is_match = match_entries(entries)
+            has_match = np.logical_or.reduce(is_match.reshape(count, -1), axis=1)
+            self._blocks.extend(itertools.compress(blocks, (~has_match).tolist()))
+            for block in itertools.compress(blocks, has_match.tolist()):
+                self._store.remove_block(block)
+            self.append_entries(entries.compress(has_match.repeat(_BLOCK_ENTRY_COUNT) & ~is_match))
+            yield entries.compress(is_match)
         self._head, matches = _split_matches(self._head, match_entries)
         yield matches
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import functools
 import os
 import threading
 from collections.abc import AsyncGenerator, Iterator
@@ -33,6 +34,20 @@ from bodega.tagging.keys import derive_tags, get_cache_identity
 
 class RecordKeyTagger(Protocol):
     async def compute_record_keys(self, texts: list[bytes]) -> bytes: ...
+
+
+class _ReorderedBatch:
+    """Has the record at index i of `batch` at index `order[i]`."""
+
+    def __init__(self, batch: RecordBatch, order: npt.NDArray[np.intp]) -> None:
+        inverse_order = np.empty_like(order)
+        inverse_order[order] = np.arange(len(order))
+        self._batch, self._indexes = batch, inverse_order.tolist()
+        self.texts: list[str] = list(map(batch.texts.__getitem__, self._indexes))
+
+    @functools.cached_property
+    def rows(self) -> list[dict[str, Any]]:
+        return list(map(self._batch.rows.__getitem__, self._indexes))
 
 
 class CachedCorpus:
@@ -173,9 +188,11 @@ class CachedCorpus:
         return self._index.read_entries(indexes)
 
     def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> RecordBatch:
+        order = np.argsort(record_indexes)  # Ascending reads can be merged.
         with self._read_lock:
-            entries, spool_offsets = self._read_entries(record_indexes)
-            return self._source.read_batch(entries, self._index.get_spool_descriptor(), spool_offsets)
+            entries, spool_offsets = self._read_entries(np.take(record_indexes, order))
+            batch = self._source.read_batch(entries, self._index.get_spool_descriptor(), spool_offsets)
+        return _ReorderedBatch(batch, order)
 
     def locate_records(self, record_indexes: npt.ArrayLike) -> list[tuple[str, int]]:
         """Return each record's file and line, from 1. A table's or sequence's line is its row number."""
