@@ -11,6 +11,8 @@ import logging
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from bodega.aggregation.accepted_updates import (
     compute_batch_size,
     estimate_update_bytes,
@@ -28,6 +30,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion, PublishModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
+from bodega.protocol.store_messages import BlobChunk, BlobKey
 from bodega.protocol.tensors import TensorBuffer, encode_tensors, view_tensors
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import (
@@ -67,6 +70,8 @@ class Aggregator:
         )
         self._newest_version: ModelVersion | None = None
         self._model: _Model | None = None
+        # Of folded updates. Touching fresh memory can cost 4 ms per MB (journal/update-store.md).
+        self._spare_buffers: list[TensorBuffer] = []
         self._is_active = True
         self._is_blocked = False
         self._published_version_count = 0
@@ -133,6 +138,7 @@ class Aggregator:
             )
             if not updates:
                 self._is_blocked = False
+                self._spare_buffers.clear()
                 continue
             start_time = loop.time()
             accumulator = await self._accumulate_updates(self._model, updates)
@@ -177,6 +183,8 @@ class Aggregator:
                 await asyncio.to_thread(
                     accumulator.add_updates, contents, weights[start : start + batch_size]
                 )
+                if batch_size == 1 and len(self._spare_buffers) < batch_limit:
+                    self._spare_buffers += contents
                 del contents
         finally:
             cancel_futures(downloads)
@@ -185,7 +193,20 @@ class Aggregator:
     async def _download_updates(self, updates: list[AcceptedUpdate]) -> list[TensorBuffer]:
         keys = [update.blob_key for update in updates]
         contents = await self._reader.read_small_blobs(keys) if len(keys) > 1 else {}
-        return [contents.get(key) or await self._reader.read_blob(key) for key in keys]
+        return [contents.get(key) or await self._download_update(key) for key in keys]
+
+    async def _download_update(self, key: BlobKey) -> memoryview:
+        buffer = np.frombuffer(self._spare_buffers.pop() if self._spare_buffers else b"", np.uint8)
+
+        def write_chunk(offset: int, chunk: BlobChunk) -> None:
+            nonlocal buffer
+            if len(buffer) < chunk.byte_count:
+                buffer = np.empty(chunk.byte_count, np.uint8)
+            buffer = buffer[: chunk.byte_count]
+            buffer[offset : offset + len(chunk.data)] = np.frombuffer(chunk.data, np.uint8)
+
+        await self._reader.copy_blob(key, write_chunk)
+        return buffer.data
 
     async def _publish_model(self, version_number: int, blobs: list[bytes], last_update_number: int) -> bool:
         """Return whether `blobs` are the newest version. If not, this aggregator becomes a standby."""
