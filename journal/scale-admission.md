@@ -41,9 +41,4 @@ watcher of each released claim goes to the front, so the takeover itself is as f
 - "Losers write nothing" failed once, with 48 entries. The shards also log the ledger's events, which the count now
   subtracts; I did not confirm that they were the cause. Every later run counted 0.
 
-## Open
-
-The quiet p99 with 4,000 sessions is far above 25 ms. Stack samples of a stalled loop showed garbage collections
-(20 to 100 ms), compaction and growth of the claim table (60 to 80 ms), and pauses of up to 250 ms in plain reads and
-writes that I could not attribute. The process that also leads the ledger is 0.2 to 0.4 cores busier than the others. With
-24 machines, where the ledger has its own processes, the p99 at 15 million records/s was 43 ms.
+The quiet p99 itself is the subject of [scale-latency.md](scale-latency.md).

@@ -35,20 +35,57 @@ the reconnection:
 | A follower redirects without queuing. Its full queue had answered "retry here", which kept the client away from the leader. A member below the mean cost also gets into a full lane. | 41 s | 45 s |
 | And virtual time advances by one request per round. It had advanced by 1, against a cost of 500 or more, so new arrivals overtook a member's second request for hundreds of rounds, and each retry queued further back. | 13.8 s | 21 s |
 
-## What is left
+## Handshakes in front of claims
 
-- The margin to a 30 s lease is thin. On one machine the load processes also do 24,000 handshakes on six cores, which
-  real clients would not share.
-- Iterations become long enough for shards to find their ledger feed stale and resign, which moves clients again.
-- On separate machines a restarted node needed 11 to 15 s to start under load. My fault schedule killed a second node
-  before the first had caught up, so that run had no majority and stalled for 90 s. No answer was wrong and no lease was
-  lost, but it says nothing about a single failover.
-- Not tried: session tickets (they skip the certificates, but not the key exchange), handshakes on another thread, and
-  a separate port for peers so that they never queue behind members.
+A trace of every probe claim over 1 s showed two kinds of stall. The election's lasted 2 to 3 s. The long ones, 13 to 14 s, began
+3 s after a killed node had come back: it was made leader again, and the probe's handshake queued behind those of 4,000 clients.
 
-## The garbage collector
+| Option | Verdict |
+|---|---|
+| A cheaper key exchange | The group is the host's policy. Session tickets keep the key exchange, and resuming without it gives up forward secrecy. |
+| Pace handshakes on the event loop | It already was paced, at 16 per iteration, which is 50 ms of each. Fewer would starve them. |
+| A separate port for peers | A second address in every topology and firewall. An ALPN name in the ClientHello does the same without. |
+| Handshakes on threads of low priority | Built. Neither asyncio nor uvloop can hand over a finished `SSLObject`, so `tls_stream.py` drives `ssl.MemoryBIO` itself. |
+| Reconnect before leadership returns | Built. Clients redial a broken connection at a random time within 20 s, and a process declines to be the preferred leader while its connection count grows by 1.5% a second. |
 
-Stack samples showed young collections of 20 to 100 ms at a threshold of 50,000. I lowered the thresholds to
-(2,000, 2, 1,000), expecting 2 ms pauses. The pauses were 15 to 60 ms, and came about once a second instead of every 30 s.
-The threshold counts net allocations, but a collection scans every live young object, and 4,000 connections keep
-replacing their timers and tasks. I reverted it.
+I first wanted to use the rate of handshakes as that signal. But idle connections are closed, so 4,000 real clients make about
+20 handshakes a second for ever, and leadership would never have returned. Relative growth cannot last.
+
+The last two went in together: the stalls after the two kills fell from 3.1 and 13.9 s to 4.0 and 3.7 s, and the probe's stall in the mass
+reconnection from 35 to 5 s (one run each, on a shared machine). Rebalancing takes 26 s instead of 13.
+
+**That cost leases.** With handshakes below claims in priority, and a machine at half speed, the reconnection took 38 to 67 s and over
+3,000 sessions expired, in three runs of three. A client that waits in the server's own queue is healthy, so the ledger now holds
+its clock while its connection count grows and is below its session count. The hold is at most 20 s, since P4 allows 30. It saved
+every lease in the simulator's scenario, but not in the 67 s run, in which the load processes were themselves saturated by 4,500
+handshakes each.
+
+## Retries as the load
+
+At 2 to 3 million records/s, well below the peak, a stall of the machine of about 1 s turned into an outage of minutes. The profile had 41% in
+libcrypto, and the two key services, which had no work, used 1.6 cores. The ledger leader's loop ran one iteration per second.
+
+- A call without a known leader refreshed the topology from three registries with a 2 s timeout, then from the key services, then from the
+  aggregator. Each of those was a new handshake. A refresh now waits until a call is 2 s old, prefers connected processes, and turns to
+  other roles only without any connection to a registry.
+- Each slow call was hedged every 0.5 s, although no election ends within 1 s. Clients now wait 1 s, and back off from 50 ms, not 10.
+  The shards' feed keeps a short delay: with 1 s, it never caught a ledger leader that changed every 3 s, and a simulator scenario failed P4.
+- An upload's slow third copy reset its connection after 2 s, even in the middle of a handshake. It now does so only if bytes are queued.
+- libuv reads every ready socket in one iteration, and a shard evaluates one batch per iteration, so a burst of retries cut the claim rate
+  to 16 a second. A process now starts at most 128 requests of members per iteration. Peers are not counted.
+
+Together, and not measured one by one: offered 8 million records/s, the cluster served 3.0 to 3.8 million and kept its leaders. Before, it
+served almost nothing at 3 million.
+
+## The election itself
+
+- A tick was `sleep(0.1)`, which on a loop with iterations of 100 ms takes two or three times as long, and so did the election timeout.
+  Up to three missed ticks are now made up.
+- A follower answered a hedged claim with the old leader's name until its own timeout, so the client learned the outcome up to a hedge
+  delay late. It now holds the request once it has missed two heartbeats.
+- A new leader loads its filters and its claim table side by side, in about 6 calls to threads instead of 25. For 2 to 6 million rows
+  that takes 0.2 to 0.8 s. It took 3 to 8 s whenever the virtual machine had to get the pages back from its host; the time was CPU
+  time in the thread that first touches them.
+
+Not tried: a claim table that followers keep warm (it triples that memory), and a campaign as soon as the leader's connection is reset,
+which helps only after a kill.

@@ -27,7 +27,7 @@ Requests are MessagePack maps, not arrays. The keys cost under a microsecond, an
 A paused leader must stall claims for at most 3 s, which suggests a timeout near 1 s. But a busy leader is slow too, and a timeout
 would then resend every claim to it, just when it can least afford that.
 
-So after 0.5 s the router keeps the slow attempt and asks the other replicas. If they redirect to the same leader, it goes on waiting
+So after 1 s ([at first 0.5 s](scale-reconnection.md#retries-as-the-load)) the router keeps the slow attempt and asks the other replicas. If they redirect to the same leader, it goes on waiting
 and sends nothing twice. If they name a new one, it goes there. We considered pings on each connection, and dropped them: with long
 polls always outstanding, 4,000 clients would ping every shard twice a second.
 

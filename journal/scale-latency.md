@@ -1,0 +1,35 @@
+# Claim latency with 4,000 clients
+
+At half of peak load the claim p99 was 23 ms with 96 sessions and 90 to 430 ms with 4,000. The current figure is in
+[docs/performance/scale.md](../docs/performance/scale.md).
+
+## Finding the pauses
+
+Stack samples had named what was running, but not whether the loop was running at all. So each process got a 4 ms timer that, whenever it
+fired 15 ms late, logged the delay, the loop thread's CPU time in it, and stack samples from an interval timer. Lining up the six
+registries' logs by time showed the causes at once.
+
+| Pattern | Cause | Change |
+|---|---|---|
+| All six processes late by 60 to 180 ms, with 2 to 18 ms of CPU, for one second in every six | All shards grow at the same rate, so all 18 replicas flushed at once, on six cores. | Each replica draws its checkpoint size within 30% of the setting. |
+| One process after the other, 55 to 70 ms of CPU | The claim table's growth and compaction | Rebuilt in short steps ([shard-design.md](shard-design.md)) |
+| 30 to 60 ms of CPU every 20 s | A young garbage collection that freed nothing | Collect by time |
+
+## The garbage collector
+
+CPython starts a young collection after a number of *net* allocations, and then scans every young object that is alive. With
+4,000 connections, timers and tasks are replaced all the time without net growth.
+
+| Schedule | Pauses |
+|---|---|
+| Threshold 50,000 | 20 to 100 ms, every 20 to 30 s |
+| Thresholds (2,000, 2, 1,000). I expected 2 ms. | 15 to 60 ms, every second |
+| The young generation every 100 ms; everything when the allocated blocks have grown by 25% | 2 to 5 ms at most, but 80 to 170 ms at each full collection, of which a ramp-up has several |
+| The same with 75% | Kept |
+
+Full collections found no garbage under steady load, and 20,000 to 40,000 objects after a mass reconnection.
+
+## A hang that the probe caused
+
+With the interval timer, the benchmark never finished. `PYTHONUNBUFFERED` makes `sys.stdout.buffer` a raw file, so a signal cut a load process's
+large result short, and the parent waited for the rest. The result now goes through a buffered file.
