@@ -22,17 +22,3 @@ little but receiving and refusing. A window must cover the rate times the latenc
 are in sending replies, and the SQLite checkpoint thread is active 40% as often as the loop. Next steps: every store lists
 every update, which grows with stores times updates; checkpoint rows could be written in fewer statements; and then
 several ledger groups. Real clients, at one update per 30 s, send 133 a second.
-
-## Trainer idle time
-
-| Run | Idle | Median client | Longest wait |
-|---|---|---|---|
-| First | 1.56% | 1.14% | 17 s |
-| With the model prefetched | never finished: the new ledger leader [stayed overloaded](scale-reconnection.md) | | |
-| With that fixed | 1.54% | 0.93% | 25 s |
-
-The median client lost 0.34 s per task, which I attributed to asking for the model and downloading it. The client now does
-that 2 s before it expects the next task. It needs one task to learn the interval, so in these runs it covered two of three
-task boundaries, and it gained less than I expected. The mean is set by the clients that wait several seconds, at the
-99th percentile 7 to 8% of a two-minute window. I did not find out why they wait; 3 s of lookahead is little for a failover
-that includes new handshakes over a lossy link.
