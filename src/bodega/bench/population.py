@@ -21,7 +21,7 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.client.session import Session
-from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
+from bodega.protocol.errors import OutcomeUnknownError, RetryableError, SessionExpiredError
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.topology import ProcessRole
@@ -93,7 +93,7 @@ class BackgroundLoad(SteadyLoad):
     async def refresh_connections(self) -> None:
         """Use every connection, so that no server closes it as idle."""
         for load in self._sessions:
-            with contextlib.suppress(OutcomeUnknownError):  # It finds a connection that a restart broke.
+            with contextlib.suppress(RetryableError):  # A store may have restarted, or be down.
                 await connect_router(load.router, self._stores)
             await _connect_relay(load.session, load.router)
 
