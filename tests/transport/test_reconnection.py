@@ -1,4 +1,5 @@
 import asyncio
+import math
 import threading
 
 import pytest
@@ -132,7 +133,9 @@ def test_burst_of_requests_is_spread_over_iterations_in_order(monkeypatch):
     async def run_scenario():
         scheduler = server_module._RequestScheduler()
         for index in range(20):
-            scheduler.schedule_handler(record_start(index))
+            scheduler.schedule_request(
+                server_module._QueuedRequest(record_start(index), math.inf, pytest.fail)
+            )
         for _ in range(10):
             count = len(started)
             await asyncio.sleep(0)

@@ -4,9 +4,10 @@ import asyncio
 import collections
 import functools
 import logging
+import math
 import operator
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
 
@@ -20,6 +21,7 @@ from bodega.protocol.errors import (
     encode_error,
 )
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import RenewSession
 from bodega.protocol.request import Request
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
@@ -37,6 +39,9 @@ _REFUSAL_RETRY_SECONDS = 0.05
 # Of members. A commit takes several iterations of the event loop, so if a burst of retries made those
 # long, every call would time out and be retried (journal/scale-reconnection.md).
 _MAX_REQUESTS_PER_ITERATION = 128
+# A request that has waited longer to start is refused. Otherwise, once the queue is as long as a call's
+# timeout, only requests that were given up are run, and retries keep it that long (journal/scale-out.md).
+_MAX_START_DELAY_SECONDS = 1.0
 
 
 class RpcServer:
@@ -77,12 +82,18 @@ class RpcServer:
             connection.close_if_revoked()
 
 
+class _QueuedRequest(NamedTuple):
+    handler: Coroutine[Any, Any, None]
+    deadline: float
+    refuse_request: Callable[[], None]
+
+
 class _RequestScheduler:
     """Owns the handlers' tasks. Those of members start in order, a bounded number per iteration."""
 
     def __init__(self) -> None:
         self._tasks: dict[asyncio.Task[None], None] = {}
-        self._queue: collections.deque[Coroutine[Any, Any, None]] = collections.deque()
+        self._queue: collections.deque[_QueuedRequest] = collections.deque()
         self._start_count = 0  # In this iteration. While it is positive, `_start_iteration` is scheduled.
 
     def start_handler(self, handler: Coroutine[Any, Any, None]) -> None:
@@ -90,24 +101,30 @@ class _RequestScheduler:
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop)
 
-    def schedule_handler(self, handler: Coroutine[Any, Any, None]) -> None:
+    def schedule_request(self, request: _QueuedRequest) -> None:
         if self._start_count >= _MAX_REQUESTS_PER_ITERATION:
-            self._queue.append(handler)
+            self._queue.append(request)
             return
-        self.start_handler(handler)
+        self.start_handler(request.handler)
         self._start_count += 1
         if self._start_count == 1:
             asyncio.get_running_loop().call_soon(self._start_iteration)
 
     async def close(self) -> None:
         while self._queue:
-            self._queue.pop().close()
+            self._queue.pop().handler.close()
         await cancel_tasks(self._tasks)
 
     def _start_iteration(self) -> None:
         self._start_count = 0
-        for _ in range(min(len(self._queue), _MAX_REQUESTS_PER_ITERATION)):
-            self.schedule_handler(self._queue.popleft())
+        now = asyncio.get_running_loop().time()
+        while self._queue and self._start_count < _MAX_REQUESTS_PER_ITERATION:
+            request = self._queue.popleft()
+            if now <= request.deadline:
+                self.schedule_request(request)
+            else:
+                request.handler.close()
+                request.refuse_request()
 
 
 class _MemberUsage(msgspec.Struct):
@@ -179,9 +196,20 @@ class _ServerConnection(FramedConnection):
         self._usage.request_byte_count += len(body)
         handler = self._answer_request(call_id, request, len(body))
         if self._peer.role == Role.MEMBER:
-            self._server.scheduler.schedule_handler(handler)
+            # A renewal extends the lease even if its answer comes too late.
+            max_delay_seconds = math.inf if isinstance(request, RenewSession) else _MAX_START_DELAY_SECONDS
+            deadline = asyncio.get_running_loop().time() + max_delay_seconds
+            refuse_request = functools.partial(self._refuse_late_request, call_id, len(body))
+            self._server.scheduler.schedule_request(_QueuedRequest(handler, deadline, refuse_request))
         else:
             self._server.scheduler.start_handler(handler)
+
+    def _refuse_late_request(self, call_id: int, byte_count: int) -> None:
+        self._call_count -= 1
+        self._usage.request_byte_count -= byte_count
+        message = f"the request could not start within {_MAX_START_DELAY_SECONDS:g} s"
+        error = RequestRefusedError(message, retry_after_seconds=_MAX_START_DELAY_SECONDS)
+        self.send_frame(FrameKind.ERROR, call_id, encode_error(error))
 
     def _decode_request(self, body: memoryview) -> Request[Any]:
         try:
