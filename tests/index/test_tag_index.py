@@ -224,6 +224,7 @@ def test_tags_added_while_the_table_grows_are_found(tmp_path):
             for number in range(200):
                 index.add_tags(TAGS[number * 1000 : (number + 1) * 1000], number + 1)
                 await asyncio.sleep(0.001)
+                assert (await index.lookup_values(TAGS[: (number + 1) * 1000 : 97])).all()
         expected = np.repeat(range(1, 201), 1000)
         assert np.array_equal(index.lookup_recent(TAGS), expected)
         index.disable_lookups()

@@ -391,3 +391,20 @@ def test_checkpoint_of_many_parts_restores_the_same_state(tmp_path):
         assert await harness.replicas[1].compute_state_digest() == await harness.leader.compute_state_digest()
 
     run_scenario(tmp_path, scenario)
+
+
+def test_claims_are_evaluated_while_earlier_batches_stay_uncommitted(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        harness.leadership.is_paused = True
+        calls = []
+        for number in range(6):
+            calls.append(asyncio.create_task(harness.claim_tags(session, [number])))
+            await wait_until(lambda: len(harness.leadership.pending) == len(calls))
+        calls[-1].cancel()
+        calls.append(asyncio.create_task(harness.claim_tags(session, [6])))
+        harness.leadership.resume_commits()
+        del calls[5]
+        assert [result.offsets for result in await asyncio.gather(*calls)] == [[0], [1], [2], [3], [4], [6]]
+
+    run_scenario(tmp_path, scenario, batch_interval_seconds=0.005)

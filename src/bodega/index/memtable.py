@@ -68,6 +68,15 @@ class Memtable:
             max_tag_count -= len(tags)
         return True
 
+    async def grow_table(self) -> None:
+        table = self.table
+        if (
+            table.needs_growth(self.tag_count)
+            and await table.grow_in_thread(self.tag_count)
+            and table is self.table
+        ):
+            self._hashed_chunk_count = 0
+
     def drop_table(self) -> None:
         self.table = TagTable(self._seed)
         self._hashed_chunk_count = 0

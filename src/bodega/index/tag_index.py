@@ -29,7 +29,7 @@ from bodega.runtime.disk import Disk
 __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIndex"]
 
 _LOOKUP_SLICE_TAG_COUNT = 4096
-_HASH_SLICE_TAG_COUNT = 2**16
+_HASH_SLICE_TAG_COUNT = 2**15
 
 
 class TagIndex:
@@ -43,6 +43,7 @@ class TagIndex:
         self._unfrozen_tag_count = 0
         self._table_needs_growth = asyncio.Event()
         self._are_lookups_enabled = self._is_memtable_hashed = False
+        self._hash_lock = asyncio.Lock()
         self._flush_lock = asyncio.Lock()
         self._mapped_filter_lock = asyncio.Lock()
         self._cold_reader = ColdReader(store.workers, store.counters, directory.settings)
@@ -115,8 +116,7 @@ class TagIndex:
         self._store.keep_filters(True)
         await self._store.load_filters()
         await self._grow_table()
-        while self._is_memtable_hashed and not self._memtable.hash_chunks(_HASH_SLICE_TAG_COUNT):
-            await asyncio.sleep(0)
+        await self._hash_memtable()
 
     def disable_lookups(self) -> None:
         """Free the memory that lookups need. Pending and later lookups raise NotLeaderError."""
@@ -135,7 +135,9 @@ class TagIndex:
         return [tags for tags, _ in self._memtable.chunks]
 
     async def lookup_values(self, tags: TagArray) -> WordArray:
-        """Return each tag's value, or 0, as of the moment of return. Suspends only to read the disk."""
+        """Return each tag's value, or 0, as of the moment of return. Suspends only to read or rehash."""
+        if self._is_memtable_hashed:
+            await self._hash_memtable()
         if not self._store.run_set.is_loaded:
             # Such a lookup may read a line per tag and run. Several at once would starve the filter loader.
             async with self._mapped_filter_lock:
@@ -263,9 +265,15 @@ class TagIndex:
             recent[(values != recent) & (np.minimum(values, recent) != 0)] = SHARED_VALUE
         return np.maximum(values, recent, out=values)
 
+    async def _hash_memtable(self) -> None:
+        """Complete the hash table in slices. A flush and a resize both empty it."""
+        async with self._hash_lock:
+            while self._is_memtable_hashed and not self._memtable.hash_chunks(_HASH_SLICE_TAG_COUNT):
+                await asyncio.sleep(0)
+
     async def _grow_table(self) -> None:
-        if self._is_memtable_hashed and self._memtable.table.needs_growth(self._memtable.tag_count):
-            await self._memtable.table.grow_in_thread(self._memtable.tag_count)
+        if self._is_memtable_hashed:
+            await self._memtable.grow_table()
 
     async def _grow_table_on_demand(self) -> None:
         while True:

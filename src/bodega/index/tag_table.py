@@ -170,16 +170,20 @@ class TagTable:
         """Whether `tag_count` tags bring the table near a resize that would stall the event loop."""
         return tag_count > _EARLY_GROWTH_LOAD * max(len(self._slots), _EARLY_GROWTH_MIN_SLOT_COUNT)
 
-    async def grow_in_thread(self, tag_count: int) -> None:
-        """Resize for more than `tag_count` tags, taking the page faults in a worker thread."""
+    async def grow_in_thread(self, tag_count: int) -> bool:
+        """Resize for more than `tag_count` tags, and return whether that emptied the table.
+
+        A worker thread takes the page faults, and the caller can insert the tags again in short steps.
+        """
         slot_count = max(2 * len(self._slots), 2 * tag_count)
         self._max_load = _MAX_LOAD_WHILE_GROWING
         try:
             controls, slots = await asyncio.to_thread(_allocate_resident_slots, slot_count)
         finally:
             self._max_load = _MAX_LOAD
-        if slot_count > len(self._slots):
-            self._move_slots(controls, slots)
+        if is_larger := slot_count > len(self._slots):
+            self._controls, self._slots, self._tag_count = controls, slots, 0
+        return is_larger
 
     def lookup_values(self, tags: TagArray) -> WordArray:
         """Return each tag's value, or 0 if it is absent."""

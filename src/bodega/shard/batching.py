@@ -33,16 +33,14 @@ class ClaimBatcher:
         self._timer: asyncio.TimerHandle | None = None
         self._batch: list[PendingClaim] = []  # The latest one.
         self._batch_time = -math.inf
+        self._overlap_count = 0  # Consecutive batches that were due before the previous one was answered.
 
     def submit_claim(self, member_number: int, request: ClaimTags) -> asyncio.Future[ClaimResult]:
         reply: asyncio.Future[ClaimResult] = self._loop.create_future()
         self._queue.append(PendingClaim(member_number, request, reply))
         self._queued_tag_count += len(request.tags) // TAG_BYTES
         settings = self._settings
-        if (
-            len(self._queue) >= settings.batch_claim_count
-            or self._queued_tag_count >= settings.batch_tag_count
-        ):
+        if self._is_full():
             self._is_due.set()
         elif self._timer is None:
             is_concurrent = len(self._batch) > 1 or not all(claim.reply.done() for claim in self._batch)
@@ -57,6 +55,7 @@ class ClaimBatcher:
         """Pass on batches, one at a time, until cancelled."""
         while True:
             await self._is_due.wait()
+            await self._wait_while_saturated()
             self._take_batch()
             await evaluate_batch(self._batch)
             if self._queue:
@@ -65,6 +64,24 @@ class ClaimBatcher:
     def close(self) -> None:
         for claim in (*self._batch, *self._queue):
             fail_claim(claim, OutcomeUnknownError("the shard's leader has changed"))
+
+    def _is_full(self) -> bool:
+        settings = self._settings
+        return (
+            len(self._queue) >= settings.batch_claim_count
+            or self._queued_tag_count >= settings.batch_tag_count
+        )
+
+    async def _wait_while_saturated(self) -> None:
+        """If batches keep outlasting the interval, more of them would only queue behind each other."""
+        if not self._batch or self._batch[-1].reply.done():
+            self._overlap_count = 0
+            return
+        self._overlap_count += 1
+        settings = self._settings
+        if self._overlap_count >= settings.saturation_batch_count and not self._is_full():
+            deadline = self._batch_time + 2 * settings.batch_interval_seconds
+            await asyncio.wait([self._batch[-1].reply], timeout=deadline - self._loop.time())
 
     def _take_batch(self) -> None:
         if self._timer is not None:
