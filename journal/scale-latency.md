@@ -24,7 +24,7 @@ CPython starts a young collection after a number of *net* allocations, and then 
 |---|---|
 | Threshold 50,000 | 20 to 100 ms, every 20 to 30 s |
 | Thresholds (2,000, 2, 1,000). I expected 2 ms. | 15 to 60 ms, every second |
-| The young generation every 100 ms; everything when the allocated blocks have grown by 25% | 2 to 5 ms at most, but 80 to 170 ms at each full collection, of which a ramp-up has several |
+| The young generation every 100 ms; everything when the allocated blocks have grown by 25% | Mostly under 5 ms, but 80 to 170 ms at each full collection, of which a ramp-up has several |
 | The same with 75% | Kept |
 
 Full collections found no garbage under steady load, and 20,000 to 40,000 objects after a mass reconnection.

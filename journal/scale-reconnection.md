@@ -52,7 +52,7 @@ I first wanted to use the rate of handshakes as that signal. But idle connection
 20 handshakes a second for ever, and leadership would never have returned. Relative growth cannot last.
 
 The last two went in together: the stalls after the two kills fell from 3.1 and 13.9 s to 4.0 and 3.7 s, and the probe's stall in the mass
-reconnection from 35 to 5 s (one run each, on a shared machine). Rebalancing takes 26 s instead of 13.
+reconnection from 35 to 5 s (one run each, on a shared machine, at peaks of 5.9 and 4.4 million records/s). Rebalancing takes 26 s instead of 13.
 
 **That cost leases.** With handshakes below claims in priority, and a machine at half speed, the reconnection took 38 to 67 s and over
 3,000 sessions expired, in three runs of three. A client that waits in the server's own queue is healthy, so the ledger now holds
@@ -83,9 +83,9 @@ served almost nothing at 3 million.
   Up to three missed ticks are now made up.
 - A follower answered a hedged claim with the old leader's name until its own timeout, so the client learned the outcome up to a hedge
   delay late. It now holds the request once it has missed two heartbeats.
-- A new leader loads its filters and its claim table side by side, in about 6 calls to threads instead of 25. For 2 to 6 million rows
-  that takes 0.2 to 0.8 s. It took 3 to 8 s whenever the virtual machine had to get the pages back from its host; the time was CPU
-  time in the thread that first touches them.
+- A new leader loads its filters and its claim table side by side, and no longer with one call to a thread per run and per million
+  rows. For 2 to 6 million rows that took 0.2 to 0.8 s in seven elections, but 2 to 8 s in seventeen, mostly as CPU time of the thread. I
+  suspect first touches of pages that this virtual machine had returned to its host, and did not confirm it.
 
 Not tried: a claim table that followers keep warm (it triples that memory), and a campaign as soon as the leader's connection is reset,
 which helps only after a kill.
