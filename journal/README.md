@@ -61,6 +61,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Claim latency with 4,000 clients](scale-latency.md)
 - [The default lease](scale-lease-length.md)
 - [From 3 to 24 machines](scale-out.md)
+- [The ledger's cost per update](ledger-throughput.md)
 - [Why trainers waited](trainer-idle-time.md)
 - [Failover and mass reconnection with 4,000 clients](scale-reconnection.md)
 

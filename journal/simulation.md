@@ -55,7 +55,7 @@ They now wait until each crash or repair has happened, and fail otherwise.
 | Seed 107337 of 20,000 | A replica stopped with an `IndexError` while it sent a snapshot. | A late duplicate request started a second export for the same transfer, and the receiver's chunk requests named files of the first. Chunks of two exports could also have been mixed. Requests now name their export. |
 | Seeds 106372 and 119695 of 20,000 | A client that was being shut down spun without waiting. | The closed router refused each attempt at once, so the backoff always found another finished attempt. A call now ends when its router closes. Two earlier fixes failed: a final error was passed on to a member by a store that was stopping, and a retry delay was cut short in the same way as the backoff. |
 | The first `bodega demo` | No client could start its renewal process. | It cast the whole shared file to doubles, including the configuration after the lease. |
-| Reading; `wipe_each_store_between_upload_and_*` | **An accepted update, or the published model, had no copy, and aggregation was blocked for ever.** | Stores repair only the blobs that the ledger names. Wiping them in turn while `AcceptUpdate` or `PublishModelVersion` was delayed left valid receipts. The caller now uploads again after 10 s without an answer. Wiping every copy within those 10 s still loses the blob; the ledger does not check a receipt's age. |
+| Reading; `wipe_each_store_between_upload_and_*` | **An accepted update, or the published model, had no copy, and aggregation was blocked for ever.** | Stores repair only the blobs that the ledger names. Wiping them in turn while `AcceptUpdate` or `PublishModelVersion` was delayed left valid receipts. The caller now uploads again after 10 s without an answer. That did not help a paused caller, so receipts now [name their store's incarnation](update-store.md#a-receipt-can-outlive-its-copy). |
 | Reading; `delete_control_file_after_ledger_moved` | The ledger stayed down for ever after one voter lost its control file and all restarted. | The voter learned the new topology from a peer, but started replicas only when the ledger told it, and the ledger waited for its replica. The router now signals every new topology. |
 | 1,402 single bit flips in the SQLite file | 98 made a repeated submit get no verdict, or another update's, until the next scrub (6 h). | Values have checksums, but the index has none. A lookup now reads two copies of the index and compares the row's key. After the fix, 0 of 1,414. |
 | Reading; `tests/ledger/test_database.py` | A flipped bit in the WAL could leave the live state older than the history, with every checksum valid. Replay would skip the updates that it found saved. | After a WAL checkpoint, SQLite overlays the frames before the damage on the newer main file. Opening now compares the last row numbers with the live state. |

@@ -23,7 +23,8 @@ before it repeats the receipt, so it rewrites a corrupt copy instead of vouching
 A large blob is a segment with a single record, so scan, read, scrub and deletion are written once. Reads check
 XXH3 per chunk; SHA-256 is computed once, on arrival.
 
-Group commit waits 10 ms between fsyncs, but only while uploads overlap, so a lone client never waits:
+Group commit waits 30 ms between fsyncs, but only while uploads overlap, so a lone client never waits. The table is from
+the first choice, 10 ms; going to 30 ms [cut the stores' CPU by another quarter](claim-path-roofline.md).
 
 | `commit_interval_seconds` | Store CPU per update at 3,000/s | at 280/s | Submit p50 at 280/s |
 |---|---|---|---|
@@ -53,6 +54,28 @@ A model whose version is above the published one is never deleted, because its a
 the upload took, without retries. Then its connection is reset, because cancelling a call does not free the chunks
 queued for a paused store. Repair fetches what is still missing in two consecutive passes, and at once after a start.
 
+## A receipt can outlive its copy
+
+Stores repair only the blobs that the ledger names. Suppose that a member pauses between its upload and its request, while
+its renewal process keeps the lease. The operator replaces one store's disk, sees nothing missing, and replaces the next.
+The receipts are still valid, so the ledger accepted an update without bytes, and aggregation was blocked for ever. Pauses and one repaired
+disk at a time are within the fault model, so this broke P1. Uploading again after 10 s does not help a paused member.
+
+| Option | Verdict |
+|---|---|
+| Refuse receipts older than some seconds | Safety would rest on a clock. With ledger time it would not, but a store would count as repaired only that long after its start. |
+| A replicated epoch per store | Exact, but a new log command stops the old replicas in a rolling upgrade. |
+| **The leader remembers each store's incarnation** | Exact, and no stored format changes. |
+
+An incarnation is random, and changes at each start and each lost copy. A receipt names it. The store reports it in the
+request that tells it what to repair, so an update is either in that answer or is checked against the new incarnation. A report only makes
+the leader forget: it could have been delayed past a later one. The leader learns by asking the blob's stores whether they
+hold it, which it does whenever too few receipts are current. So a restart without loss, or a new leader, costs one round
+trip and no second upload. `bodega status` is not healthy until a restarted store has its copies back.
+
+The incarnation is outside the MAC, so that a ledger of 0.1.0 still accepts the receipt. The Python client of 0.1.0 drops the
+field, and its receipts are trusted as before. The planted bug `trust_old_receipts` restores the old rule, and the checker reports P1.
+
 ## Large blobs
 
 The floor is 1.0 ms of CPU per MB (AES-GCM at 2.6 GB/s with OpenSSL 3.0, SHA-256 at 1.6 GB/s) plus copies. Measured:
@@ -61,6 +84,12 @@ were in flight. I suspected the disk, but three parallel `dd` runs wrote 3.5 GB/
 event loop running 2.6 s and waiting for a core 1.4 s out of 4 s. One store alone, which also serves every download,
 accepted 375 MB/s and aggregated 343. The loop's remaining cost is TLS (29%) and memmove (19%); receiving frames into
 a preallocated buffer would remove part of the latter, and was not tried.
+
+On a later day the same benchmark gave 44 to 63 MB/s on four cores, with 56 to 64% of a store's samples and 87% of the
+aggregator's in the kernel's page initialization. In that virtual machine, touching memory cost 0.07 ms per MB right after
+it was freed, and 4 ms after a pause of 3 s. The aggregator now reuses its download buffers. Its CPU per 64 MiB update went from 995, 487, 768, 655 and 453 ms to
+467, 537, 334, 282 and 381 in five pairs of runs; the rate was higher in only three. The stores' share is the page cache, and I found no cheap way around it.
+Another profile of small updates was as flat as the first, and led to no change.
 
 ## Bugs
 
