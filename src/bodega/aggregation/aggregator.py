@@ -11,8 +11,6 @@ import logging
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from bodega.aggregation.accepted_updates import (
     compute_batch_size,
     estimate_update_bytes,
@@ -30,7 +28,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion, PublishModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.store_messages import BlobChunk, BlobKey
+from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.tensors import TensorBuffer, encode_tensors, view_tensors
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import (
@@ -196,17 +194,7 @@ class Aggregator:
         return [contents.get(key) or await self._download_update(key) for key in keys]
 
     async def _download_update(self, key: BlobKey) -> memoryview:
-        buffer = np.frombuffer(self._spare_buffers.pop() if self._spare_buffers else b"", np.uint8)
-
-        def write_chunk(offset: int, chunk: BlobChunk) -> None:
-            nonlocal buffer
-            if len(buffer) < chunk.byte_count:
-                buffer = np.empty(chunk.byte_count, np.uint8)
-            buffer = buffer[: chunk.byte_count]
-            buffer[offset : offset + len(chunk.data)] = np.frombuffer(chunk.data, np.uint8)
-
-        await self._reader.copy_blob(key, write_chunk)
-        return buffer.data
+        return await self._reader.read_blob(key, self._spare_buffers.pop() if self._spare_buffers else b"")
 
     async def _publish_model(self, version_number: int, blobs: list[bytes], last_update_number: int) -> bool:
         """Return whether `blobs` are the newest version. If not, this aggregator becomes a standby."""

@@ -205,14 +205,18 @@ class BlobReader:
         if hasher.digest() != key[1]:
             raise CorruptionError(f"the downloaded blob {key[0]} does not match its digest")
 
-    async def read_blob(self, key: BlobKey) -> memoryview:
-        """Download into a NumPy buffer, which has huge pages and is filled without the GIL."""
-        buffer = np.empty(0, np.uint8)
+    async def read_blob(self, key: BlobKey, spare_buffer: bytes | bytearray | memoryview = b"") -> memoryview:
+        """Download into a writable `spare_buffer` if it is large enough, or else into a NumPy buffer.
+
+        That has huge pages and is filled without the GIL.
+        """
+        buffer = np.frombuffer(spare_buffer, np.uint8)
 
         def write_chunk(offset: int, chunk: BlobChunk) -> None:
             nonlocal buffer
-            if not offset:
+            if len(buffer) < chunk.byte_count:
                 buffer = np.empty(chunk.byte_count, np.uint8)
+            buffer = buffer[: chunk.byte_count]
             buffer[offset : offset + len(chunk.data)] = np.frombuffer(chunk.data, np.uint8)
 
         await self.copy_blob(key, write_chunk)
