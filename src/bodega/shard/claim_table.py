@@ -110,7 +110,7 @@ class ClaimTable:
         row_count = sum(len(claim.tags) for claim in claims) // TAG_BYTES + self._done.unflushed_tag_count
         if not row_count:
             return
-        table = self._table = await self._prepare_table(row_count)
+        table = self._table = await self._prepare_table(row_count, row_count)
 
         def append_rows() -> Iterator[int]:
             for claim in claims:
@@ -128,7 +128,8 @@ class ClaimTable:
     async def run_rebuilds(self) -> None:
         while True:
             await self._rebuild_signal.wait_until(self.needs_rebuild)
-            table = await self._prepare_table(self._count_live_rows())
+            live_count = self._count_live_rows()
+            table = await self._prepare_table(live_count, 2 * live_count)
             await _run_in_slices(self._move_live_rows(table), self._slice_row_count)
 
     def needs_rebuild(self) -> bool:
@@ -205,8 +206,11 @@ class ClaimTable:
     def _count_live_rows(self) -> int:
         return self._open_row_count + self._done.unflushed_tag_count
 
-    async def _prepare_table(self, live_count: int) -> RowTable:
-        """Return an empty table with room for `live_count` rows and further claims."""
+    async def _prepare_table(self, live_count: int, resident_count: int) -> RowTable:
+        """Return an empty table with room for `live_count` rows and further claims.
+
+        A thread takes the page faults of over `resident_count` rows, since each can take milliseconds.
+        """
         required_count = 2 * (live_count + self._requested_row_count) + self._min_row_count
         if not self._is_mostly_obsolete():
             small_table_count = min(_SMALL_TABLE_GROWTH_FACTOR * self.row_count, self._usual_row_count)
@@ -218,7 +222,7 @@ class ClaimTable:
         table, self._spare_table = self._spare_table, None
         if table is None or table.capacity < required_count:
             table = RowTable(self._seed, int(_CAPACITY_SLACK * required_count))
-        await asyncio.to_thread(table.clear_rows, live_count + self._usual_row_count // 2)
+        await asyncio.to_thread(table.clear_rows, resident_count + self._usual_row_count * 2 // 3)
         return table
 
     def _move_live_rows(self, table: RowTable) -> Iterator[int]:
