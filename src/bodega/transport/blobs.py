@@ -22,6 +22,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.store_messages import BlobChunk, BlobKey, ReadBlobs, ReadChunk, UploadChunk
+from bodega.protocol.tensors import TensorBuffer
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
@@ -205,7 +206,7 @@ class BlobReader:
         if hasher.digest() != key[1]:
             raise CorruptionError(f"the downloaded blob {key[0]} does not match its digest")
 
-    async def read_blob(self, key: BlobKey, spare_buffer: bytes | bytearray | memoryview = b"") -> memoryview:
+    async def read_blob(self, key: BlobKey, spare_buffer: TensorBuffer = b"") -> memoryview:
         """Download into a writable `spare_buffer` if it is large enough, or else into a NumPy buffer.
 
         That has huge pages and is filled without the GIL.
