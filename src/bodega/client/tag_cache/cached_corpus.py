@@ -43,7 +43,8 @@ class _ReorderedBatch:
         inverse_order = np.empty_like(order)
         inverse_order[order] = np.arange(len(order))
         self._batch, self._indexes = batch, inverse_order.tolist()
-        self.texts: list[str] = list(map(batch.texts.__getitem__, self._indexes))
+        texts = batch.texts
+        self.texts: list[str] = [texts[index] for index in self._indexes]
 
     @functools.cached_property
     def rows(self) -> list[dict[str, Any]]:
