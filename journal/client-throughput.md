@@ -33,14 +33,40 @@ a chunk's records are ascending and about `shard_count` apart. In isolation, us 
 That table predicted a gain of 0.8 us from the 8 KB gap at 96 shards, and the whole client showed none. The probable cause is page faults on
 buffers of tens of megabytes, which a best-of-15 loop hides. That was not confirmed, and the load was higher during those runs.
 
-**Still short.** With 96 shards the client reaches about 340. Drawing an update from all shards would restore the locality, but the servers'
+**Still short.** With 96 shards the client reached about 340. Drawing an update from all shards would restore the locality, but the servers'
 cost per update grows with its shards. Carrying the 32-byte index entry in the queues would save one call, for an estimated 450, and more than
 double the spill file. Neither was built: 340,000 records per second is far above any real trainer.
 
-Shuffling the records would also destroy this locality, and a full shuffle must wait for all tags. The client keeps source order within a shard.
-
 **Start-up.** Importing `ml_dtypes` 0.7.0 took 0.57 s of the client's 1.0 s of imports, against 7 ms for 0.5.3. The rows of the
 first table, up to the NumPy gather, include that cost.
+
+## Many shards
+
+A second attempt. Without reading texts, 6 and 96 shards cost the same (1,091 and 982 against 1,042 and 945), so the whole gap is reads.
+Spans are now merged across gaps of up to 32 KB, but end at 256 KB boundaries and are consumed one at a time, so the buffer is reused
+instead of being faulted in. A cost estimate chooses between spans and separate reads. Reads alone at 96 shards, us per record:
+
+| | Index entry | Text |
+|---|---|---|
+| Before; bounded spans (quiet host, equal lengths, no slicing) | 0.44; 0.16 | 0.67; 0.34 |
+| Before; bounded spans (busy host, real slicing) | 0.95; 0.45 | 1.09; 0.98 |
+
+So the entry's cost halves, and the text gains nothing: at 7 KB between records, copying costs as much as a call. One call per
+text is the floor in Python. Decoding a chunk's JSON with one `decode_lines` call was slower (0.21 us against 0.13).
+
+The host's speed varied by a factor of three between runs, so the whole client was measured in two ways, against the code before:
+
+| | 96 shards | 6 shards |
+|---|---|---|
+| Without shuffling; three clients sharing one core at once, two runs | +17%, +19% | +5%, +18% |
+| Without shuffling; mean of four or five alternating runs | +9% | -2% |
+| With [shuffling](client-shuffle.md); sharing one core | +2%, +4% | -6%, +2% |
+| With shuffling; alternating | -8% | -20% |
+
+The rows without shuffling also include the smaller queue blocks and a shortcut in choosing the next shard, which were not timed alone.
+Shuffling takes back more than the reads gained. Its cause was not found: a profile showed it spread over decoding and reading,
+which suggests cache misses. It stays on, because the order affects every real trainer and these rates affect none.
+**The target is still missed with 96 shards.**
 
 ## Checking the tests
 
