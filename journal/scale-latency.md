@@ -29,6 +29,10 @@ CPython starts a young collection after a number of *net* allocations, and then 
 
 Full collections found no garbage under steady load, and 20,000 to 40,000 objects after a mass reconnection.
 
+The block count does not see NumPy's memory. With the collector off, each of eight failovers in the simulator left its claim table behind:
+the tracebacks of a cancelled `TaskGroup` and of failed watchers are cycles through the leader. So the end of a term frees the rows
+explicitly. The same search found no cycle through a run file, a model or an accumulator, apart from the simulator's own executor.
+
 ## A hang that the probe caused
 
 With the interval timer, the benchmark never finished. `PYTHONUNBUFFERED` makes `sys.stdout.buffer` a raw file, so a signal cut a load process's

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import weakref
 
 import numpy as np
 import pytest
@@ -102,6 +103,7 @@ def test_compaction_keeps_takeovers_uncommitted_grants_and_unflushed_done_tags(t
         harness.leadership.is_paused = True
         uncommitted = asyncio.create_task(harness.claim_tags(second, [198]))
         await wait_until(lambda: any(command for command, _ in harness.leadership.pending))
+        await wait_until(lambda: harness.leader._leader.claim_table.row_count < 10)  # It compacts by itself.
         await harness.start_claim_table_rebuild()
         await wait_until(lambda: harness.leader._leader.claim_table._previous_table is None)
         harness.leadership.resume_commits()
@@ -122,6 +124,7 @@ def test_refused_claims_do_not_accumulate_in_the_claim_table(tmp_path):
         for start in range(0, 2000, 100):
             with pytest.raises(RequestRefusedError):
                 await harness.claim_tags(session, range(start, start + 100))
+            await wait_until(lambda: harness.leader._leader.claim_table.row_count <= 100)
         await harness.claim_tags(session, [])  # Any claim starts the rebuild that is due.
         await wait_until(lambda: harness.leader._leader.claim_table.row_count == 0)
 
@@ -408,3 +411,14 @@ def test_claims_are_evaluated_while_earlier_batches_stay_uncommitted(tmp_path):
         assert [result.offsets for result in await asyncio.gather(*calls)] == [[0], [1], [2], [3], [4], [6]]
 
     run_scenario(tmp_path, scenario, batch_interval_seconds=0.005)
+
+
+def test_the_end_of_a_term_frees_the_claim_table_without_a_garbage_collection(tmp_path):
+    async def scenario(harness):
+        await harness.claim_tags(await harness.open_session(), range(100))
+        leader = harness.leader._leader  # Like the tracebacks of its cancelled tasks.
+        row_table_reference = weakref.ref(leader.claim_table._table)
+        await harness.change_leader()
+        assert row_table_reference() is None
+
+    run_scenario(tmp_path, scenario)

@@ -144,6 +144,12 @@ class ClaimTable:
             self._rebuild_signal.notify_waiters()
             await self._rebuild_signal.wait_until(lambda: self.row_count + tag_count <= self._table.capacity)
 
+    def close(self) -> None:
+        """Free the rows. Tracebacks keep this object in reference cycles, which servers rarely collect."""
+        self._table, self._previous_table, self._spare_table = RowTable(self._seed, 0), None, None
+        self._table.clear_rows()
+        self._claim_rows.clear()
+
     def get_session_tail(self, session_id: int) -> SessionTail:
         tail = self._tails.get(session_id)
         if tail is None:

@@ -121,6 +121,7 @@ class ShardLeader:
             self._has_ended = True
             self._batcher.close()
             self.watchers.close()
+            self.claim_table.close()
             self._progress_signal.notify_waiters()
             self._storage.done.disable_lookups()
             self._storage.holders.disable_lookups()
