@@ -259,7 +259,7 @@ def main():
     parser.add_argument("--process-count", type=int, default=1)
     parser.add_argument("--start-time", type=float, default=time.time(), help="Unix time")
     parser.add_argument("--departures-per-hour", type=float, default=0.1, help="per client")
-    parser.add_argument("--max-clock-skew-seconds", type=float, default=0.2, help="between any two machines")
+    parser.add_argument("--max-clock-skew-seconds", type=float, default=0.0, help="as measured in the run")
     arguments = parser.parse_args()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))

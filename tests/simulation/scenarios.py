@@ -280,6 +280,15 @@ async def drop_reply_and_change_leader(cluster):
     assert verdict.accepted
 
 
+@register_scenario()
+async def retry_accepted_update(cluster):
+    member = await ScriptedMember(cluster).open_session()
+    request = await member.prepare_update(TEXTS)
+    verdict = await member.router.call_leader(request)
+    assert verdict.accepted
+    assert await member.router.call_leader(request) == verdict
+
+
 @register_scenario(lease_seconds=30.0)
 async def claim_across_failover(cluster):
     holder, rival = [await ScriptedMember(cluster).open_session() for _ in range(2)]

@@ -98,7 +98,11 @@ def forget_releases_on_restart(monkeypatch):
 
 def forget_verdicts(monkeypatch):
     monkeypatch.setattr(LedgerDatabase, "find_update", lambda self, session_id, update_id: None)
-    trust_old_receipts(monkeypatch)  # Otherwise a retry after the blob's deletion gets no second verdict.
+
+
+def forget_verdicts_of_deleted_blobs(monkeypatch):
+    forget_verdicts(monkeypatch)
+    trust_old_receipts(monkeypatch)  # Otherwise a new leader refuses the retry without a second verdict.
 
 
 def trust_old_receipts(monkeypatch):
@@ -129,7 +133,8 @@ PLANTED_BUGS = [
     (restart_leases_on_election, "elect_more_often_than_the_lease", "P4"),
     (ignore_freed_tags, "free_records_that_nobody_has_asked_for", "P4"),
     (forget_releases_on_restart, "restart_every_replica_after_freeing_unasked_records", "P4"),
-    (forget_verdicts, "drop_reply_and_change_leader", "P1"),
+    (forget_verdicts, "retry_accepted_update", "P1"),
+    (forget_verdicts_of_deleted_blobs, "drop_reply_and_change_leader", "P1"),
     (trust_old_receipts, "submit_receipts_of_wiped_stores", "P1"),
     (aggregate_twice, "resume_holder_after_takeover", "P1"),
     (drop_won_records, "stall_leader_in_fsync", "P3"),
