@@ -12,13 +12,14 @@ import time
 from pathlib import Path
 
 import numpy as np
-from history import CONTESTED, DONE, UNCLAIMED, WON, Answer, History, Tag, load_run
+from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
 from scan_for_leaks import HASH_NAMES
 from workload import TENSOR_LENGTH, compute_delta, format_text, sample_record_ids
 
 CLOCK_TOLERANCE_SECONDS = 0.25  # Between two machines. Times from one machine are compared exactly.
-TAKEOVER_SECONDS = 30.0
+TAKEOVER_SECONDS = 30.0  # From the nominal expiry: a lease extension by the ledger counts against it.
 OUTAGE_SECONDS = 1.5  # A longer gap between a group's answers to the probe is an outage.
+LONG_OUTAGE_SECONDS = 3.0  # The limit for the failure of one server.
 
 
 def is_before(first_time: float, first_machine: str, second_time: float, second_machine: str) -> bool:
@@ -30,17 +31,31 @@ def precedes(first: Answer, second: Answer) -> bool:
     return is_before(first.end, first.machine, second.start, second.machine)
 
 
+def get_slot(job_name: str) -> str:
+    """All jobs of one slot run as one member."""
+    return job_name.split("-")[1]
+
+
+def get_last_live_time(session: Session, start_time: float) -> float:
+    """Return until when the client has certainly been running and renewing since `start_time`."""
+    pause_times = [max(pause_time, start_time) for pause_time in session.pause_times]
+    return min(max(session.confirmations)[1] + session.lease_seconds / 5, session.close_time, *pause_times)
+
+
 class Checker:
     def __init__(self, history: History) -> None:
         self.history = history
         self.violations = collections.defaultdict(list)  # "Promise: rule" -> details.
         self.figures = collections.Counter()
-        self.takeover_delays = []
+        self.takeover_delays = {"contested": [], "registered": []}  # By how the client waited.
         self.outages = {
             key: [(start, end) for start, end in itertools.pairwise(times) if end - start > OUTAGE_SECONDS]
             for key, times in history.probe_times.items()
         }
         self._tags_by_offset = {}
+        self._sessions_by_process = collections.defaultdict(list)
+        for session in history.sessions.values():
+            self._sessions_by_process[session.job, session.pid].append(session)
         self._accepted_ranges = collections.defaultdict(list)
         for update_id in history.accepted:
             update = history.updates[update_id]
@@ -52,6 +67,7 @@ class Checker:
         self._check_models()
         self._check_records()
         self._check_sessions()
+        self._check_freed_tags()
         for tag_bytes, tag in self.history.tags.items():
             self._check_tag(tag_bytes.hex(), tag)
 
@@ -70,6 +86,7 @@ class Checker:
                 is_equal = (verdict["accepted"], verdict["update_number"]) == (bool(entry), expected_number)
                 self._require(is_equal, "P1: a verdict differs from the ledger", update_id, verdict)
             self.figures["accepted updates" if entry else "updates not accepted"] += 1
+            self.figures["verdicts from a relay"] += any(verdict["is_relayed"] for verdict in update.verdicts)
             if entry:
                 self.figures["accepted updates whose client never learned it"] += update.result is None
                 session = history.sessions[update.session_id]
@@ -166,6 +183,22 @@ class Checker:
             if session.ended_time < session.close_time:
                 self.figures[f"leases lost by {'paused' if session.pause_times else 'running'} clients"] += 1
 
+    def _check_freed_tags(self) -> None:
+        history = self.history
+        holders_by_fingerprint = collections.defaultdict(list)
+        for tag_bytes, tag in history.tags.items():
+            holders_by_fingerprint[tag_bytes[:4]] += [history.sessions[holder] for holder in tag.claim_times]
+        for end, machine, request, response in history.freed_tag_reads:
+            self._require(response["position"] >= request["position"], "Freed tags: position fell", request)
+            for offset in range(0, len(response["fingerprints"]), 4):
+                fingerprint = response["fingerprints"][offset : offset + 4]
+                can_be_freed = any(
+                    not is_before(end, machine, holder.earliest_expiry, holder.machine)
+                    for holder in holders_by_fingerprint[fingerprint]
+                )
+                self._require(can_be_freed, "Freed tags: no holder has expired", fingerprint.hex(), end)
+                self.figures["sampled fingerprints of freed tags"] += 1
+
     def _check_tag(self, name: str, tag: Tag) -> None:
         history = self.history
         self.figures["sampled tags"] += 1
@@ -219,6 +252,35 @@ class Checker:
                     self._require(is_valid, "P5: a contested tag became unclaimed", name, answer)
         for answer in contested:
             self._check_contested_answer(name, tag, wins, answer)
+        for win in wins.values():
+            if update is None or update.session_id != win.session_id:
+                self._check_registered_waiters(name, tag, wins, win)
+
+    def _check_registered_waiters(self, name: str, tag: Tag, wins: dict, lost_win: Answer) -> None:
+        """P4 for the other members that registered the tag before the session of `lost_win` expired."""
+        holder = self.history.sessions[lost_win.session_id]
+        renewal_time = max(end for _, end in holder.confirmations)
+        # A claim without an answer may have won.
+        takeover_time = min(
+            [win.end for win in wins.values() if win.end > lost_win.end]
+            + [t for claimant, t in tag.claim_times.items() if claimant not in wins and t > lost_win.start],
+            default=math.inf,
+        )
+        for answer in tag.answers:
+            if (
+                answer.state != NOT_DONE
+                or get_slot(answer.process[0]) == get_slot(holder.job)
+                or not is_before(answer.end, answer.machine, holder.earliest_expiry, holder.machine)
+            ):
+                continue
+            for waiter in self._sessions_by_process[answer.process]:
+                start_time = max(answer.end, lost_win.end, min(waiter.confirmations)[1])
+                stop_time = min(takeover_time, get_last_live_time(waiter, start_time))
+                delay_seconds = self._compute_delay(waiter, tag.shard, renewal_time, start_time, stop_time)
+                is_in_time = delay_seconds <= TAKEOVER_SECONDS
+                self._require(is_in_time, "P4: late takeover of a registered tag", name, delay_seconds)
+                if start_time < stop_time == takeover_time:
+                    self.takeover_delays["registered"].append(max(delay_seconds, 0.0))
 
     def _check_contested_answer(self, name: str, tag: Tag, wins: dict, answer: Answer) -> None:
         sessions = self.history.sessions
@@ -252,17 +314,21 @@ class Checker:
         successors = [win for win in wins.values() if win.end > answer.end and win.session_id not in holders]
         if answer.session_id and successors:
             waiter = sessions[answer.session_id]
-            pause_times = [max(pause_time, answer.end) for pause_time in waiter.pause_times]
-            last_sign_of_life = max(waiter.confirmations)[1]
-            stop_time = min(successors[0].end, last_sign_of_life + lease_seconds / 5, *pause_times)
-            delay_seconds = min(
-                self._count_available_seconds(answer.machine, tag.shard, renewal_time, stop_time)
-                - lease_seconds,
-                self._count_available_seconds(answer.machine, tag.shard, answer.end, stop_time),
-            )
+            stop_time = min(successors[0].end, get_last_live_time(waiter, answer.end))
+            delay_seconds = self._compute_delay(waiter, tag.shard, renewal_time, answer.end, stop_time)
             self._require(delay_seconds <= TAKEOVER_SECONDS, "P4: late takeover", name, delay_seconds)
             if stop_time == successors[0].end:
-                self.takeover_delays.append(max(delay_seconds, 0.0))
+                self.takeover_delays["contested"].append(max(delay_seconds, 0.0))
+
+    def _compute_delay(
+        self, waiter: Session, shard: int, renewal_time: float, start_time: float, stop_time: float
+    ) -> float:
+        """Return the available seconds of a wait that lie after the lease from `renewal_time`."""
+        machine = waiter.machine
+        return min(
+            self._count_available_seconds(machine, shard, renewal_time, stop_time) - waiter.lease_seconds,
+            self._count_available_seconds(machine, shard, start_time, stop_time),
+        )
 
     def _count_available_seconds(self, machine: str, shard: int, start: float, end: float) -> float:
         outages = self.outages.get((machine, shard), []) + self.outages.get((machine, "ledger"), [])
@@ -289,18 +355,30 @@ def print_report(checker: Checker) -> None:
     counts = {f"{name} events": len(history.events[name]) for name in ("job", "kill", "pause")}
     for name, count in (counts | {"sessions": len(history.sessions)} | checker.figures).items():
         print(f"{name}: {count:,}")
-    if checker.takeover_delays:
-        quantiles = np.quantile(checker.takeover_delays, [0.5, 0.99, 1]).round(2)
-        print(f"takeovers: {len(checker.takeover_delays):,}; median, p99, maximum seconds: {quantiles}")
+    for (call, error), count in sorted(history.error_counts.items()):
+        print(f"{error} from {call}: {count:,}")
+    for kind, delays in checker.takeover_delays.items():
+        if delays:
+            quantiles = np.quantile(delays, [0.5, 0.99, 1]).round(2)
+            print(f"waits for a {kind} tag: {len(delays):,}; median, p99, maximum seconds: {quantiles}")
     for machine in sorted({machine for machine, _ in checker.outages}):
         outages = [pair for key, pairs in checker.outages.items() if key[0] == machine for pair in pairs]
         descriptions = (
             f"{format_time(start)} {end - start:.1f} s" for start, end in merge_intervals(outages)
         )
         print(f"some group did not answer {machine}: {', '.join(descriptions)}")
-    for session_id, session in history.sessions.items():
-        if session.ended_time < session.close_time and not session.pause_times:
-            print(f"lost lease: {session_id} on {session.machine} at {format_time(session.ended_time)}")
+    for start, end, machine, group in sorted(
+        ((*pair, *key) for key, pairs in checker.outages.items() for pair in pairs), key=lambda row: row[0]
+    ):
+        if end - start > LONG_OUTAGE_SECONDS:
+            print(f"long outage: {format_time(start)} {end - start:.1f} s, group {group}, from {machine}")
+    lost_lease_counts = collections.Counter(
+        (format_time(session.ended_time), session.machine)
+        for session in history.sessions.values()
+        if session.ended_time < session.close_time and not session.pause_times
+    )
+    for (end_time, machine), count in sorted(lost_lease_counts.items()):
+        print(f"lost leases: {count} on {machine} at {end_time}")
     for rule, details in sorted(checker.violations.items()):
         print(f"VIOLATION {rule}: {len(details)} times, first {details[0]}")
     print("FAILED" if checker.violations else "PASSED")

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 from check import Checker
-from history import CONTESTED, DONE, UNCLAIMED, WON, Answer, History, Tag, load_run
+from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
 
 
 def find_win(history: History) -> tuple[Tag, Answer]:
@@ -26,7 +26,7 @@ def add_answer(history: History, state: int, delay_seconds: float, session_id: i
 
 
 def grant_twice(history: History) -> None:
-    history.sessions[-1].confirmed_until = float("inf")
+    history.sessions[-1] = Session(job="text-rival", confirmations=[(0.0, 0.0)], confirmed_until=float("inf"))
     add_answer(history, WON, 0.001, session_id=-1)
 
 
@@ -68,7 +68,24 @@ def keep_claim(history: History) -> None:
     add_answer(history, CONTESTED, 5000)
 
 
+def ignore_registered_tag(history: History) -> None:
+    tag, win = find_win(history)
+    times = [(win.end, win.end), (win.end + 5000, win.end + 5000)]
+    history.sessions[-1] = Session(win.machine, "text-holder", 0, 10.0, times[:1], win.end + 10)
+    history.sessions[-2] = Session(win.machine, "text-waiter", 0, 10.0, times, win.end + 5010)
+    tag.answers[:] = [win._replace(session_id=-1), win._replace(state=NOT_DONE, process=("text-waiter", 0))]
+    tag.claim_times = {-1: win.start}
+
+
+def list_held_tag(history: History) -> None:
+    tag, win = find_win(history)
+    tag_bytes = next(key for key, value in history.tags.items() if value is tag)
+    response = {"position": 1, "fingerprints": tag_bytes[:4]}
+    history.freed_tag_reads.append((win.end, win.machine, {"position": 0}, response))
+
+
 MUTATIONS = {
+    "Freed tags: no holder has expired": list_held_tag,
     "P1: done before its update was sent": lambda history: add_answer(history, DONE, -60),
     "P1: a verdict differs from the ledger": lose_accepted_update,
     "P1: the model is not the sum of the updates": aggregate_update_twice,
@@ -77,6 +94,7 @@ MUTATIONS = {
     "P2: trained without a lease, or again": train_without_lease,
     "P3: a job never finished": lambda history: history.events["finish"].pop(),
     "P3: finished with an untrained record": lose_accepted_update,
+    "P4: late takeover of a registered tag": ignore_registered_tag,
     "P4: still claimed": keep_claim,
     "P5: a claim vanished": lambda history: add_answer(history, UNCLAIMED, 0.001),
     "P5: contested without a holder": lambda history: add_answer(history, CONTESTED, -60),

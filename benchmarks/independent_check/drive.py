@@ -30,6 +30,9 @@ class Driver:
         kinds = ["text"] * arguments.text_clients + ["bulk"] * arguments.bulk_clients
         credentials_path = arguments.members / f"{arguments.first_slot}.toml"
         probe = await self._start_script("probe", 1, "probe.py", credentials_path, PROBE_TIMEOUT_SECONDS)
+        idle_process = await self._start_script(
+            "idle", 1, "idle_sessions.py", credentials_path, arguments.idle_sessions, PROBE_TIMEOUT_SECONDS
+        )
         try:
             timeout_seconds = arguments.duration_seconds + DRAIN_TIMEOUT_SECONDS
             async with asyncio.timeout(timeout_seconds), asyncio.TaskGroup() as self._tasks:
@@ -37,6 +40,7 @@ class Driver:
                     self._tasks.create_task(self._run_slot(slot, kind))
         finally:
             probe.kill()
+            idle_process.kill()
         print("every job has finished")
 
     async def _run_slot(self, slot: int, kind: str) -> None:
@@ -107,6 +111,7 @@ def main() -> None:
     parser.add_argument("--first-slot", type=int, default=0, help="slots must differ between machines")
     parser.add_argument("--text-clients", type=int, default=10)
     parser.add_argument("--bulk-clients", type=int, default=5)
+    parser.add_argument("--idle-sessions", type=int, default=100, help="they reconnect together")
     parser.add_argument("--duration-seconds", type=float, default=960)
     arguments = parser.parse_args()
     arguments.history.mkdir(parents=True, exist_ok=True)

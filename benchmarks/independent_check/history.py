@@ -38,12 +38,14 @@ class Answer(NamedTuple):
     session_id: int = 0  # Of a claim.
     offset: int = -1  # Of a won tag.
     ledger_position: int = 0
+    process: tuple[str, int] = ("", 0)  # The job and the pid.
 
 
 @dataclasses.dataclass
 class Session:
     machine: str = ""
     job: str = ""
+    pid: int = 0
     lease_seconds: float = 0.0
     confirmations: list[tuple[float, float]] = dataclasses.field(default_factory=list)  # Send, reply.
     confirmed_until: float = 0.0
@@ -99,6 +101,8 @@ class History:
         self.events = collections.defaultdict(list)  # Event name -> (stream, event), calls excepted.
         self.version_reads = []  # (start, end, machine, ModelVersion)
         self.probe_times = collections.defaultdict(list)  # (machine, shard or "ledger") -> reply times.
+        self.freed_tag_reads = []  # (end, machine, ListFreedTags, FreedTags)
+        self.error_counts = collections.Counter()  # By call and error.
         self.call_count = 0
         for stream in run.streams:
             self._index_stream(stream)
@@ -121,6 +125,7 @@ class History:
                 request = event["request"] or pending.pop(event["number"], event)["request"]
                 self._index_reply(stream, event, request)
             elif name == "error":
+                self.error_counts[event["call"], event["error"]] += 1
                 if event["error"] == "SessionExpiredError":
                     self._mark_ended(pending[event["number"]]["request"]["session_id"], event["time"])
                 if event["is_refused"]:
@@ -156,19 +161,24 @@ class History:
             self.probe_times[stream.machine, (request or {}).get("shard", "ledger")].append(end)
         if call in ("OpenSession", "RenewSession"):
             session = self.sessions[response["session_id"]]
-            session.machine, session.job = stream.machine, stream.job
+            session.machine, session.job, session.pid = stream.machine, stream.job, stream.pid
             session.lease_seconds = response["lease_seconds"]
             session.confirmations.append((start, end))
             session.confirmed_until = max(session.confirmed_until, start + session.lease_seconds)
         elif call == "CloseSession":
             self._mark_ended(request["session_id"], end)
         elif call == "AcceptUpdate":
-            self.updates[request["update_id"]].verdicts.append(response | {"time": end})
+            verdict = response | {"time": end, "is_relayed": request.get("may_relay", False)}
+            self.updates[request["update_id"]].verdicts.append(verdict)
             if response["rejection"] == "session_expired":
                 self._mark_ended(request["session_id"], end)
         elif call == "GetModelVersion":
-            self.version_reads.append((start, end, stream.machine, response))
+            if response:  # Empty until the initial model is published.
+                self.version_reads.append((start, end, stream.machine, response))
+        elif call == "ListFreedTags":
+            self.freed_tag_reads.append((end, stream.machine, request, response))
         else:
+            process = (stream.job, stream.pid)
             offsets = iter(np.frombuffer(response.get("offsets", b""), "<u4").tolist())
             session_id, position = request.get("session_id", 0), response.get("ledger_position", 0)
             for tag_bytes, state in zip(split_tags(request["tags"]), response["states"], strict=True):
@@ -177,7 +187,8 @@ class History:
                 tag = self.tags[tag_bytes]
                 tag.shard = request["shard"]
                 offset = next(offsets) if state == WON else -1
-                tag.answers.append(Answer(state, start, end, stream.machine, session_id, offset, position))
+                answer = Answer(state, start, end, stream.machine, session_id, offset, position, process)
+                tag.answers.append(answer)
                 if state == WON:
                     self._add_possible_claim(tag, session_id, start)
 

@@ -11,13 +11,24 @@ from pathlib import Path
 
 import numpy as np
 from recorder import record_event
-from workload import PROFILES, TENSOR_NAME, Job, compute_delta, format_text, mix_bits, sample_record_ids
+from workload import (
+    PROFILES,
+    SLOW_START_FACTOR,
+    SLOW_START_SECONDS,
+    TENSOR_NAME,
+    Job,
+    compute_delta,
+    format_text,
+    mix_bits,
+    sample_record_ids,
+)
 
 import bodega
 from bodega.client.opening import load_credentials
 from bodega.transport.tls import create_runtime
 
 BATCHES_PER_SECOND = 4
+START_TIME = time.monotonic()
 
 
 class TaggedCorpus:
@@ -55,7 +66,10 @@ class Trainer:
         self._record_ids += record_ids
         sampled_ids = sample_record_ids(np.array(record_ids, np.uint64), self._job.kind)
         record_event("batch", session_id=self._task.session_id, record_ids=sampled_ids)
-        return len(texts) / PROFILES[self._job.kind].records_per_second
+        is_slow = self._job.has_slow_start and time.monotonic() < START_TIME + SLOW_START_SECONDS
+        return (
+            len(texts) / PROFILES[self._job.kind].records_per_second * (SLOW_START_FACTOR if is_slow else 1)
+        )
 
     def create_delta(self) -> dict:
         record_ids = np.array(self._record_ids, np.uint64)

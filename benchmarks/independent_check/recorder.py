@@ -21,7 +21,7 @@ MODULUS_VARIABLE = "CHECK_SAMPLING_MODULUS"
 
 _RECORDED_CALLS = {
     *("OpenSession", "RenewSession", "CloseSession", "AcceptUpdate", "GetModelVersion"),
-    *("ClaimTags", "LookUpTags", "RegisterTags"),
+    *("ClaimTags", "LookUpTags", "RegisterTags", "ListFreedTags"),
 }
 _call_numbers = itertools.count()
 
@@ -79,6 +79,9 @@ def observe_call(request):
             if call == "ClaimTags":
                 response["offsets"] = np.frombuffer(outcome.offsets, "<u4")[is_sampled[states == 1]].tobytes()
                 del response["claim_ids"], response["receipt"]
+        if call == "ListFreedTags":  # Every sampling modulus divides 256.
+            fingerprints = np.frombuffer(outcome.fingerprints, "<u4")
+            response["fingerprints"] = fingerprints[fingerprints % 256 == 0].tobytes()
         record_event("reply", request=None if has_effect else fields, response=response, **common)
 
     return record_outcome

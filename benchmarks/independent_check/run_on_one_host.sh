@@ -5,7 +5,8 @@ set -eu
 scripts=$(dirname "$(realpath "$0")")
 directory=$1
 mkdir -p "$directory/members" "$directory/run"
-python -m bodega init "$directory/cluster" --registry-processes 1 --key-processes 1 --lease-seconds 10
+# With five nodes, clients relay their updates through the ledger's followers.
+python -m bodega init "$directory/cluster" --nodes 5 --shards 3 --registry-processes 1 --key-processes 1 --lease-seconds 10
 for slot in 0 1 2 3 4; do
     python -m bodega member add "$directory/cluster" "member-$slot" --output "$directory/members/$slot.toml"
 done

@@ -9,6 +9,8 @@ MARKER = "INDEPENDENTCHECKMARKER"  # In every text; no server may ever store it.
 TENSOR_NAME = "record_sum"
 TENSOR_LENGTH = 128
 WAVE_SECONDS = 40.0  # Jobs that start in one wave draw from one pool of shared records.
+SLOW_START_SECONDS = 90.0  # A slow job keeps shared records queued for longer than a lease plus a takeover.
+SLOW_START_FACTOR = 10
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,6 +41,10 @@ class Job:
     @property
     def name(self) -> str:
         return f"{self.kind}-{self.slot}-{self.generation}"
+
+    @property
+    def has_slow_start(self) -> bool:
+        return np.random.default_rng([self.seed, self.slot, self.generation, 1]).random() < 0.2
 
     def generate_record_ids(self) -> np.ndarray:
         """Return uint64 ids, some repeated. A third of the jobs hold shared records only."""
