@@ -163,3 +163,12 @@ def test_ledger_of_a_large_cluster_keeps_processes_of_its_own():
         assert placed.replicas[LEDGER_GROUP] == topology.replicas[LEDGER_GROUP]
         assert set(placed.replicas[LEDGER_GROUP]).isdisjoint(name for v in shard_voters for name in v)
         assert len({voters[0] for voters in shard_voters}) == len(shard_voters) == 55
+
+
+@pytest.mark.parametrize(("shard_count", "is_dedicated"), [(None, True), (36, False)])
+def test_ledger_of_six_machines_shares_processes_only_if_the_shards_need_them(shard_count, is_dedicated):
+    topology = create_topology(6, 6, shard_count)
+    shard_voters = [voters for group, voters in topology.replicas.items() if group != LEDGER_GROUP]
+    shard_processes = {name for voters in shard_voters for name in voters}
+    assert shard_processes.isdisjoint(topology.replicas[LEDGER_GROUP]) == is_dedicated
+    assert len({voters[0] for voters in shard_voters}) == len(shard_voters) == (shard_count or 31)

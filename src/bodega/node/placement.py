@@ -13,7 +13,9 @@ from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
 SHARD_REPLICA_COUNT = 3
 _LARGE_LEDGER_REPLICA_COUNT = 5
 # The ledger's work grows with the cluster. From here its processes hold no shards (journal/scale-out.md).
-_MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER = 60
+_MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER = 30
+# Below this count, only if the other processes are at least as many as the shards.
+_MIN_PROCESS_COUNT_FOR_DISPLACING_SHARDS = 60
 
 
 def count_replicas(group: str, node_count: int) -> int:
@@ -28,7 +30,9 @@ def place_replicas(current: dict[str, list[str]], registries: list[ProcessInfo])
     ledger.place_ledger()
     others = [process for process in registries if process.name not in ledger.replicas[LEDGER_GROUP]]
     has_same_nodes = {process.node for process in others} == {process.node for process in registries}
-    if len(registries) >= _MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER and has_same_nodes:
+    shard_count = len(current) - 1
+    has_capacity = shard_count <= len(others) or len(registries) >= _MIN_PROCESS_COUNT_FOR_DISPLACING_SHARDS
+    if len(registries) >= _MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER and has_same_nodes and has_capacity:
         return _place_groups(current, others) | ledger.replicas
     return _place_groups(current, registries)
 
