@@ -50,6 +50,41 @@ On a dedicated virtual machine, four runs alternating with the baseline, before 
 million, 3.85 rose to 4.24 million records/s, and p99 fell from 31 to 21 ms. That includes the work on the Raft log and the index in the same period. On a busier host, earlier
 commits cost 1.4 to 2.2, so the goal is not met on every machine.
 
+## Second pass: fresh memory and thread hand-offs
+
+The cost was 1.23, and four times cheaper than Valkey means 1.0. A new profile had up to a fifth of the registry's time in the first touch
+of pages, which on this kind of virtual machine costs about 2 ns per byte. With 18 replicas, 100 MB per replica is then 8% of a default run. Long runs
+gain less from the changes to memory, apart from the RAM itself.
+
+The host was overloaded throughout: the old commit cost 1.26 to 2.99 where it had cost 1.23. So only ratios mean anything, and **whether 1.0 is reached on a quiet
+machine was not measured.** Ratios are from simultaneous runs on four server and two client cores each, unless they say otherwise.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Sort each memtable chunk by partition when it is added; a flush gathers one range of keys per step | Buffer of 54 to 3 MB per replica and map; a write's partitioning takes 13 to 19 ns per tag, as before (12 to 18) | Yes |
+| Instead, partition a sixth of the memtable at a time | Buffer of 11 MB, but 30 ns per tag against 7 to 11: each pass reads all tags from RAM again | No |
+| Followers write their runs with `O_DIRECT` | Encoding and writing: 32 to 33 against 36 to 40 ns per tag, which is within the noise; no 40 MB of page cache per flush | Yes |
+| The claim kernel skips tags known to be done, and prefetches the rows that slots match | 47 to 28-36 ns per tag | Yes |
+| One large claim table and a small one, not two large ones (journal/shard-design.md) | About 100 MB per leader, by calculation | Yes |
+| The four kept changes above together, against the version with two large tables | 0.79, 0.43, 0.63 | |
+| `LoopExecutor` in place of `ThreadPoolExecutor` | 0.94, 0.91; a lone log write 885 to 578 µs | Yes |
+| A batch waits for the previous one while batches keep overlapping | 0.89, 0.99, 0.94, 0.96, 0.82 with no consistent change of p99; alternating on six cores 1.06, 0.97, 1.09 | Yes |
+| Batches of 12 ms at any load | 0.92, 0.89 | No: every claim would wait 2 ms longer |
+| The shard check of a batch as one kernel | Not timed alone; it was 1.3% of the event loop's samples | Yes |
+| Start log writes after the sends of a step | 0.93, 1.09 | No |
+| `RWF_DSYNC` again, with either executor | 912 against 885, and 575 against 578 µs per write | No |
+| Prefetch a chunk's whole range in the flush's gather | 12 against 10 ns per tag | No |
+| glibc without fast bins and trimming, with a larger thread cache | 1.04, one pair in sequence | No |
+
+All together, and with the transport's and the ledger's changes of the same period, against commit 433abe5: 0.84, 0.57, 0.60 and 0.74 simultaneously. Alternating on six cores,
+2.15, 2.21 and 2.99 fell to 1.27, 1.43 and 1.76, with p99 of 34, 22 and 102 ms before and 44, 30 and 84 ms after, at 1.6 times the rate. A stressed host makes
+fresh pages dearer, so a quiet one will show less. On a separate virtual machine whose host was also busy, before batches waited for each other, three alternating pairs gave
+1.68 to 1.19, 1.26 to 1.55 and 1.59 to 1.63, which shows nothing.
+
+I had expected the syncs to be the cost of a log write, but a third of it was Python's executor: two chained futures and their locks, run in cold caches.
+
+Rejected on paper: Linux AIO for the log, because an append to ext4 can block in `io_submit`, and sending to the third replica less often, because the faster of two followers is what keeps p99 low.
+
 ## Wrong guesses
 
 **Batching claims would save the most.** I expected 70 ns per record from warm caches. At peak load the closed loop already forms batches, so the gain was
@@ -65,5 +100,6 @@ inlined one. Compiling the inner function without its runtime gave 47 ns, and re
 
 ## Open
 
+- TLS handshakes of the load's own connections are 2% to 4% of a default run, and `malloc` is 4% to 5%.
 - The cost rises with the number of runs that a lookup probes, and with merges: 1.36 in a 45 s run against 1.22 right after it. Another 45 s run gave 1.00.
 - A claim has a fixed cost of about 0.5 ms over all replicas when batches are small, so 100-tag claims cost five times as much per record.

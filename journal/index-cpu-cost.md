@@ -26,6 +26,8 @@ The control bytes were meant to speed up absent probes. Their larger gain is tha
 100 MB, so it can happen on the event loop and one table can serve all flushes. That also removed the second probe
 during a flush.
 
+The partition buffer has since been removed, and followers write with `O_DIRECT` (journal/claim-path-roofline.md).
+
 Rejected on paper: partitioning 8-byte references in place of 24-byte entries. Each tag would then cost a cache and TLB
 miss in the gather.
 

@@ -51,6 +51,33 @@ differently on each, and the audit could not compare their digests.
 
 Splitting the ledger's event batch was no option, because only the whole batch has a position.
 
+## Long steps with 4,000 sessions
+
+Each shard then holds about three million open tags. Compacting or growing the claim table took one step of 60 to 80 ms, and encoding a checkpoint held the GIL
+for all open claims at once, although it ran in a thread.
+
+**Two tables during a rebuild.** A thread clears a new table, new claims go there at once, and the live rows follow in slices of 16,384. Lookups probe both meanwhile. A claim's rows are in exactly one
+table, so an acceptance or a release stays one fill; building a copy on the side would have had to mirror each of them. The same mechanism compacts and grows. A claim that ends during a rebuild
+is still moved, since its tags may be done, but released rows are not indexed: the new table may have granted the tag again.
+
+My first version alternated between two tables of the usual size, which added over 100 MB of fresh pages per leader. Now the few live rows move to a small table and soon back.
+
+**Checkpoints are encoded claim by claim** and written in parts of 512 KiB, in the same format: a MessagePack container is its header followed by its items.
+
+**The holders' table** is emptied by a resize and refilled in slices, as after a flush. Only registrations wait for that.
+
+Longest step in CPU milliseconds during `bodega bench --sessions 4000`, peak load included, one run each on an overloaded host that roughly doubled every time:
+
+| Step | Before | After |
+|---|---|---|
+| Growth or rebuild of the claim table | 58 | 5; 38 before a thread took the page faults of most rows |
+| A batch of claims, which used to include compaction | 158 | 77 |
+| A checkpoint's work on the event loop | 43 | 9 |
+| Applying one batch of ledger events | 27 | 54 |
+
+So the aim of 3 ms is not met. A full batch of claims takes about 6 ms there, and the cause of its outliers is unknown. A batch of ledger events is one log entry, and its time grows with the tags that it
+accepts; sorting them at that point (journal/claim-path-roofline.md) made it longer. Bounding a batch by tags in the ledger's feed would fix that.
+
 ## Bugs found
 
 - When batching was added, a claim that arrived after the batch task had been cancelled, but before the leader had marked its

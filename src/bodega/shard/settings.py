@@ -20,7 +20,7 @@ class ShardSettings(msgspec.Struct, frozen=True):
     batch_interval_seconds: float = 0.008
     batch_claim_count: int = 24
     batch_tag_count: int = 16_384
-    # After this many overlapping batches, one waits for the previous one, for at most a second interval.
+    # After this many overlapping batches, one waits for the previous one, for at most two intervals.
     saturation_batch_count: int = 2
 
     feed_wait_seconds: float = 1.0  # Of each ReadEvents long poll.
