@@ -9,7 +9,7 @@ class LedgerSettings(msgspec.Struct, frozen=True):
     max_tick_advance_lease_fraction: float = 0.1
     # Ledger time stands still while clients reconnect in bulk, which can take longer than a lease. That
     # delays takeovers, so it is limited: to this long at once, and to this fraction of the time.
-    max_hold_seconds: float = 20.0
+    max_hold_seconds: float = 60.0
     hold_fraction: float = 0.1
     relay_interval_seconds: float = 0.02  # A follower collects renewals or updates for this long.
     relay_timeout_seconds: float = 2.0
