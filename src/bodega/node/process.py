@@ -20,7 +20,6 @@ from bodega.node.pid_file import lock_pid_file
 from bodega.node.server import ServerProcess
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
-from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
@@ -51,8 +50,6 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     config = read_config_file(config_path, NodeConfig)
     network = TlsNetwork(config.tls, is_node=True)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
-    # Leases depend on the connections to the ledger, so those come first when all clients reconnect.
-    network.defers_handshakes = process_name not in server.context.router.topology.replicas[LEDGER_GROUP]
     if server.registry:
         # Otherwise the first claim would wait for them, with the event loop blocked.
         pkgutil.resolve_name("bodega.shard.warmup:compile_kernels")()

@@ -64,7 +64,6 @@ class TlsNetwork:
             context.minimum_version = ssl.TLSVersion.TLSv1_3
             context.verify_mode = ssl.CERT_REQUIRED
         self.load_identity(identity)
-        self.defers_handshakes = True  # Lowers their threads' priority. Set it before `listen`.
 
     def load_identity(self, identity: TlsIdentity) -> None:
         """Use `identity` for new connections; open ones are not affected."""
@@ -107,7 +106,7 @@ class TlsNetwork:
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
         host, port = split_address(address)
-        acceptor = _Acceptor(protocol_factory, _HANDSHAKE_THREAD_NICENESS if self.defers_handshakes else 0)
+        acceptor = _Acceptor(protocol_factory)
         create_server = functools.partial(
             asyncio.get_running_loop().create_server,
             lambda: TlsStream(self._server_context, on_connect=acceptor.start_handshake),
@@ -132,13 +131,13 @@ class TlsNetwork:
 
 
 class _Acceptor:
-    """Runs the handshakes of members on threads, in order of arrival."""
+    """Runs the handshakes of members on threads of low priority, in order of arrival."""
 
-    def __init__(self, protocol_factory: ProtocolFactory, niceness: int) -> None:
+    def __init__(self, protocol_factory: ProtocolFactory) -> None:
         self._protocol_factory = protocol_factory
         # The second flight has its own queue, so that it does not wait for later connections.
         self._executors = [
-            ThreadPoolExecutor(thread_count, "handshake", os.nice, (niceness,))
+            ThreadPoolExecutor(thread_count, "handshake", os.nice, (_HANDSHAKE_THREAD_NICENESS,))
             for thread_count in (_KEY_EXCHANGE_THREAD_COUNT, 1)
         ]
         self._streams: dict[asyncio.Task[None], TlsStream] = {}
