@@ -36,6 +36,7 @@ class _Call(msgspec.Struct):
 class Worker:
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self.process = process
+        self._read_lock = asyncio.Lock()  # A call may still be waiting when another worker has failed.
 
     async def call_method(
         self, method: Callable[..., Coroutine[Any, Any, ResultT]], *arguments: object
@@ -51,7 +52,8 @@ class Worker:
         stdin = typing.cast(asyncio.StreamWriter, self.process.stdin)
         stdin.write(_encode_frame({"name": name, "arguments": arguments}))
         try:
-            return await _read_frame(typing.cast(asyncio.StreamReader, self.process.stdout))
+            async with self._read_lock:
+                return await _read_frame(typing.cast(asyncio.StreamReader, self.process.stdout))
         except asyncio.IncompleteReadError:
             exit_code = await self.process.wait()
             raise BodegaError(f"a load process exited with code {exit_code} during {name}") from None
@@ -59,7 +61,8 @@ class Worker:
     async def stop(self) -> None:
         typing.cast(asyncio.StreamWriter, self.process.stdin).close()
         try:
-            await asyncio.wait_for(self.process.communicate(), _EXIT_TIMEOUT_SECONDS)
+            async with asyncio.timeout(_EXIT_TIMEOUT_SECONDS), self._read_lock:
+                await self.process.communicate()
         except TimeoutError:
             self.process.kill()
             await self.process.wait()
