@@ -1,7 +1,7 @@
 # From 3 to 24 machines
 
-Figures and setup are in [docs/performance/scale.md](../docs/performance/scale.md). Up to 12 machines the rate grew
-linearly. Raft heartbeats and 4,000 connections per process never showed in a profile. At 24 the ledger's leader, one
+Figures and setup are in [docs/performance/scale.md](../docs/performance/scale.md). At first the rate grew linearly up to 12
+machines. Raft heartbeats and 4,000 connections per process never showed in a profile. At 24 the ledger's leader, one
 core, was the limit, and past that limit the cluster collapsed instead of levelling off.
 
 | Run at 24 machines | Changes before it | Result |
@@ -18,7 +18,50 @@ two were made before run 1, because the ledger's process already used 0.96 cores
 192 allowed a few hundred updates a second. The rest were refused and sent again, and the profile showed the leader doing
 little but receiving and refusing. A window must cover the rate times the latency at its worst, not its best.
 
-**What limits it now** is about 2,000 to 2,700 updates/s. In the leader's profile a third of the event loop's samples
+**The limit was then** about 2,000 to 2,700 updates/s. In the leader's profile a third of the event loop's samples
 are in sending replies, and the SQLite checkpoint thread is active 40% as often as the loop. Next steps: every store lists
 every update, which grows with stores times updates; checkpoint rows could be written in fewer statements; and then
 several ledger groups. Real clients, at one update per 30 s, send 133 a second.
+
+## With the faster ledger
+
+With updates relayed through its followers, the ledger took 4,300 to 4,800 updates/s at 0.7 cores, and 24 machines settled 63.8, 68.8 and 61.5 million
+records/s on three commits, with 10,000 records per update. That is still only two thirds of linear, because three machines also went from 8.6 to 11.7
+or 12.7 million. No process is above 0.82 cores. The closed loop has 4,000 claims in flight at every size, so with more shards each batch is smaller, and the rate is
+4 million records divided by the time of a claim, which is 24 to 29 ms even at half load. That is an inference: I did not try more claims in flight.
+
+With a quarter of the tags on disk, three runs gave 9.8, 10.4 and 10.3 million records/s. The index's counter and `/proc/diskstats` agree on about one read per hit.
+
+## Failover on six machines
+
+Longest wait of the probe in seconds, in a closed loop; one run each. The reconnections are at 9 or 10 million records/s offered, and at 16 or 18 million.
+
+| Build | Shard leaders' node: kill, pause, partition | Ledger leader's node: the same | Mass reconnection |
+|---|---|---|---|
+| Handshakes on threads | | 12.6, -, 6.6 | -, 22; over 200 leases expired |
+| Bounded retries | 3.6, -, 5.0 | 4.5, 12.6, 10.5 | 4.5, 10; about 400 leases expired in each |
+| Ledger time held in a reconnection; redirects held in an election | | 5.5, 4.3, - | over 36; no lease expired from here on |
+| Late requests refused | 4.7, 2.5, 2.9 | 6.0, 7.3, 11.9 | 39, 26 |
+| The same with followers spread over all machines; not kept | 5.7, -, - | -, 4.2, 9.4 | |
+| Ledger processes without shards | -, 4.7, - | 3.1, 5.8, 6.5 | 3.3, 1.5 |
+| The same, final commit | 1.7, 4.2, 9.4 | 3.6, 7.2, 4.7 | 1.9, - |
+
+The same fault varies twofold between runs, so only the last column is clear. Where a shard fault has no figure in the second and sixth rows, the load had started late:
+it waits for balanced leaders, which the other load machines' connections postpone. That also spoiled one run of the final commit, which I repeated.
+
+**A queue without a deadline.** After a reconnection the ledger's leader left six successive attempts of the probe unanswered for 5 s each, and the load took 60 s longer than planned to settle.
+Requests start at most 128 per iteration, in order, so I concluded that this queue had grown past the timeout and was running only calls that had been given up. It now refuses a request after 1 s,
+except a renewal. The load then settled in 25 s, but the probe's stall was as long: it was now refused twenty times instead of ignored.
+
+**The shard beside the ledger.** In the traces, the longest stalls were all on the one shard whose process also led the ledger and received every client's renewals. I tried processes
+without shards, and reverted it after one round, because single faults looked the same (3.5 to 6.6 s against 4.3 and 5.5) and three machines lost 6% of their peak. The next round's 12 and 39 s stalls brought it back, from 30
+processes up. It costs six machines 8% (23.1 against 25.0 million records/s). A cluster of 30 to 59 processes that already has a shard per process keeps its placement.
+
+**Spreading the followers.** Placement forms triples of machines, and one survivor usually wins five or six of the six elections, which fills its eight cores. Spreading the followers over
+all machines changed nothing, because each shard still lands on a process that already leads one, and a closed loop piles its clients up there. Triples also lose data to fewer combinations of failures, so they stay.
+
+**What remains** of a stall: the election, 1.2 to 1.7 s; loading 1 to 3 million open claims on a saturated machine, 1 to 2.6 s; and 2 to 3.5 s in the queue. One election took 5.5 s, with both
+survivors answering "not the leader"; I did not find out why. Not tried: two shards per process, so that a takeover adds half a process's load and half the claims.
+
+**Niceness does not reach across processes here.** These kernels have `sched_autogroup_enabled`, and each server process starts its own session. During a reconnection every process got about 0.85 cores, of which
+half were handshakes, so raising the priority of the ledger's handshakes would probably not help either.

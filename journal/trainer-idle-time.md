@@ -17,12 +17,14 @@ It also records slow calls and connections. Shares of the two-minute window, one
 | Before, again | 0.93% | 0.25% | 0.02% | 0 | 0.38% | 0.27% | 2.1 s |
 | New prefetch | 0.86% | 0.01% | 0.09% | 0 | 0.45% | 0.32% | 9.5 s |
 | And 10 s of lookahead | 0.59% | 0.01% | 0.03% | 0 | 0.29% | 0.27% | 1.2 s |
+| And the later changes to transport and placement | 0.61% | 0.01% | 0.02% | 0 | 0.29% | 0.28% | 1.2 s |
 
-All four histories, of 2.2 to 3.0 million calls, were free of violations. Files were copied to the load machines near the end of
+The machine was cut off for good in the first four runs, and destroyed in the last. In the last, the 99th percentile of the time to the first batch
+was 10.5 s, against 3.4 to 4.6 s before, with far more slow connections to some machines; I did not isolate the cause. All five histories, of 2.2 to 3.0 million calls, were free of violations. Files were copied to the load machines near the end of
 the first run, which may have slowed them.
 
 **Most of the figure is the load machines.** The last two causes involve no network: the records are already won, and the
-client only reads them on a worker thread. 50 clients share one process, and two thirds of that time falls in two periods when
+client only reads them on a worker thread. 50 clients share one process, and about half of that time falls in two periods when
 those processes are saturated: while all clients shake hands with 42 servers, and while the first ones finish. So the
 unchanged client was already near 1% on enough load machines, and the service's own share went from 0.3% to 0.04%.
 
@@ -48,5 +50,5 @@ took over 1 s in the third run. With 10 s of lookahead the longest claim wait wa
 
 ## Not built
 
-Connecting ahead to the other replicas and stores: after the join, no wait of a trainer contained a connection to a live server. A
+Connecting ahead to the other replicas and stores: the failover caused no claim waits, and a
 client is already connected to every shard's leader, and those processes are the other shards' followers. Submissions never blocked a task.
