@@ -184,3 +184,20 @@ def test_request_that_queued_too_long_is_refused_without_running():
         assert server.admission.get_metrics()["claim_lane_running_cost"] == 0
 
     asyncio.run(scenario())
+
+
+def test_refused_member_keeps_its_position_in_the_queue():
+    async def scenario():
+        server = BlockedServer(max_running_claim_cost=10, max_queued_cost=30)
+        tasks = [await server.start_request(member, CLAIM) for member in (1, 2, 3, 4)]
+        with pytest.raises(RequestRefusedError):
+            await (await server.start_request(5, CLAIM))
+        for member in (6, 7):
+            await server.finish_requests(1)
+            tasks.append(await server.start_request(member, CLAIM))
+        tasks.append(await server.start_request(5, CLAIM))
+        await server.finish_requests(5)
+        await asyncio.gather(*tasks)
+        assert server.started_members == [1, 2, 3, 4, 5, 6, 7]
+
+    asyncio.run(scenario())

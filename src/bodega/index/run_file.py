@@ -135,7 +135,7 @@ class ResidentFilter:
     def __init__(self, run: Run) -> None:
         self.run = run
         line_count = run.descriptor.bucket_count + 1
-        memory = np.empty((line_count + 1) * LINE_BYTES, np.uint8)  # NumPy requests huge pages.
+        memory = np.empty((line_count + 1) * LINE_BYTES, np.uint8)
         aligned = memory[-memory.ctypes.data % LINE_BYTES :][: line_count * LINE_BYTES]
         self.lines = aligned.view(np.uint64).reshape(line_count, 8)
         self.loaded_line_count = 0

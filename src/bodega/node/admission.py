@@ -84,6 +84,9 @@ class _Lane:
         self._virtual_time = 0.0
         self._arrival_numbers = itertools.count()
         self._members: dict[int, _MemberQueue] = {}
+        # By member number, the start time of a refused request. Without it, each retry would queue anew,
+        # and under overload some members would be refused many times in a row.
+        self._refused_start_times: dict[int, float] = {}
         self._queue: list[tuple[float, int, int, int, asyncio.Future[None]]] = []
 
     def try_acquire(self, cost: int) -> bool:
@@ -94,10 +97,17 @@ class _Lane:
 
     async def acquire(self, member_number: int, cost: int) -> None:
         member = self._members.get(member_number) or _MemberQueue(self._virtual_time)
+        refused_start_time = None if member.cost else self._refused_start_times.pop(member_number, None)
+        start_time = max(self._virtual_time, member.finish_time)
+        if not self._settings.is_fair:
+            start_time = 0.0
+        elif refused_start_time is not None:
+            start_time = refused_start_time
         # In a half-full lane, only a member with nothing queued gets in, so that none is locked out.
         is_full = self.queued_cost >= self._max_queued_cost // (2 if member.cost else 1)
         # A member below the mean is not the cause of a full lane. This at most doubles the queue.
-        if self._settings.is_fair and (member.cost + cost) * len(self._members) < self.queued_cost:
+        is_below_mean = (member.cost + cost) * len(self._members) < self.queued_cost
+        if self._settings.is_fair and (is_below_mean or refused_start_time is not None):
             is_full = self.queued_cost >= 2 * self._max_queued_cost
         is_over_quota = member.cost >= self._settings.max_queued_cost_per_member
         if is_full or (is_over_quota and self._settings.is_fair):
@@ -105,9 +115,10 @@ class _Lane:
             message = f"the {self.name} queue is full: cost {self.queued_cost}, {member.cost} of this member"
             if member.cost:  # Enforces the delay on a member that may ignore it and resend at once.
                 await asyncio.sleep(self._retry_after_seconds)
+            else:
+                self._refused_start_times[member_number] = start_time
             raise RequestRefusedError(message, retry_after_seconds=self._retry_after_seconds)
         self._members[member_number] = member
-        start_time = max(self._virtual_time, member.finish_time) if self._settings.is_fair else 0
         member.finish_time = start_time + cost
         member.cost += cost
         self.queued_cost += cost
@@ -122,6 +133,7 @@ class _Lane:
                 self.release(cost)
             raise
         if (wait_seconds := loop.time() - arrival_time) > self._settings.max_wait_seconds:
+            self._refused_start_times[member_number] = start_time
             self.release(cost)
             self.refused_count += 1
             raise RequestRefusedError(

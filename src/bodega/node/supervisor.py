@@ -39,7 +39,8 @@ _LOG_TAIL_BYTES = 4096
 # -P keeps the working directory, and whatever modules it holds, off the import path.
 _PYTHON_COMMAND = (sys.executable, "-P")
 # Each server process uses one core; BLAS would start a thread for every core of the machine.
-_SINGLE_THREAD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
+# A virtual machine may take 20 ms to back a huge page, which stalls elections (journal/scale-latency.md).
+_DEFAULT_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "NUMPY_MADVISE_HUGEPAGE": "0"}
 
 
 class _LogRecord(msgspec.Struct):
@@ -67,7 +68,7 @@ class LocalProcess:
         pid = os.posix_spawn(
             sys.executable,
             [*_PYTHON_COMMAND, "-m", "bodega.node.process", str(self.node_directory), self.name],
-            {**_SINGLE_THREAD_ENVIRONMENT, **os.environ, **(environment or {})},
+            {**_DEFAULT_ENVIRONMENT, **os.environ, **(environment or {})},
             file_actions=[
                 (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
                 (os.POSIX_SPAWN_OPEN, 1, str(self.log_path), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600),

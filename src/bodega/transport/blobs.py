@@ -209,7 +209,7 @@ class BlobReader:
     async def read_blob(self, key: BlobKey, spare_buffer: TensorBuffer = b"") -> memoryview:
         """Download into a writable `spare_buffer` if it is large enough, or else into a NumPy buffer.
 
-        That has huge pages and is filled without the GIL.
+        That is filled without the GIL.
         """
         buffer = np.frombuffer(spare_buffer, np.uint8)
 
