@@ -33,6 +33,20 @@ The block count does not see NumPy's memory. With the collector off, each of eig
 the tracebacks of a cancelled `TaskGroup` and of failed watchers are cycles through the leader. So the end of a term frees the rows
 explicitly. The same search found no cycle through a run file, a model or an accumulator, apart from the simulator's own executor.
 
+## Huge pages
+
+Loading a new leader's claim table took 0.2 s in some elections and 13 s in others, as CPU time of the thread that first touches it. My first
+test of page faults found nothing (2.5 µs each), because it used `mmap` and so small pages. NumPy asks for huge pages for large arrays, and
+this virtual machine returns free huge pages to its host, which takes about 20 ms to back each again.
+
+| | Huge pages | `NUMPY_MADVISE_HUGEPAGE=0` |
+|---|---|---|
+| Filling 200 MB, six times | 0.02, 0.02, 0.01, 2.1, 2.4, 2.3 s | 0.11 s each |
+| Loading a claim table during the failover scenario, one run each | 0.2 to 13.5 s | 0.1 to 1.9 s |
+| Steady CPU-s per million, alternating on a busy host | 1.60, 1.91, 1.57 | 1.56, 1.57, 1.61 |
+
+I expected TLB misses to cost several percent, and could not see them. Servers now start without huge pages unless the variable is set.
+
 ## A hang that the probe caused
 
 With the interval timer, the benchmark never finished. `PYTHONUNBUFFERED` makes `sys.stdout.buffer` a raw file, so a signal cut a load process's

@@ -56,9 +56,17 @@ reconnection from 35 to 5 s (one run each, on a shared machine, at peaks of 5.9 
 
 **That cost leases.** With handshakes below claims in priority, and a machine at half speed, the reconnection took 38 to 67 s and over
 3,000 sessions expired, in three runs of three. A client that waits in the server's own queue is healthy, so the ledger now holds
-its clock while its connection count grows and is below its session count. The hold is at most 20 s, since P4 allows 30. It saved
-every lease in the simulator's scenario, but not in the 67 s run, in which the load processes were themselves saturated by 4,500
-handshakes each.
+its clock while its connection count grows and is below its session count.
+
+| Attempt | Reconnection | Leases lost |
+|---|---|---|
+| A hold of at most 20 s, chosen to stay within P4's 30 s | 67 and 73 s | 3,357 and 3,312 |
+| 60 s, and normal priority for handshakes in the ledger's processes | 70 s | None, but those loops got 0.15 cores and the ledger lost its leader twice |
+| 60 s alone. Kept: for those clients the service is down, and an outage expires nobody. | 82 s | None |
+
+So on one machine, with nine processes on six cores, the whole reconnection is slower than before these changes (30 s, on a day when the host was
+faster). On separate machines a connected client no longer notices it. A thread's niceness counts only within its process here,
+because each server has its own session and the kernel's autogroups share the cores between sessions first.
 
 ## Retries as the load
 
@@ -84,8 +92,12 @@ served almost nothing at 3 million.
 - A follower answered a hedged claim with the old leader's name until its own timeout, so the client learned the outcome up to a hedge
   delay late. It now holds the request once it has missed two heartbeats.
 - A new leader loads its filters and its claim table side by side, and no longer with one call to a thread per run and per million
-  rows. For 2 to 6 million rows that took 0.2 to 0.8 s in seven elections, but 2 to 8 s in seventeen, mostly as CPU time of the thread. I
-  suspect first touches of pages that this virtual machine had returned to its host, and did not confirm it.
+  rows. For 2 to 6 million rows that took 0.2 to 0.8 s in seven elections, but 2 to 8 s in seventeen, which
+  [huge pages](scale-latency.md#huge-pages) explained.
+- A claim that was refused, because the queue was full or it had waited 2.5 s, queued anew, so under overload some members lost that lottery many
+  times in a row. A retry now keeps the refused request's position. I did not measure this alone.
+
+Processes of its own for the ledger, which help on separate machines, did not help on one: stalls of up to 27 s, in a run that I stopped early.
 
 Not tried: a claim table that followers keep warm (it triples that memory), and a campaign as soon as the leader's connection is reset,
 which helps only after a kill.
