@@ -64,9 +64,7 @@ class LedgerLeader:
         self._notified_position = self._live.position
 
     def excuse_reconnection(self, seconds: float, connection_count: int) -> None:
-        """Do not count `seconds` against leases if sessions may still be waiting for a connection."""
-        if connection_count < len(self._live.sessions):
-            self._clock.hold_time(seconds)
+        self._clock.excuse_reconnection(seconds, connection_count, len(self._live.sessions))
 
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
