@@ -64,6 +64,9 @@ its clock while its connection count grows and is below its session count.
 | 60 s, and normal priority for handshakes in the ledger's processes | 70 s | None, but those loops got 0.15 cores and the ledger lost its leader twice |
 | 60 s alone. Kept: for those clients the service is down, and an outage expires nobody. | 82 s | None |
 
+At first the hold began whenever connections grew while any session lacked one. Members that join after 400 have died meet that test too, so it now
+begins only if most sessions lack one.
+
 So on one machine, with nine processes on six cores, the whole reconnection is slower than before these changes (30 s, on a day when the host was
 faster). On separate machines a connected client no longer notices it. A thread's niceness counts only within its process here,
 because each server has its own session and the kernel's autogroups share the cores between sessions first.
@@ -96,6 +99,10 @@ served almost nothing at 3 million.
   [huge pages](scale-latency.md#huge-pages) explained.
 - A claim that was refused, because the queue was full or it had waited 2.5 s, queued anew, so under overload some members lost that lottery many
   times in a row. A retry now keeps the refused request's position. I did not measure this alone.
+
+Under a mass reconnection the ledger's processes ran 5 iterations a second, so 128 requests per iteration is fewer than the renewals alone. A
+floor of 3,000 requests a second did not help (a stall of 89 s against 61 s, one run each), and I dropped it. Removing the limit made no
+difference to the hot-tags scenario that I could tell from noise (race p99 639 against 379 ms).
 
 Processes of its own for the ledger, which help on separate machines, did not help on one: stalls of up to 27 s, in a run that I stopped early.
 
