@@ -2,6 +2,7 @@
 # usage: run_upgrade.sh NEW_DIRECTORY OLD_CHECKOUT rolling|crash SEED
 # An earlier release creates the cluster and runs the clients. Under their load, the servers are upgraded
 # to this checkout: one node at a time, or all at once after SIGKILL.
+# Clients of 0.1.0 do not read the freed tags, so they may break P4 for a tag that they only registered.
 set -eu
 scripts=$(dirname "$(realpath "$0")")
 directory=$1 old_checkout=$(realpath "$2") mode=$3
