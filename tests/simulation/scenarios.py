@@ -128,6 +128,23 @@ async def reconnect_all_members_for_longer_than_the_lease(cluster):
         await member.router.close()
 
 
+@register_scenario(node_count=6)
+async def cut_ledger_leader_from_shard(cluster):
+    """Both groups keep a majority, but no replica of the shard reaches the ledger's leader."""
+    await asyncio.sleep(10)  # The preferred leaders take over.
+    holder, waiter = [await ScriptedMember(cluster).open_session() for _ in range(2)]
+    await holder.claim_texts(TEXTS)
+    leader_node = cluster.find_leader(LEDGER_GROUP).peer.name
+    for node in (server.peer.name for server in get_replicas(cluster, SHARD_GROUP)):
+        cluster.network.blocked_links |= {(node, leader_node), (leader_node, node)}
+    async with waiter.keep_renewing():
+        deadline = cluster.scheduler.now + cluster.shape.lease_seconds + 30
+        while set((await waiter.claim_texts(TEXTS)).states) != {TagState.WON}:
+            assert cluster.scheduler.now < deadline
+            await asyncio.sleep(0.5)
+    assert cluster.find_leader(LEDGER_GROUP).peer.name == leader_node
+
+
 @register_scenario()
 async def resume_holder_after_takeover(cluster):
     holder = start_client(

@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, Self
 
+import msgspec
+
 from bodega.ledger.commands import TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
@@ -138,6 +140,11 @@ class LedgerService:
                 return await self._update_relay.relay_update(
                     encode_command(command), receipts, topology.version
                 )
+        if isinstance(request, messages.ReadEvents) and request.may_relay:
+            return await self._context.router.call_leader(
+                msgspec.structs.replace(request, may_relay=False),
+                request.wait_seconds + self._settings.relay_timeout_seconds,
+            )
         raise NotLeaderError("this replica does not lead the ledger")
 
     def get_metrics(self) -> dict[str, float]:

@@ -262,6 +262,7 @@ class ReadEvents(LedgerRequest[EventBatch]):
     shard: Count
     after_position: Count
     wait_seconds: WaitSeconds
+    may_relay: bool = False  # A follower then asks the leader, instead of redirecting.
 
 
 # Control

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
 
 from bodega.protocol.errors import BodegaError, RetryableError
@@ -13,6 +14,9 @@ from bodega.transport.router import Router
 logger = logging.getLogger(__name__)
 
 _HEDGE_DELAY_SECONDS = 0.25  # Shards are few, so they can look for a new leader sooner than clients do.
+# For this long after the feed was stale, the ledger's followers may relay it. Resigning does not help if the
+# ledger's leader is cut off from a majority of the shard (journal/independent-check.md).
+_RELAY_SECONDS = 300.0
 
 
 class LedgerFeed:
@@ -26,6 +30,7 @@ class LedgerFeed:
             settings.feed_interval_seconds, shard_count / settings.max_feed_polls_per_second
         )
         self._stale_seconds = settings.min_stale_feed_seconds
+        self._relay_end_time = -math.inf
 
     async def run(
         self,
@@ -59,7 +64,9 @@ class LedgerFeed:
         deadline = loop.time() + self._stale_seconds
         try:
             batch = await self._router.call_leader(
-                ReadEvents(self._shard, position, settings.feed_wait_seconds),
+                ReadEvents(
+                    self._shard, position, settings.feed_wait_seconds, loop.time() < self._relay_end_time
+                ),
                 self._stale_seconds,
                 _HEDGE_DELAY_SECONDS,
             )
@@ -67,6 +74,7 @@ class LedgerFeed:
             logger.warning("shard %d resigns because its ledger feed is stale: %s", self._shard, error)
             await asyncio.sleep(max(0.0, deadline - loop.time()))
             self._stale_seconds = min(2 * self._stale_seconds, settings.max_stale_feed_seconds)
+            self._relay_end_time = loop.time() + _RELAY_SECONDS
             return None
         self._stale_seconds = settings.min_stale_feed_seconds
         return batch
