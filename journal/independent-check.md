@@ -131,4 +131,68 @@ All three are fixed; see [simulation.md](simulation.md).
 
 The scenario `find_damage_while_peer_is_destroyed` plays the hypothesis in the simulator and gives the same pattern: the
 group waits, a spare does not help, and an empty replacement ends the wait with nothing lost. That shows that the
-hypothesis is enough to explain the outage, not that it was the cause.
+hypothesis is enough to explain the outage, not that it was the cause. The third run gave the same pattern on machines, with logs.
+
+## What changed after release 0.1.0, and how it is checked
+
+| New promise or mechanism | Addition to the check |
+|---|---|
+| P4 covers a tag that a client has only registered | A rule over registrations. A fifth of the jobs train at a tenth of the speed for 90 s; otherwise a job ends before the rule can fire. With the client's poller removed, it fired 166 times in a run of 60 s. |
+| `ListFreedTags` | Positions never fall, and each sampled fingerprint had a holder that may have expired. |
+| Followers relay updates | Five or more servers, so that clients use it. The rules for verdicts are unchanged. |
+| Store incarnations | No rule of its own: stores are wiped under load, and the model must be exact. Only the simulator holds a receipt across a wipe on purpose. |
+| Leases are extended in a mass reconnection | Idle sessions with their own connections. P4 gets no allowance for the extension. |
+| Data and clients of 0.1.0 keep working | `run_upgrade.sh`. With clients of 433abe5 running, a rolling upgrade and one after SIGKILL of every server each passed twice; the rolling ones had no outage over 1.5 s. A killed client's state directory opened with all 35,000 tags cached, and its open claims had survived. |
+
+`check_mutations.py` now has 16 edits, and each is caught.
+
+## Third run (commit c2933e8, seed 48271)
+
+Six servers with 12 shards and five ledger replicas, 30 clients and 300 idle sessions, for 1,060 s. The faults were those of the second run,
+plus a cut between the ledger's leader and two servers, a paused follower, a wiped store, and damage to every done index file of one server
+40 s before another lost power. The servers' logs were on a disk that the faults spared. The checker passed, but **one partition stopped takeovers**.
+
+| | |
+|---|---|
+| Jobs, kills, pauses, sessions | 600, 102, 56, 1,176 |
+| Record occurrences; distinct; distinct from raw text | 98,694,132; 50,624,879; 2,732,117 |
+| Updates accepted; answered by a relay; not accepted | 4,468; 4,307; 30 |
+| Takeover of a contested tag: median, p99, maximum | 0.31 s, 15.95 s, 18.44 s |
+| Takeover of a registered tag | 0.31 s, 15.97 s, 20.54 s |
+| Leases lost by running clients | 165 including the idle ones, all on the side of the split that lacked the ledger's majority |
+| Violations; audit findings; leaks in 6.5 GB | 0; 0; 0 |
+
+| Outage | Groups | Cause |
+|---|---|---|
+| 32.7 s; 23.0 s | All | Power loss on every server, restarted after 18 s; after 5 s. The processes took 7 to 12 s to start, and the groups up to 5 s more. |
+| 35.5 s | The three that the server led | The clients lose one server for 35 s (stall 4) |
+| 36.6 s | Those with a majority on the other side | The split into halves, 36 s |
+| 33.6 s | All | Every server paused for 32 s |
+| 13.7 s | Two shards | A follower first read a damaged file while another voter was down; see below |
+| At most 2.2 s | | Every other fault, including a server destroyed 23 s after another's files were corrupted |
+
+**Damage that is found late.** In the repetition of the second run's faults, every affected replica also had a damaged log, so all were
+repaired within 5 s of their start, before the destruction. Damage to index files alone stayed unread for over a minute. When it was read, the
+follower stopped, the leader lost its majority 0.07 s later, and the follower had a new snapshot after 1.7 s. It could not vote until the
+third voter returned, as docs/guarantees.md says. That is the hypothesis for the 172 s outage; that run's own cause stays unproven.
+
+**Stall 7: the ledger's leader is cut off from a majority of a shard.** For 25 s it reached neither of two servers, and kept its own majority.
+Six shards had two replicas there. They answered, so the probe saw no outage, but they got no events: their leaders resigned in turn, and
+takeovers waited until the partition ended. Only the p99 of 16 s showed it. In the simulator a longer cut violates P4
+(`cut_ledger_leader_from_shard`). Now a feed that has been stale lets the ledger's followers relay it for 5 minutes. Relaying always
+would avoid the resignations, but after each failover the shards could stay on a follower, and that was not measured at scale.
+The fix ran only in the simulator. Stores have no such relay, which docs/guarantees.md states.
+
+Contested takeovers were also 5 to 7 s late after two power losses. That fits the lease extension, which the servers do not log.
+
+## Review of the changes since 0.1.0
+
+Reading the changes found one leak, the [claim table of an ended term](scale-latency.md#the-garbage-collector), and no wrong answer.
+Four checks had become weaker, and were restored:
+
+| Check | Weaker because | Now |
+|---|---|---|
+| The planted bug `forget_verdicts` | It needed a second planted bug to reach a second verdict | Caught alone in `retry_accepted_update`; the pair stays, and the second bug alone does not trigger it |
+| The claim table's compaction | The test forced a rebuild, and no longer saw one happen by itself | It waits for one |
+| Refused claims do not accumulate | The size was checked only after a final rebuild | Checked after each claim |
+| `scale_trainers.py check` | It allowed 0.2 s of clock skew by default, after a run had failed | 0 unless a measured skew is given |
