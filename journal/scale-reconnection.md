@@ -65,7 +65,8 @@ its clock while its connection count grows and is below its session count.
 | 60 s alone. Kept: for those clients the service is down, and an outage expires nobody. | 82 s | None |
 
 At first the hold began whenever connections grew while any session lacked one. Members that join after 400 have died meet that test too, so it now
-begins only if most sessions lack one.
+begins only if most sessions lack one. Before that change the stranded scenario's takeovers took up to 6.7 s under churn and 95 s for 125,000 claims each, and
+after it 0.6 and 31.5 s, but the first run also shared its cores with another benchmark.
 
 So on one machine, with nine processes on six cores, the whole reconnection is slower than before these changes (30 s, on a day when the host was
 faster). On separate machines a connected client no longer notices it. A thread's niceness counts only within its process here,
