@@ -181,7 +181,11 @@ Six shards had two replicas there. They answered, so the probe saw no outage, bu
 takeovers waited until the partition ended. Only the p99 of 16 s showed it. In the simulator a longer cut violates P4
 (`cut_ledger_leader_from_shard`). Now a feed that has been stale lets the ledger's followers relay it for 5 minutes. Relaying always
 would avoid the resignations, but after each failover the shards could stay on a follower, and that was not measured at scale.
-The fix ran only in the simulator. Stores have no such relay, which docs/guarantees.md states.
+
+A short run after the fix (commit 9d52ddd, seed 69621, 110 s of load) had the same cut for 80 s, then a power loss on the ledger's leader.
+It passed, with no outage over 1.8 s. Each of the six shards resigned twice in the first 10 s and never again, and the longest takeover of a
+contested tag took 1.4 s. **Stores have no such relay**, which docs/guarantees.md states: 7 of 483 submits took 26 to 64 s, and for 20 s
+accepted updates fell from about 5 a second to 0.4. That the stores caused these waits is inferred from the code.
 
 Contested takeovers were also 5 to 7 s late after two power losses. That fits the lease extension, which the servers do not log.
 
