@@ -200,3 +200,16 @@ Four checks had become weaker, and were restored:
 | The claim table's compaction | The test forced a rebuild, and no longer saw one happen by itself | It waits for one |
 | Refused claims do not accumulate | The size was checked only after a final rebuild | Checked after each claim |
 | `scale_trainers.py check` | It allowed 0.2 s of clock skew by default, after a run had failed | 0 unless a measured skew is given |
+
+## Short run on the final source (commit a17128d, seed 81770)
+
+The machines and settings were those of the first run, with 30 clients and 200 idle sessions. The load lasted 505 s: 39,688,945 record
+occurrences, 20,693,987 distinct records, 2,264 accepted updates, 62 client kills and 19 client pauses. The 11 server faults were power loss on the
+ledger's first leader, seven partitions (two of them one-way), a pause of 38 s, power loss on every server, the key node and the aggregator,
+and power loss on one server with its disk restored from a copy 210 s old. **The checker passed**: no violations, no audit findings, and no
+leaks in 3.8 GB. Three outages exceeded 3 s, and each matches a fault: 46.6 s for the power loss on every server (restarted after 32 s),
+45.7 s when the clients lost one server for 45 s (stall 4), and 38.5 s for the split into halves (38 s). No other exceeded 1.5 s.
+Running clients, including the idle ones, lost 117 leases, all at the end of the split and on the side that lacked the ledger's majority.
+The longest takeover took 8.1 s for a contested tag and 19.8 s for a registered one, within P4's 30 s; their causes were not investigated.
+Left out: file corruption, a destroyed, replaced or wiped server, a full disk, packet loss, clock skew, a pause of every server, the relay of
+updates (it needs five servers), the cut of stall 7, and the stall reproductions on one host.
