@@ -1,8 +1,4 @@
-"""The compiler settings and primitives that all Numba kernels share.
-
-Numba validates a cached kernel against its own source file only. After a change to a function that
-kernels in other files call, delete the `*.nbi` files under `__pycache__`.
-"""
+"""The compiler settings and primitives that all Numba kernels share."""
 
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
@@ -15,6 +11,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from bodega.index.kernel_cache import KernelCache
+
 FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 WordArray = npt.NDArray[np.uint64]
 
@@ -25,8 +23,9 @@ _BYTE_POINTER = ir.IntType(8).as_pointer()
 
 def compile_kernel(function: FunctionT) -> FunctionT:
     """Compile `function` on its first call, cache it on disk, and release the GIL while it runs."""
-    options = {"nogil": True, "cache": True, "error_model": "numpy", "no_cfunc_wrapper": True}
-    return cast(FunctionT, numba.njit(**options)(function))
+    dispatcher = numba.njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True)(function)
+    dispatcher._cache = KernelCache(function)  # What `cache=True` does with Numba's own class.
+    return cast(FunctionT, dispatcher)
 
 
 def compile_inner_kernel(function: FunctionT) -> FunctionT:
