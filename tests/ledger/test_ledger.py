@@ -5,7 +5,6 @@ import contextlib
 import functools
 import resource
 import sqlite3
-import types
 
 import msgspec
 import numpy as np
@@ -292,49 +291,6 @@ def test_repeated_update_id_gets_the_first_verdict_in_any_order(with_ledger):
                 verdict = await ledger.call(build_update(session_id, update_id, offset, offset + 1))
                 assert verdict.update_number == index + 1
             await ledger.service.save_checkpoint()
-
-    with_ledger(run_scenario)
-
-
-def test_follower_relays_updates_in_one_call_and_each_gets_its_own_answer(with_ledger, tmp_path_factory):
-    async def run_scenario(ledger, session_id):
-        relayed_requests = []
-
-        async def call_leader(request, timeout_seconds):
-            relayed_requests.append(request)
-            return await ledger.call(request, NODE)
-
-        async def ask_follower(request, peer=OWNER):
-            return await follower.handle_request(peer, msgspec.structs.replace(request, may_relay=True))
-
-        router = types.SimpleNamespace(call_leader=call_leader, start_background_task=asyncio.create_task)
-        directory = tmp_path_factory.mktemp("follower")
-        follower = await LedgerService.open(
-            ServiceContext("f", CONFIG, None, router, directory, directory), directory
-        )
-        results = await asyncio.gather(
-            ask_follower(build_update(session_id, "a", 0, 10)),
-            ask_follower(build_update(session_id, "b", 9, 12)),
-            ask_follower(build_update(session_id, "c", 10, 12), OTHER),
-            ask_follower(build_update(session_id, "d", 10, 101)),
-            ask_follower(build_update(session_id, "e", 10, 12, stores=STORES[:1])),
-            follower.handle_request(OWNER, build_update(session_id, "f", 10, 12)),
-            return_exceptions=True,
-        )
-        assert [verdict.accepted for verdict in results[:2]] == [True, False]
-        assert list(map(type, results[2:])) == [
-            errors.AccessDeniedError,
-            errors.InputError,
-            errors.NotLeaderError,
-            errors.NotLeaderError,
-        ]
-        assert [len(request.updates) for request in relayed_requests] == [3]
-
-        await ledger.call(messages.SetTopology(msgspec.structs.replace(CONFIG.topology, version=2)), NODE)
-        with pytest.raises(errors.OutcomeUnknownError, match="topology_version=1"):
-            await ask_follower(build_update(session_id, "g", 10, 12))
-        assert len(await ledger.call(messages.ListUpdates(0), NODE)) == 1
-        await follower.close()
 
     with_ledger(run_scenario)
 

@@ -15,12 +15,11 @@ from bodega.protocol.errors import (
     SessionExpiredError,
 )
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
-from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState, WaitUntilSaved
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.processes import compute_simulated_tags
-from bodega.transport.router import Router
 from tests.simulation.scripting import (
     SHARD_GROUP,
     ScriptedMember,
@@ -88,44 +87,6 @@ async def elect_more_often_than_the_lease(cluster):
         await fail_over(cluster)
         cluster.counters["forced election"] += 1
     assert cluster.counters["forced election"] >= 4
-
-
-@register_scenario()
-async def restart_preferred_leader_with_many_connected_members(cluster):
-    preferred = cluster.servers[cluster.router.topology.replicas[SHARD_GROUP][0]]
-    await cluster.wait_until(lambda: cluster.find_leader(SHARD_GROUP) is preferred)
-    members = [ScriptedMember(cluster) for _ in range(800)]
-    await asyncio.gather(*(member.router.call_leader(WaitUntilSaved(0, 0, 0.0)) for member in members))
-    preferred.kill()
-    await cluster.wait_until(lambda: cluster.find_leader(SHARD_GROUP))
-    preferred.start()
-    await cluster.wait_until(lambda: cluster.find_leader(SHARD_GROUP) is preferred, 30)
-    assert len(preferred.server.rpc_server.connections) >= 0.9 * len(members)
-    for member in members:
-        await member.router.close()
-
-
-@register_scenario()
-async def reconnect_all_members_for_longer_than_the_lease(cluster):
-    members = await asyncio.gather(*(ScriptedMember(cluster).open_session() for _ in range(400)))
-    for member in members:
-        await member.router.close()
-        member.router = Router(member.router.runtime, member.router.topology)
-    start_time = cluster.scheduler.now
-
-    async def reconnect_member(index, member):
-        """The last one has waited for two leases."""
-        await asyncio.sleep(2 * cluster.shape.lease_seconds * index / len(members))
-        while cluster.scheduler.now < start_time + 3 * cluster.shape.lease_seconds:
-            await member.renew_session()
-            await asyncio.sleep(cluster.shape.lease_seconds / 2)
-
-    await asyncio.gather(*(reconnect_member(index, member) for index, member in enumerate(members)))
-    assert await count_lost_leases(cluster) == 0
-    await asyncio.sleep(cluster.shape.lease_seconds + 1)
-    assert await count_lost_leases(cluster) == len(members)
-    for member in members:
-        await member.router.close()
 
 
 @register_scenario(node_count=6)

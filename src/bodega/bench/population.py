@@ -53,11 +53,6 @@ async def connect_router(router: Router, process_names: list[str]) -> None:
     )
 
 
-async def _connect_relay(session: Session, router: Router) -> None:
-    if relay := session.acceptance.choose_relay():
-        await router.call_process(relay, GetTopology(), _CONNECT_TIMEOUT_SECONDS)
-
-
 async def open_sessions(sessions: list[tuple[Session, Router]], process_names: list[str]) -> None:
     """Open a few sessions at a time, and connect each to every shard's leader and to `process_names`."""
     remaining_sessions = iter(sessions)
@@ -82,8 +77,6 @@ class BackgroundLoad(SteadyLoad):
     async def __aenter__(self) -> Self:
         self._stores = self._sessions[0].router.topology.get_process_names(ProcessRole.STORE)
         await open_sessions([(load.session, load.router) for load in self._sessions], self._stores)
-        for load in self._sessions:
-            await _connect_relay(load.session, load.router)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -95,7 +88,6 @@ class BackgroundLoad(SteadyLoad):
         for load in self._sessions:
             with contextlib.suppress(RetryableError):  # A store may have restarted, or be down.
                 await connect_router(load.router, self._stores)
-            await _connect_relay(load.session, load.router)
 
     async def reconnect_sessions(self) -> None:
         for load in self._sessions:

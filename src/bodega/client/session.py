@@ -9,7 +9,6 @@ from typing import Any, Self
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.acceptance import AcceptanceCaller
 from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.renewal_process import RenewalProcess
 from bodega.protocol.blobs import format_update_blob_name
@@ -25,7 +24,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
 from bodega.protocol.tags import TagArray
-from bodega.transport.blobs import upload_blob
+from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS, upload_blob
 from bodega.transport.router import Router
 
 CLOSE_TIMEOUT_SECONDS = 3.0
@@ -60,7 +59,6 @@ class Session:
         on_change: Callable[[], None] = lambda: None,
     ) -> None:
         self._router = router
-        self.acceptance = AcceptanceCaller(router)
         self._test_tag = test_tag
         self._is_waiting = is_waiting
         self._on_change = on_change
@@ -161,7 +159,7 @@ class Session:
             if request is None:  # Once the ledger has been asked, only it knows the verdict.
                 return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
             try:
-                verdict = await self.acceptance.request_verdict(request)
+                verdict = await self._router.call_leader(request, RECEIPT_TIMEOUT_SECONDS)
             except OutcomeUnknownError:
                 continue
             except ConflictError:

@@ -63,9 +63,6 @@ class LedgerLeader:
         self._control_signal = ChangeSignal()
         self._notified_position = self._live.position
 
-    def excuse_reconnection(self, seconds: float, connection_count: int) -> None:
-        self._clock.excuse_reconnection(seconds, connection_count, len(self._live.sessions))
-
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
         loop = asyncio.get_running_loop()
@@ -146,12 +143,6 @@ class LedgerLeader:
 
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
         return _raise_if_error(await self._submissions.accept_update(peer.member_number, request))
-
-    async def accept_relayed_updates(self, peer: Peer, request: messages.RelayUpdates) -> Any:
-        return [
-            (None, encode_error(result)) if isinstance(result, BodegaError) else (result, None)
-            for result in await self._submissions.accept_relayed_updates(request)
-        ]
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
         first_number = request.after_update_number + 1

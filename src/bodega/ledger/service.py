@@ -11,10 +11,9 @@ import msgspec
 from bodega.ledger.commands import TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
-from bodega.ledger.relay import RenewalRelay, UpdateRelay
+from bodega.ledger.relay import RenewalRelay
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import Feed, LedgerState, LiveState
-from bodega.ledger.validation import build_accept_command, summarize_update_receipts
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
@@ -29,7 +28,6 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.CloseSession: LedgerLeader.close_session,
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
     messages.AcceptUpdate: LedgerLeader.accept_update,
-    messages.RelayUpdates: LedgerLeader.accept_relayed_updates,
     messages.ListUpdates: LedgerLeader.list_updates,
     messages.GetModelVersion: LedgerLeader.get_model_version,
     messages.ListModelVersions: LedgerLeader.list_model_versions,
@@ -53,7 +51,6 @@ class LedgerService:
         self._database = database
         self._state = LedgerState(context.config.manifest, live, database)
         self._renewal_relay = RenewalRelay(context.router, self._settings)
-        self._update_relay = UpdateRelay(context.router, self._settings)
         self._leader: LedgerLeader | None = None
 
     @classmethod
@@ -117,10 +114,6 @@ class LedgerService:
         finally:
             self._leader = None
 
-    def excuse_reconnection(self, seconds: float, connection_count: int) -> None:
-        if self._leader is not None:
-            self._leader.excuse_reconnection(seconds, connection_count)
-
     async def close(self) -> None:
         self._database.close()
 
@@ -131,15 +124,6 @@ class LedgerService:
             # The client may be unable to reach the leader. That must not cost it its lease.
             await self._renewal_relay.relay_renewal(peer.member_number, request)
             return messages.Lease(request.session_id, self._context.config.manifest.lease_seconds)
-        if isinstance(request, messages.AcceptUpdate) and request.may_relay:
-            config = self._context.config
-            command = build_accept_command(config, peer.member_number, request)
-            topology = self._state.live.get_topology(config.topology)
-            # Without a majority, only the leader can tell whether an earlier attempt was accepted.
-            if receipts := summarize_update_receipts(config, topology, request):
-                return await self._update_relay.relay_update(
-                    encode_command(command), receipts, topology.version
-                )
         if isinstance(request, messages.ReadEvents) and request.may_relay:
             return await self._context.router.call_leader(
                 msgspec.structs.replace(request, may_relay=False),

@@ -7,13 +7,8 @@ class LedgerSettings(msgspec.Struct, frozen=True):
     tick_seconds: float = 0.1  # How often ledger time advances; renewals wait for the next tick.
     # One tick advances time by at most this much of a lease, so a stalled or paused leader expires nobody.
     max_tick_advance_lease_fraction: float = 0.1
-    # Ledger time stands still while clients reconnect in bulk, which can take longer than a lease. That
-    # delays takeovers, so it is limited: to this long at once, and to this fraction of the time.
-    max_hold_seconds: float = 60.0
-    hold_fraction: float = 0.1
     relay_interval_seconds: float = 0.02  # A follower collects renewals or updates for this long.
     relay_timeout_seconds: float = 2.0
-    max_relayed_update_count: int = 8192  # That one follower has not answered yet.
     max_sessions_per_member: int = 4096
     checkpoint_log_bytes: int = 2 * 2**20
     cached_update_count: int = 32_768  # Saved updates that stay in memory, for the stores to list.

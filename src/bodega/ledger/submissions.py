@@ -4,16 +4,13 @@ An entry is proposed in the same step of the event loop in which its receipts we
 Like the state machine, the methods return a final refusal instead of raising it.
 """
 
-import asyncio
-from typing import Any, cast
-
 from bodega.ledger import commands
 from bodega.ledger.incarnations import StoreIncarnations
 from bodega.ledger.state import LedgerState
 from bodega.ledger.validation import build_accept_command, summarize_receipts, summarize_update_receipts
 from bodega.protocol.blobs import format_update_blob_name
-from bodega.protocol.errors import ConflictError, OutcomeUnknownError, RequestRefusedError, RetryableError
-from bodega.protocol.ledger_messages import AcceptUpdate, PublishModelVersion, ReceiptSummary, RelayUpdates
+from bodega.protocol.errors import ConflictError, RequestRefusedError
+from bodega.protocol.ledger_messages import AcceptUpdate, PublishModelVersion, ReceiptSummary
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 from bodega.raft.interface import Leadership
@@ -38,25 +35,6 @@ class Submissions:
             return await self._leadership.propose_command(commands.encode_command(command))
         return await self._accept_with_stale_receipts(command)
 
-    async def accept_relayed_updates(self, request: RelayUpdates) -> list[object]:
-        if request.topology_version != (version := self._get_topology().version):
-            raise ConflictError(f"{request.topology_version=} is not the leader's version {version}")
-        results: list[asyncio.Future[Any]] = []
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                last_proposal = None
-                for entry, receipts in request.updates:
-                    commands.check_command_version(entry)
-                    if self.incarnations.has_majority(receipts):
-                        results.append(last_proposal := self._leadership.propose_command(entry))
-                    else:
-                        results.append(tasks.create_task(self._accept_stale_entry(entry)))
-                if last_proposal is not None:
-                    await last_proposal  # The earlier entries are applied before it.
-        except* RetryableError as errors:
-            raise OutcomeUnknownError(f"not all updates were committed: {errors.exceptions[0]}") from None
-        return [result.result() for result in results]
-
     async def publish_model(self, request: PublishModelVersion) -> object:
         topology = self._get_topology()
         receipt_lists = (request.blob_receipts, request.master_blob_receipts)
@@ -69,14 +47,6 @@ class Submissions:
                 return _create_minority_error(key)
             summaries.append(summary)
         return await self._commit_if_unchanged(commands.PublishCommand(request.model), topology, summaries)
-
-    async def _accept_stale_entry(self, entry: bytes) -> object:
-        try:
-            return await self._accept_with_stale_receipts(
-                cast(commands.AcceptCommand, commands.decode_command(entry))
-            )
-        except RetryableError as error:
-            return error
 
     async def _accept_with_stale_receipts(self, command: commands.AcceptCommand) -> object:
         if verdict := self._state.find_verdict(command.session_id, command.member_number, command.update_id):

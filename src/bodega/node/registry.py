@@ -81,12 +81,6 @@ class RegistryService:
             )
         return statuses
 
-    def handle_reconnection(self, seconds: float, connection_count: int) -> None:
-        """Clients have been connecting in bulk for the last `seconds`, and more may be waiting."""
-        self.host.postpone_preferred_leadership()  # As leader it would stall the claims of those.
-        if isinstance(ledger := self.host.get_state_machine(LEDGER_GROUP), ledger_service.LedgerService):
-            ledger.excuse_reconnection(seconds, connection_count)
-
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_topology())

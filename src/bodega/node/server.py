@@ -28,12 +28,6 @@ if TYPE_CHECKING:
 
 _AnyHandlers: TypeAlias = Mapping[type[Request[Any]], Callable[[Peer, Any], Any]]
 
-# Clients are reconnecting while the connection count grows by both of these per sample. Relative growth
-# cannot last, so steady churn never keeps leadership away (journal/scale-reconnection.md).
-_CONNECTION_SAMPLE_SECONDS = 1.0
-_MIN_RECONNECTION_COUNT = 20
-_MIN_RECONNECTION_FRACTION = 0.015
-
 # Imported by name, so that a process loads only the code of its own role.
 _SERVICE_CLASSES = {
     ProcessRole.REGISTRY: "bodega.node.registry:RegistryService",
@@ -83,8 +77,6 @@ class ServerProcess:
                 tasks.create_task(self.service.run())
                 tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
                 tasks.create_task(follow_control_state(router, self._control_path, self._apply_control_state))
-                if self.registry:
-                    tasks.create_task(self._detect_reconnection(self.registry))
         finally:
             await router.close()
 
@@ -119,14 +111,6 @@ class ServerProcess:
             else handler
             for request_type, handler in handlers.items()
         }
-
-    async def _detect_reconnection(self, registry: "RegistryService") -> None:
-        connections = self.rpc_server.connections
-        while True:
-            count = len(connections)
-            await asyncio.sleep(_CONNECTION_SAMPLE_SECONDS)
-            if len(connections) - count > max(_MIN_RECONNECTION_COUNT, _MIN_RECONNECTION_FRACTION * count):
-                registry.handle_reconnection(_CONNECTION_SAMPLE_SECONDS, len(connections))
 
     def _apply_control_state(self, control: ControlState) -> None:
         self.context.router.update_topology(control.topology)

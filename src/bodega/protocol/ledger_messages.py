@@ -107,9 +107,6 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     claims: list[ShardClaims]  # In ascending shard order.
     digest: Digest
     blob_receipts: list[BlobReceipt]
-    may_relay: bool = (
-        False  # A follower then checks the receipts and relays the update, instead of redirecting.
-    )
 
 
 class ReceiptSummary(msgspec.Struct, array_like=True, gc=False):
@@ -117,14 +114,6 @@ class ReceiptSummary(msgspec.Struct, array_like=True, gc=False):
 
     majority_count: int
     incarnations: dict[str, bytes]  # By store.
-
-
-class RelayUpdates(LedgerRequest[list[tuple[Verdict | None, ErrorBody | None]]]):
-    """Commit updates whose receipts a follower has checked. Return the verdict or the error of each."""
-
-    roles = NODES
-    topology_version: int  # That the receipts were checked against. ConflictError if the leader's differs.
-    updates: list[tuple[bytes, ReceiptSummary]]  # Each with its entry for the ledger's log.
 
 
 class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
