@@ -324,3 +324,16 @@ async def test_bad_input_is_refused(tmp_path):
         with pytest.raises(InputError, match="malformed"):
             cluster.hosts["a"].receive_payload(b"\x93\x01\xa1b")
         await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("code", [errno.EROFS, errno.EINVAL, errno.ENOTSUP, errno.ESTALE])
+@run_async
+async def test_error_without_evidence_of_damage_discards_no_data(tmp_path, code, caplog):
+    async with HostCluster(tmp_path) as cluster:
+        await cluster.commit_commands(10)
+        for disk in cluster.disks.values():
+            disk.next_sync_error = code
+        await cluster.commit_commands(10)
+        await cluster.check_convergence()
+        assert "replica stopped" in caplog.text
+        assert [cluster.get_status(name).damage_count for name in "abc"] == [0] * 3

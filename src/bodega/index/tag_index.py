@@ -5,7 +5,6 @@ position in its own log, and replays the later additions after a restart.
 """
 
 import asyncio
-import os
 import secrets
 from collections.abc import Coroutine, Iterator
 from pathlib import Path
@@ -24,7 +23,7 @@ from bodega.index.run_set import RunSet
 from bodega.index.run_store import RunStore, open_runs
 from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
 from bodega.protocol.tags import TagArray
-from bodega.runtime.disk import Disk
+from bodega.runtime.disk import Disk, link_or_copy_file
 
 __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIndex"]
 
@@ -170,13 +169,13 @@ class TagIndex:
         self._store.release_files(manifest)
 
     def link_files(self, manifest: IndexManifest, directory: Path) -> None:
-        """Hard-link the runs of `manifest` into `directory`, without syncing it. Safe in any thread.
+        """Link or copy the runs of `manifest` into `directory`, without syncing it. Safe in any thread.
 
         No newer manifest may have been passed to `release_files`.
         """
         directory.mkdir(parents=True, exist_ok=True)
         for name in manifest.file_names:
-            os.link(self._directory.path / name, directory / name)
+            link_or_copy_file(self._directory.path / name, directory / name)
 
     async def verify_files(self, manifest: IndexManifest) -> None:
         """Read every run of `manifest`, under the same condition as `link_files`. Raises CorruptionError."""

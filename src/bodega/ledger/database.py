@@ -6,17 +6,15 @@ cannot prove that a row is absent, so a lookup by key reads two copies of the in
 
 import asyncio
 import contextlib
-import errno
 import hashlib
-import os
 import sqlite3
-import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from bodega.ledger.database_errors import translate_errors
 from bodega.ledger.encoding import encode_parts, iter_slices
 from bodega.ledger.state import LiveState, UpdateEntry
 from bodega.protocol.errors import CorruptionError
@@ -45,24 +43,8 @@ _LAST_NUMBERS_QUERY = "SELECT (SELECT max(number) FROM updates), (SELECT max(num
 _DIGEST_ROW_COUNT = 4096  # The digest depends on it.
 # Each of these takes about a millisecond or less.
 _SCAN_ROW_COUNT = 512
-_ROWS_PER_STATEMENT = 512
+_ROWS_PER_STATEMENT = 999 // 4  # SQLite before 3.32 allows 999 parameters, and a row has four.
 _RELEASED_ROWS_PER_SLICE = 1024
-# The SQLite errors that leave the file intact. SQLite does not expose errno, so this is the usual cause.
-_ERRNOS = {
-    sqlite3.SQLITE_FULL: errno.ENOSPC,
-    sqlite3.SQLITE_CANTOPEN: errno.EMFILE,
-    sqlite3.SQLITE_BUSY: errno.ETIMEDOUT,
-}
-# These report a failing disk, but also a disk quota or a file size limit. An allocation tells which.
-_WRITE_ERROR_CODES = frozenset(
-    {
-        sqlite3.SQLITE_IOERR_WRITE,
-        sqlite3.SQLITE_IOERR_TRUNCATE,
-        sqlite3.SQLITE_IOERR_SHMOPEN,
-        sqlite3.SQLITE_IOERR_SHMSIZE,
-    }
-)
-_PROBE_MARGIN_BYTES = 64 * 2**20
 
 ValueT = TypeVar("ValueT")
 
@@ -231,24 +213,8 @@ class LedgerDatabase:
 
         return await run_blocking(call_function)
 
-    @contextlib.contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        """CorruptionError quarantines the replica, so a shortage, which may hit every replica, is not one."""
-        try:
-            yield
-        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-            error_code = getattr(error, "sqlite_errorcode", 0)
-            if self._path.parent.is_dir():
-                if error_code in _ERRNOS:
-                    raise OSError(_ERRNOS[error_code], str(error), str(self._path)) from error
-                if error_code in _WRITE_ERROR_CODES:
-                    self._check_free_space()
-            raise CorruptionError(f"{self._path}: {error}") from error
-
-    def _check_free_space(self) -> None:
-        """Raise OSError unless more can be allocated than a failed write needed, including a full copy."""
-        with tempfile.TemporaryFile(dir=self._path.parent) as probe:
-            os.posix_fallocate(probe.fileno(), 0, self._path.stat().st_size + _PROBE_MARGIN_BYTES)
+    def _translate_errors(self) -> contextlib.AbstractContextManager[None]:
+        return translate_errors(self._path, _SCHEMA)
 
 
 def _split_numbers(numbers: range, first_number: int) -> tuple[range, slice]:

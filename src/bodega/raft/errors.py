@@ -7,6 +7,8 @@ from bodega.protocol.errors import CorruptionError
 _RESOURCE_ERRNOS = frozenset(
     {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EMFILE, errno.ENFILE, errno.ENOMEM}
 )
+# A failed read, write or sync of the device, and what ext4 and XFS return for their own failed checks.
+_DAMAGE_ERRNOS = frozenset({errno.EIO, errno.EBADMSG, errno.EUCLEAN})
 
 
 def is_resource_error(error: BaseException) -> bool:
@@ -15,7 +17,11 @@ def is_resource_error(error: BaseException) -> bool:
 
 
 def is_damage_error(error: BaseException) -> bool:
-    """Tell whether stored data can no longer be trusted."""
-    if isinstance(error, TimeoutError | ConnectionError | PermissionError):  # Subclasses of OSError.
-        return False
-    return isinstance(error, CorruptionError | OSError) and not is_resource_error(error)
+    """Tell whether the error is evidence that stored data is damaged.
+
+    Any other cause, such as a read-only mount or an unsupported call, may hit every replica at once.
+    It only restarts the replica, and the restart finds a file that is really missing.
+    """
+    return isinstance(error, CorruptionError) or (
+        isinstance(error, OSError) and error.errno in _DAMAGE_ERRNOS
+    )

@@ -186,7 +186,7 @@ class ReplicaHost:
             await replica.runner.wait_for_exact_index(index, timeout_seconds)
 
     def report_corruption(self, group: str, error: Exception) -> None:
-        """Stop the replica after a CorruptionError or OSError from its state; it repairs from its peers."""
+        """Stop the replica after a CorruptionError from its state; it repairs from its peers."""
         if (replica := self._get_replica(group)) is not None:
             replica.stop(error)
 

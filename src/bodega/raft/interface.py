@@ -37,7 +37,8 @@ class Leadership(Protocol):
 class StateMachine(Protocol):
     """Replicated state that lives in one directory. All methods run on the event loop.
 
-    CorruptionError or OSError from any method stops the replica, which then repairs from its peers.
+    An error from any method restarts the replica. After evidence of damage (`is_damage_error`) it
+    discards its data and repairs from its peers.
     """
 
     @property

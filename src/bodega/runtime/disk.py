@@ -6,6 +6,7 @@ block; call the ones that sync in a worker thread.
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
@@ -19,6 +20,16 @@ def enable_direct_io(descriptor: int) -> None:
     """It only saves CPU time and page cache, so a file system may refuse it, as older tmpfs does."""
     with contextlib.suppress(OSError):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+
+def link_or_copy_file(source: Path, target: Path) -> None:
+    """Hard-link a file that no longer changes, or copy it on a file system without links. Not synced."""
+    try:
+        os.link(source, target)
+    except OSError as error:
+        if error.errno not in (errno.ENOTSUP, errno.EPERM, errno.ENOSYS, errno.EMLINK, errno.EXDEV):
+            raise
+        shutil.copy(source, target)
 
 
 class Disk:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import os
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -24,7 +23,7 @@ from bodega.runtime.checked_file import (
     write_checked_file,
     write_checked_parts,
 )
-from bodega.runtime.disk import Disk
+from bodega.runtime.disk import Disk, link_or_copy_file
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.freed_tags import Release, ReleaseLog
 from bodega.shard.settings import ShardSettings
@@ -118,12 +117,12 @@ class ShardStorage:
         """Verify every file first: damage that no read has found yet would spread to the receiver."""
         if self._saved_manifests[0] is None:
             await self.save_checkpoint()
-        os.link(self._directory / CHECKPOINT_FILE_NAME, directory / CHECKPOINT_FILE_NAME)
-        if (self._directory / RELEASES_FILE_NAME).exists():
-            os.link(self._directory / RELEASES_FILE_NAME, directory / RELEASES_FILE_NAME)
+        for name in (CHECKPOINT_FILE_NAME, RELEASES_FILE_NAME):
+            if name == CHECKPOINT_FILE_NAME or (self._directory / name).exists():
+                await run_blocking(link_or_copy_file, self._directory / name, directory / name)
         for index, manifest in zip((self.done, self.holders), self._saved_manifests, strict=True):
             if manifest is not None:
-                index.link_files(manifest, directory)
+                await run_blocking(index.link_files, manifest, directory)
                 await index.verify_files(manifest)
         await asyncio.to_thread(verify_checked_file, directory / CHECKPOINT_FILE_NAME)
         await asyncio.to_thread(_load_releases, directory)

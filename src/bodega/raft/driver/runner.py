@@ -12,6 +12,7 @@ from bodega.raft.consensus.core import RaftCore
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.leadership import TermLeadership
 from bodega.raft.driver.snapshots import SnapshotReceiver, SnapshotSender
+from bodega.raft.errors import is_damage_error
 from bodega.raft.interface import StateMachine
 from bodega.raft.messages import LogBase, SnapshotMessage, SnapshotRequest
 from bodega.raft.storage import delete_directory
@@ -198,7 +199,13 @@ class StateMachineRunner:
             self._start_task(self._send_snapshot(peer))
 
     async def _send_snapshot(self, peer: str) -> None:
-        await self._senders[peer].run(self._export_snapshot)
+        try:
+            await self._senders[peer].run(self._export_snapshot)
+        except OSError as error:
+            if is_damage_error(error) or isinstance(error, FileNotFoundError):
+                raise
+            # The peer repeats its request. A replica that cannot export can still lead.
+            logger.warning("group %s: cannot send a snapshot to %s: %s", self._context.group, peer, error)
         del self._senders[peer]
 
     async def _export_snapshot(self, directory: Path) -> LogBase:

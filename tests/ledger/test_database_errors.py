@@ -1,0 +1,60 @@
+"""Which SQLite errors count as evidence of damage."""
+
+import asyncio
+import contextlib
+import sqlite3
+
+import pytest
+
+from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
+from bodega.ledger.state import Feed, LiveState
+from bodega.protocol.errors import CorruptionError
+from bodega.raft.errors import is_damage_error
+from tests.ledger.test_database import SESSION_ID, add_update
+
+
+def limit_parameter_count(monkeypatch, max_count):
+    connect = sqlite3.connect
+
+    def connect_with_limit(*arguments, **options):
+        connection = connect(*arguments, **options)
+        connection.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, max_count)
+        return connection
+
+    monkeypatch.setattr(sqlite3, "connect", connect_with_limit)
+
+
+async def save_updates(directory, update_count):
+    with contextlib.closing(LedgerDatabase(directory)) as database:
+        live = await database.load_live_state() or LiveState([Feed()])
+        for _ in range(update_count):
+            add_update(database, live)
+        await database.save_state(live)
+        assert database.find_update(SESSION_ID, f"update-{live.update_count}")
+
+
+def test_checkpoint_fits_the_parameter_limit_of_old_sqlite_versions(tmp_path, monkeypatch):
+    limit_parameter_count(monkeypatch, 999)
+    asyncio.run(save_updates(tmp_path, 600))
+
+
+def test_exceeded_sqlite_limit_is_not_damage(tmp_path, monkeypatch):
+    limit_parameter_count(monkeypatch, 10)
+    with pytest.raises(sqlite3.OperationalError, match="variables") as failure:
+        asyncio.run(save_updates(tmp_path, 3))
+    assert not is_damage_error(failure.value)
+
+
+@pytest.mark.parametrize("target", [b"SQLite format", b"session_id INTEGER", b"value BLOB", 18, 47])
+def test_damaged_header_or_schema_is_corruption(tmp_path, target):
+    """`target` is a text in the file, or the offset of the header's write version or schema format."""
+    asyncio.run(save_updates(tmp_path, 3))
+    path = tmp_path / DATABASE_FILE_NAME
+    content = bytearray(path.read_bytes())
+    if isinstance(target, bytes):
+        content = content.replace(target, bytes([target[0] ^ 2]) + target[1:])
+    else:
+        content[target] ^= 8
+    path.write_bytes(content)
+    with pytest.raises(CorruptionError):
+        asyncio.run(save_updates(tmp_path, 1))
