@@ -4,13 +4,18 @@ import { createCipheriv, hash } from "node:crypto";
 import { ristretto255_oprf } from "@noble/curves/ed25519.js";
 
 const TEST_RECORD = "Bodega test record: a\u{10EFD}\u0301 \u212B q\u0307\u0323 \u1112\u1161\u11AB";
+const WHITE_SPACE =
+  " \t\n\v\f\r\x85\xA0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200A" +
+  "\u2028\u2029\u202F\u205F\u3000";
+const WHITE_SPACE_RUN = new RegExp(`[${WHITE_SPACE}]+`, "g");
+const WHITE_SPACE_TEST_RECORD = `${WHITE_SPACE}\uFEFF${TEST_RECORD}\r\na\rb${WHITE_SPACE}c\x1F${WHITE_SPACE}`;
 const TAG_BYTES = 16;
 const ELEMENT_BYTES = 32;
 const BATCH_SIZE = 256;
 const UNASSIGNED_CHARACTER = /[\p{Unassigned}--\p{Noncharacter_Code_Point}]/v;
 const { oprf } = ristretto255_oprf;
 
-/** Return the NFC form of `text`, or throw if this runtime's form might differ from the run's. */
+/** Return the form of `text` that is tagged, or throw if this runtime's NFC might differ from the run's. */
 export function normalizeText(text, tagManifest) {
   const runtimeVersion = parseFloat(process.versions.unicode);
   const runVersion = parseFloat(tagManifest.unicode_version);
@@ -20,7 +25,30 @@ export function normalizeText(text, tagManifest) {
   if (runtimeVersion < runVersion && UNASSIGNED_CHARACTER.test(text)) {
     throw new Error(`the text has an unassigned character, and ${versions}`);
   }
-  return text.normalize("NFC");
+  const composed = text.normalize("NFC");
+  switch (getNormalization(tagManifest)) {
+    case "exact":
+      return composed;
+    case "lines":
+      return trimWhiteSpace(composed.replace(/\r\n?/g, "\n"));
+    case "whitespace":
+      return trimWhiteSpace(composed.replace(WHITE_SPACE_RUN, " "));
+    default:
+      throw new Error(`manifest.tags.normalization is "${tagManifest.normalization}", which is unknown`);
+  }
+}
+
+function getNormalization(tagManifest) {
+  return tagManifest.normalization ?? "exact";
+}
+
+/** `String.prototype.trim` removes U+FEFF and keeps U+0085, unlike the protocol. */
+function trimWhiteSpace(text) {
+  let start = 0;
+  let end = text.length;
+  while (start < end && WHITE_SPACE.includes(text[start])) start++;
+  while (start < end && WHITE_SPACE.includes(text[end - 1])) end--;
+  return text.slice(start, end);
 }
 
 /** Return the tag of each normalized text. */
@@ -28,7 +56,8 @@ export async function computeTags(router, tagManifest, texts) {
   if (tagManifest.scheme !== "ristretto255") {
     throw new Error(`manifest.tags.scheme is "${tagManifest.scheme}"; this client supports only "ristretto255"`);
   }
-  const testText = normalizeText(TEST_RECORD, tagManifest);
+  const testRecord = getNormalization(tagManifest) === "exact" ? TEST_RECORD : WHITE_SPACE_TEST_RECORD;
+  const testText = normalizeText(testRecord, tagManifest);
   const tags = [];
   for (let start = 0; start < texts.length; start += BATCH_SIZE) {
     const batchTags = await evaluateBatch(router, tagManifest, [...texts.slice(start, start + BATCH_SIZE), testText]);

@@ -11,21 +11,22 @@ import { computeShard, computeTags, normalizeText } from "./tags.js";
 
 const RECORDS_PER_UPDATE = 1000;
 
+/** Return a Map from each normalized text to the text that is trained. */
 function readDistinctTexts(path, tagManifest) {
   // TextDecoder removes a byte-order mark, and `fatal` makes invalid UTF-8 an error.
   const lines = new TextDecoder("utf-8", { fatal: true }).decode(readFileSync(path)).split("\n");
-  const texts = new Set();
+  const texts = new Map();
   for (const [index, line] of lines.entries()) {
     if (line.trim() === "") continue;
     try {
       const { text } = JSON.parse(line);
       if (typeof text !== "string") throw new Error('the field "text" is not a string');
-      texts.add(normalizeText(text, tagManifest));
+      texts.set(normalizeText(text, tagManifest), text.normalize("NFC"));
     } catch (error) {
       throw new Error(`${path}:${index + 1}: ${error.message}`);
     }
   }
-  return [...texts];
+  return texts;
 }
 
 /** Train until `pendingByShard`, a Map from shard to the Set of its records that are not done, is empty. */
@@ -58,8 +59,9 @@ async function trainInSession(router, session, pendingByShard, counts) {
 }
 
 async function trainFile(router, manifest, path) {
-  const texts = readDistinctTexts(path, manifest.tags);
-  const tags = await computeTags(router, manifest.tags, texts);
+  const textsByIdentity = readDistinctTexts(path, manifest.tags);
+  const texts = [...textsByIdentity.values()];
+  const tags = await computeTags(router, manifest.tags, [...textsByIdentity.keys()]);
   const pendingByShard = new Map();
   for (const [index, tag] of tags.entries()) {
     const shard = computeShard(tag, manifest.shard_count);

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.node.supervisor import update_node_config
-from bodega.protocol.manifest import RunManifest, TagScheme
+from bodega.protocol.manifest import Normalization, RunManifest, TagScheme
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.tagging.keys import create_tag_manifest
 from tests.cluster.commands import check_model, create_client, train_texts
@@ -67,7 +67,7 @@ async def _copy_while_claims_are_open(cluster):
 
 def write_stored_data(directory):
     cluster = initialize_cluster(directory / "c", ClusterOptions(**OPTIONS, settings=_CHECKPOINT_SETTINGS))
-    tags = create_tag_manifest(TagScheme.SHARED_KEY, _PUBLIC_KEY_BYTES)
+    tags = create_tag_manifest(TagScheme.SHARED_KEY, _PUBLIC_KEY_BYTES, Normalization.EXACT)
     manifest = replace(cluster.read_config().plan.manifest, tags=tags)
     adopt_run(cluster, manifest, topology_version=1)
     try:

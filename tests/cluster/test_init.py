@@ -225,18 +225,22 @@ def test_runs_from_one_tag_manifest_have_other_tags(create_cluster, tmp_path):
     run_command("key", "generate", "--output", key_path)
     run_command("key", "manifest", key_path, "--output", manifest_path)
 
-    def create_tag_manifest():
-        tags = create_cluster(tag_manifest_path=manifest_path).read_config().plan.manifest.tags
+    def create_tag_manifest(normalization="lines"):
+        cluster = create_cluster(tag_manifest_path=manifest_path, normalization=normalization)
+        tags = cluster.read_config().plan.manifest.tags
+        assert tags.normalization == normalization
         check_tag_key(tags, read_config_file(key_path, TagKeyFile).tag_key)
         return tags
 
     assert create_tag_manifest().run_salt != create_tag_manifest().run_salt
+    assert create_tag_manifest("exact").public_key == create_tag_manifest("whitespace").public_key
     file = read_config_file(manifest_path, TagManifestFile)
     write_config_file(manifest_path, replace(file, test_record_key=bytes(16)))
     arguments = ["init", tmp_path / "damaged", "--tag-manifest", manifest_path]
     assert "is damaged" in run_command(*arguments, expected_exit_code=2).stderr
     manifest_path.write_bytes(msgspec.toml.encode({"format_version": 1, "tags": file.tags}))  # Release 0.1.0.
-    assert create_tag_manifest() == file.tags
+    assert "--normalization exact" in run_command(*arguments, expected_exit_code=2).stderr
+    assert create_tag_manifest("exact") == file.tags
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's files")

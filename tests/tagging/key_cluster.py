@@ -6,7 +6,7 @@ import contextlib
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfig
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
-from bodega.protocol.manifest import Aggregation, RunManifest, TagScheme
+from bodega.protocol.manifest import Aggregation, Normalization, RunManifest, TagScheme
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.tagging.key_service import KeyService
 from bodega.tagging.keys import compute_local_record_keys, create_tag_manifest, generate_tag_key
@@ -22,7 +22,9 @@ class KeyCluster:
         self.directory = directory
         self.scheme = scheme
         self.tag_key = generate_tag_key(scheme)
-        self.manifest = RunManifest("run", 1, create_tag_manifest(scheme, self.tag_key), Aggregation.SUM)
+        self.manifest = RunManifest(
+            "run", 1, create_tag_manifest(scheme, self.tag_key, Normalization.LINES), Aggregation.SUM
+        )
         names = [f"key-{number + 1}" for number in range(process_count)]
         processes = {name: describe_process(name, ProcessRole.KEY_SERVICE) for name in names}
         self.topology = Topology(1, processes, {})

@@ -9,7 +9,7 @@ import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from bodega.protocol.errors import TagKeyMismatchError
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.manifest import Normalization, TagScheme
 from bodega.tagging import normalization
 from bodega.tagging.keys import (
     check_tag_key,
@@ -47,7 +47,9 @@ def test_text_is_normalized_with_the_pinned_table(text, expected_text):
 
 @pytest.mark.parametrize("scheme", TagScheme)
 def test_tag_of_the_test_record_is_stable(scheme):
-    record_key = compute_local_record_keys(scheme, FIXED_KEY, [normalization.encode_test_record()])
+    record_key = compute_local_record_keys(
+        scheme, FIXED_KEY, [normalization.encode_test_record(Normalization.EXACT)]
+    )
     assert derive_tags(record_key, bytes(range(16))).tobytes().hex() == EXPECTED_TAGS[scheme]
 
 
@@ -63,7 +65,7 @@ def test_record_keys_depend_on_the_whole_text_and_the_key(scheme):
 @pytest.mark.parametrize("scheme", TagScheme)
 def test_only_the_manifests_key_passes_the_check(scheme):
     tag_key = generate_tag_key(scheme)
-    manifest = create_tag_manifest(scheme, tag_key)
+    manifest = create_tag_manifest(scheme, tag_key, Normalization.LINES)
     check_tag_key(manifest, tag_key)
     with pytest.raises(TagKeyMismatchError, match="does not match public_key"):
         check_tag_key(manifest, generate_tag_key(scheme))
@@ -73,16 +75,21 @@ def test_only_the_manifests_key_passes_the_check(scheme):
         check_tag_key(msgspec.structs.replace(manifest, unicode_version="14.0.0"), tag_key)
     with pytest.raises(TagKeyMismatchError, match="test_tag"):
         check_tag_key(msgspec.structs.replace(manifest, run_salt=bytes(16)), tag_key)
+    for other in (Normalization.EXACT, Normalization.WHITESPACE):
+        with pytest.raises(TagKeyMismatchError, match="test_tag"):
+            check_tag_key(msgspec.structs.replace(manifest, normalization=other), tag_key)
 
 
 @pytest.mark.parametrize("scheme", TagScheme)
 def test_second_run_shares_the_cache_but_no_tag(scheme):
     tag_key = generate_tag_key(scheme)
-    first_run, second_run = (create_tag_manifest(scheme, tag_key) for _ in range(2))
+    first_run, second_run = (create_tag_manifest(scheme, tag_key, Normalization.LINES) for _ in range(2))
     assert first_run.test_tag != second_run.test_tag
     assert get_cache_identity(first_run) == get_cache_identity(second_run)
     other_manifests = [
-        create_tag_manifest(scheme, generate_tag_key(scheme)),
+        create_tag_manifest(scheme, generate_tag_key(scheme), Normalization.LINES),
+        create_tag_manifest(scheme, tag_key, Normalization.EXACT),
+        create_tag_manifest(scheme, tag_key, Normalization.WHITESPACE),
         msgspec.structs.replace(first_run, unicode_version="14.0.0"),
     ]
     assert get_cache_identity(first_run) not in map(get_cache_identity, other_manifests)
@@ -102,7 +109,7 @@ def test_rbcl_is_imported_only_for_its_scheme_and_leaves_no_file(scheme, tmp_pat
     program = (
         "import sys, bodega.tagging.tagger, bodega.tagging.key_service, bodega.tagging.keys as keys\n"
         "scheme = keys.TagScheme(sys.argv[1])\n"
-        "keys.create_tag_manifest(scheme, keys.generate_tag_key(scheme))\n"
+        "keys.create_tag_manifest(scheme, keys.generate_tag_key(scheme), 'exact')\n"
         "print('rbcl' in sys.modules)"
     )
     environment = {**os.environ, "TMPDIR": str(tmp_path)}

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, TagKeyMismatchError
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.manifest import Normalization, TagScheme
 from bodega.tagging import normalization, ristretto255
 from bodega.tagging.keys import compute_digests, generate_tag_key
 from bodega.tagging.oprf import split_batch
@@ -38,7 +38,7 @@ def corrupt_one_lane(products):
 def test_concurrent_calls_return_the_record_keys_in_order(tmp_path, scheme):
     async def run_scenario():
         cluster = KeyCluster(tmp_path, scheme)
-        special_texts = [b"", b"x" * 100_000, normalization.encode_test_record(), b""]
+        special_texts = [b"", b"x" * 100_000, normalization.encode_test_record(Normalization.LINES), b""]
         inputs = [TEXTS, special_texts, *(TEXTS[:count] for count in (0, 1, 7, 8, 9, 24, 25))]
         async with (
             cluster.run_service("key-1") as first_service,

@@ -9,7 +9,7 @@ from bodega.cli.options import PATH, print_progress
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import MachinesFile
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation, TagScheme
+from bodega.protocol.manifest import Aggregation, Normalization, TagScheme
 from bodega.runtime.config_file import read_config_file
 
 
@@ -37,6 +37,14 @@ from bodega.runtime.config_file import read_config_file
     "--tag-scheme",
     type=click.Choice([scheme.value for scheme in TagScheme]),
     help=f"[default: {TagScheme.RISTRETTO255}]",
+)
+@click.option(
+    "--normalization",
+    type=click.Choice([normalization.value for normalization in Normalization]),
+    default=ClusterOptions.normalization.value,
+    show_default=True,
+    help="Which texts are one record: equal after NFC; also after unifying line endings and trimming both "
+    "ends; also after collapsing white space (best for prose, wrong for programs). Fixed for the run.",
 )
 @click.option(
     "--tag-key", "tag_key_path", type=PATH, metavar="FILE", help="Reuse the key from `bodega key export`."
@@ -80,7 +88,8 @@ def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) 
     plan = cluster.read_config().plan
     print_progress(
         f"Created {cluster.path}: {len(plan.topology.processes)} processes, {plan.manifest.shard_count} "
-        f"shards, {plan.manifest.tags.scheme} tags, {plan.manifest.aggregation} aggregation."
+        f"shards, {plan.manifest.tags.scheme} tags, {plan.manifest.tags.normalization} normalization, "
+        f"{plan.manifest.aggregation} aggregation."
     )
     if "tag_manifest_path" in arguments:
         print_progress("The key's operator must run `bodega key install` on each key service node.")

@@ -20,7 +20,14 @@ from bodega.node import layout
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_BYTES
-from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme, TensorSpec
+from bodega.protocol.manifest import (
+    Aggregation,
+    Normalization,
+    RunManifest,
+    TagManifest,
+    TagScheme,
+    TensorSpec,
+)
 from bodega.protocol.tensors import encode_tensors, read_schema, validate_update
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.raft.storage import bootstrap_replica
@@ -45,6 +52,7 @@ class ClusterOptions:
     registry_process_count: int | None = None  # Per node. Default: 2, or 1 with under 4 cores.
     key_process_count: int | None = None  # Per key node. Default: scaled to the cores.
     tag_scheme: TagScheme | None = None  # Default: that of the given key or manifest, else ristretto255.
+    normalization: Normalization = Normalization.LINES
     lease_seconds: float = 30.0
     progress_timeout_seconds: float = 3600.0
     model_path: Path | None = None  # Default: the fake trainer's model.
@@ -140,8 +148,9 @@ def _validate_options(options: ClusterOptions) -> None:
 
 
 def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
+    normalization = Normalization(options.normalization)
     if options.tag_manifest_path:
-        tags, tag_key = read_tag_manifest(options.tag_manifest_path), b""
+        tags, tag_key = read_tag_manifest(options.tag_manifest_path, normalization), b""
         if tags.scheme == TagScheme.SHARED_KEY:
             raise InputError(f"tag scheme {tags.scheme} has no key service, so it needs the key itself")
     else:
@@ -149,7 +158,7 @@ def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
             key = read_config_file(options.tag_key_path, TagKeyFile)
         else:
             key = generate_key_file(TagScheme(options.tag_scheme or TagScheme.RISTRETTO255))
-        tags, tag_key = create_tag_manifest(key.scheme, key.tag_key), key.tag_key
+        tags, tag_key = create_tag_manifest(key.scheme, key.tag_key, normalization), key.tag_key
     if options.tag_scheme not in (None, tags.scheme):
         path = options.tag_manifest_path or options.tag_key_path
         raise InputError(f"{path} is for tag scheme {tags.scheme}, not tag_scheme={options.tag_scheme}")

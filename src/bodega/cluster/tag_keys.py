@@ -11,7 +11,7 @@ from bodega.node import layout
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Role
-from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.tagging.keys import (
@@ -41,8 +41,9 @@ class TagManifestFile(msgspec.Struct, frozen=True):
     """Public: what `bodega init` needs to know about a key that it does not hold."""
 
     format_version: int
-    tags: TagManifest
-    test_record_key: bytes = b""  # Release 0.1.0 did not write it.
+    tags: TagManifest  # With normalization=exact.
+    test_record_key: bytes = b""  # Of `tags`. Early builds of release 0.1.0 did not write it.
+    test_record_keys: dict[Normalization, bytes] = {}  # Of the other normalizations, since release 0.2.0.
 
 
 def generate_key_file(scheme: TagScheme) -> TagKeyFile:
@@ -50,26 +51,30 @@ def generate_key_file(scheme: TagScheme) -> TagKeyFile:
 
 
 def create_manifest_file(key: TagKeyFile) -> TagManifestFile:
-    return TagManifestFile(
-        CONFIG_FORMAT_VERSION,
-        create_tag_manifest(key.scheme, key.tag_key),
-        compute_test_record_key(key.scheme, key.tag_key),
-    )
+    record_keys = {name: compute_test_record_key(key.scheme, key.tag_key, name) for name in Normalization}
+    tags = create_tag_manifest(key.scheme, key.tag_key, Normalization.EXACT)
+    return TagManifestFile(CONFIG_FORMAT_VERSION, tags, record_keys.pop(Normalization.EXACT), record_keys)
 
 
-def read_tag_manifest(path: Path) -> TagManifest:
+def read_tag_manifest(path: Path, normalization: Normalization) -> TagManifest:
     """Return a manifest with its own salt, so that the tags of two runs from one file cannot be linked."""
     file = read_config_file(path, TagManifestFile)
+    if normalization != Normalization.EXACT and normalization not in file.test_record_keys:
+        raise InputError(
+            f"{path} has no test record for normalization={normalization}; "
+            "repeat `bodega key manifest` with this release, or pass --normalization exact"
+        )
     if not file.test_record_key:
         logger.warning("%s fixes the run's salt; for another run, repeat `bodega key manifest`", path)
         return file.tags
+    test_record_key = file.test_record_keys.get(normalization, file.test_record_key)
     if (
-        len(file.test_record_key) != RECORD_KEY_BYTES
+        {len(file.test_record_key), len(test_record_key)} != {RECORD_KEY_BYTES}
         or len(file.tags.run_salt) != RUN_SALT_BYTES
         or derive_tags(file.test_record_key, file.tags.run_salt).tobytes() != file.tags.test_tag
     ):
         raise InputError(f"{path} is damaged: test_record_key and run_salt do not give test_tag")
-    return replace_run_salt(file.tags, file.test_record_key)
+    return replace_run_salt(msgspec.structs.replace(file.tags, normalization=normalization), test_record_key)
 
 
 def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:

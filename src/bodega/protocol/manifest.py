@@ -11,6 +11,14 @@ class TagScheme(enum.StrEnum):
     SHARED_KEY = "shared-key"
 
 
+class Normalization(enum.StrEnum):
+    """What is done to a text before it is tagged."""
+
+    EXACT = "exact"  # NFC.
+    LINES = "lines"  # NFC, every line ending as LF, both ends trimmed.
+    WHITESPACE = "whitespace"  # NFC, every run of white space as one space, both ends trimmed.
+
+
 class Aggregation(enum.StrEnum):
     MEAN = "mean"
     SUM = "sum"
@@ -24,6 +32,7 @@ class TagManifest(msgspec.Struct, frozen=True):
     unicode_version: str
     run_salt: bytes  # Derives this run's tags from the cached, run-independent record keys.
     test_tag: bytes  # The tag of the fixed test record.
+    normalization: Normalization = Normalization.EXACT  # Absent from the files of release 0.1.0.
 
 
 class TensorSpec(msgspec.Struct, frozen=True):

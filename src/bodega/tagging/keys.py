@@ -14,7 +14,7 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from bodega.protocol.errors import TagKeyMismatchError
-from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
 from bodega.protocol.tags import TagArray, decode_tags
 from bodega.tagging.normalization import UNICODE_VERSION, check_unicode_version, encode_test_record
 from bodega.tagging.oprf import RECORD_KEY_BYTES, load_suite
@@ -30,10 +30,12 @@ def generate_tag_key(scheme: TagScheme) -> bytes:
     return load_suite(scheme).generate_key()
 
 
-def create_tag_manifest(scheme: TagScheme, tag_key: bytes) -> TagManifest:
+def create_tag_manifest(scheme: TagScheme, tag_key: bytes, normalization: Normalization) -> TagManifest:
     """Pin `tag_key` for a new run, whose tags cannot be linked to those of any other run."""
-    unsalted = TagManifest(scheme, _compute_public_key(scheme, tag_key), UNICODE_VERSION, b"", b"")
-    return replace_run_salt(unsalted, compute_test_record_key(scheme, tag_key))
+    unsalted = TagManifest(
+        scheme, _compute_public_key(scheme, tag_key), UNICODE_VERSION, b"", b"", normalization
+    )
+    return replace_run_salt(unsalted, compute_test_record_key(scheme, tag_key, normalization))
 
 
 def replace_run_salt(tag_manifest: TagManifest, test_record_key: bytes) -> TagManifest:
@@ -43,8 +45,8 @@ def replace_run_salt(tag_manifest: TagManifest, test_record_key: bytes) -> TagMa
     return msgspec.structs.replace(tag_manifest, run_salt=run_salt, test_tag=test_tag)
 
 
-def compute_test_record_key(scheme: TagScheme, tag_key: bytes) -> bytes:
-    return compute_local_record_keys(scheme, tag_key, [encode_test_record()])
+def compute_test_record_key(scheme: TagScheme, tag_key: bytes, normalization: Normalization) -> bytes:
+    return compute_local_record_keys(scheme, tag_key, [encode_test_record(normalization)])
 
 
 def check_tag_key(tag_manifest: TagManifest, tag_key: bytes) -> None:
@@ -53,14 +55,17 @@ def check_tag_key(tag_manifest: TagManifest, tag_key: bytes) -> None:
     scheme = tag_manifest.scheme
     if _compute_public_key(scheme, tag_key) != tag_manifest.public_key:
         raise TagKeyMismatchError(f"the {scheme} tag key does not match public_key of the run manifest")
-    test_tag = derive_tags(compute_test_record_key(scheme, tag_key), tag_manifest.run_salt)
+    test_record_key = compute_test_record_key(scheme, tag_key, tag_manifest.normalization)
+    test_tag = derive_tags(test_record_key, tag_manifest.run_salt)
     if test_tag.tobytes() != tag_manifest.test_tag:
         raise TagKeyMismatchError(f"the {scheme} tag of the test record is not test_tag of the run manifest")
 
 
 def get_cache_identity(tag_manifest: TagManifest) -> str:
     """Return a file-name-safe string that differs between manifests whose record keys differ."""
-    return f"{tag_manifest.scheme}-{tag_manifest.unicode_version}-{tag_manifest.public_key.hex()}"
+    identity = f"{tag_manifest.scheme}-{tag_manifest.unicode_version}-{tag_manifest.public_key.hex()}"
+    is_exact = tag_manifest.normalization == Normalization.EXACT  # As in the caches of release 0.1.0.
+    return identity if is_exact else f"{identity}-{tag_manifest.normalization}"
 
 
 def derive_tags(record_keys: bytes, run_salt: bytes) -> TagArray:

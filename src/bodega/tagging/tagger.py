@@ -96,7 +96,7 @@ class Tagger:
     async def compute_test_tag(self) -> bytes:
         """Normalize and tag the test record like any other record. The ledger checks the result."""
         if self._test_tag is None:
-            record_key = await self.compute_record_keys([encode_test_record()])
+            record_key = await self.compute_record_keys([encode_test_record(self._manifest.normalization)])
             self._test_tag = derive_tags(record_key, self._manifest.run_salt).tobytes()
         return self._test_tag
 
@@ -115,7 +115,7 @@ class Tagger:
             test_indexes = _choose_test_indexes(len(texts))
             mixed_texts = list(texts)
             for index in test_indexes:
-                mixed_texts.insert(index, encode_test_record())
+                mixed_texts.insert(index, encode_test_record(self._manifest.normalization))
             digests = await asyncio.to_thread(compute_digests, mixed_texts)
             elements, unblinding_scalars = await self._pool.run_job(BlindJob(digests))
             process_name, evaluated_elements = await self._key_client.evaluate_elements(elements)

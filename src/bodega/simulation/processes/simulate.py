@@ -8,6 +8,7 @@ from pathlib import Path
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
 from bodega.simulation.processes.results import Summary, collect_results
 from bodega.simulation.processes.runner import ScheduleRunner
 from bodega.simulation.workload import read_client_texts, read_schedule
@@ -29,7 +30,10 @@ async def simulate_workload(
     except OSError as error:
         raise InputError(f"cannot create {error.filename}: {error.strerror}") from error
     options = dataclasses.replace(
-        options, node_count=schedule.server_count, lease_seconds=schedule.lease_seconds
+        options,
+        node_count=schedule.server_count,
+        lease_seconds=schedule.lease_seconds,
+        normalization=Normalization.EXACT,  # A workload's records are equal if their NFC texts are.
     )
     with tempfile.TemporaryDirectory(prefix="bodega-") as temporary_name:
         directory = Path(temporary_name)
