@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import random
 import resource
 import sqlite3
 
@@ -17,12 +18,14 @@ from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
 from bodega.protocol.config import NodeConfig
+from bodega.protocol.history import START_MARK
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
 from bodega.protocol.receipts import sign_blob, sign_claims
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.raft.errors import is_resource_error
+from bodega.runtime.environment import Runtime
 from bodega.transport.service import ServiceContext
 
 KEY = b"k" * 32
@@ -65,17 +68,24 @@ class LocalLedger:
         self.propose_command(commands.encode_command(commands.TickCommand(int(elapsed_ms), [], {})))
 
     async def call(self, request, peer=OWNER):
-        return await self.service.handle_request(peer, request)
+        """Return the response without its mark, which tests/simulation/test_restore.py covers."""
+        response = await self.service.handle_request(peer, request)
+        return msgspec.structs.replace(response, mark=START_MARK) if hasattr(response, "mark") else response
 
     async def open_session(self):
         return (await self.call(messages.OpenSession(b"test tag"))).session_id
 
 
+async def open_service(directory):
+    runtime = Runtime(None, None, random.Random(0))
+    return await LedgerService.open(
+        ServiceContext("p", CONFIG, runtime, None, directory, directory), directory
+    )
+
+
 @contextlib.asynccontextmanager
 async def run_ledger(directory):
-    service = await LedgerService.open(
-        ServiceContext("p", CONFIG, None, None, directory, directory), directory
-    )
+    service = await open_service(directory)
     ledger = LocalLedger(service)
     leader = asyncio.create_task(service.run_leader(ledger))
     await asyncio.sleep(0)
@@ -116,8 +126,10 @@ def test_retry_gets_first_verdict_after_expiry_and_restart(tmp_path):
             ledger.advance_time(2 * LEASE_MS)
             digest = await ledger.service.compute_state_digest()
             await ledger.service.save_checkpoint()
+        service = await open_service(tmp_path)
+        assert await service.compute_state_digest() == digest
+        await service.close()
         async with run_ledger(tmp_path) as ledger:
-            assert await ledger.service.compute_state_digest() == digest
             assert await ledger.call(build_update(session_id, "a", 0, 10)) == verdict
             assert await ledger.call(build_update(session_id, "a", 0, 10, stores=[])) == verdict
             late_verdict = await ledger.call(build_update(session_id, "b", 10, 20))
@@ -205,7 +217,7 @@ def test_feed_keeps_each_shards_events_until_it_has_asked_past_them(with_ledger)
             await asyncio.sleep(0.002)
         accepted = messages.UpdateAccepted(session_id, 1, update.claims[0].ranges)
         assert (await ledger.call(messages.ReadEvents(1, 0, 0), NODE)).events == [opened, accepted, expired]
-        with pytest.raises(errors.RequestRefusedError):
+        with pytest.raises(errors.ConflictError):
             await ledger.call(messages.ReadEvents(0, 0, 0), NODE)
 
     with_ledger(run_scenario)

@@ -12,6 +12,7 @@ from bodega.protocol.errors import (
     AccessDeniedError,
     CorruptionError,
     FormatVersionError,
+    HistoryLostError,
     InputError,
     InvariantError,
     NotLeaderError,
@@ -254,6 +255,21 @@ def test_update_of_offsets_that_are_not_open_stops_the_replica(tmp_path):
         event = UpdateAccepted(session, 2, np.array([1, 3], "<u4").tobytes())
         with pytest.raises(InvariantError, match="only 1 of them are open"):
             harness.replicas[1].apply_command(100, encode_command(ApplyEvents(EventBatch(100, [event]))))
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_update_of_offsets_whose_grant_was_lost_is_counted_and_the_shard_serves_on(tmp_path):
+    async def scenario(harness):
+        session = await harness.open_session()
+        await harness.claim_tags(session, range(4))
+        await harness.accept_update(session, (2, 6))
+        await harness.accept_update(session, (8, 9))
+        assert await harness.lookup_tags(range(4)) == [CONTESTED, CONTESTED, DONE, DONE]
+        assert [replica.get_metrics()["lost_tag_count"] for replica in harness.replicas] == [3, 3]
+        with pytest.raises(HistoryLostError):
+            await harness.send_request(ClaimTags(0, session, create_tags([7]), granted_count=9))
+        assert await harness.lookup_tags([7]) == [UNCLAIMED]
 
     run_scenario(tmp_path, scenario)
 

@@ -9,6 +9,7 @@ import mmap
 from collections.abc import Callable
 
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
+from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import RenewSession
 from bodega.transport.router import HEDGE_DELAY_SECONDS, Router
 
@@ -77,6 +78,7 @@ async def renew_lease(
     renewal_fraction: float,
     prepare_renewal: Callable[[], bool],
     on_change: Callable[[], None],
+    observe_mark: Callable[[HistoryMark], None] = lambda _: None,
 ) -> BodegaError:
     """Renew until the ledger refuses for good, and return that refusal.
 
@@ -94,7 +96,7 @@ async def renew_lease(
         request = RenewSession(lease.session_id, lease.progress)
         try:
             with contextlib.suppress(OutcomeUnknownError):
-                await router.call_leader(request, lease_seconds, hedge_delay_seconds)
+                observe_mark((await router.call_leader(request, lease_seconds, hedge_delay_seconds)).mark)
                 lease.confirm_renewal(send_time)
                 on_change()
         except NoProgressError:

@@ -9,6 +9,7 @@ from typing import Any, Self
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.history import HistoryVerifier
 from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.renewal_process import RenewalProcess
 from bodega.protocol.blobs import format_update_blob_name
@@ -57,8 +58,10 @@ class Session:
         renewal_identity: TlsIdentity | None = None,
         is_waiting: Callable[[], bool] = lambda: False,
         on_change: Callable[[], None] = lambda: None,
+        history: HistoryVerifier | None = None,
     ) -> None:
         self._router = router
+        self._history = history or HistoryVerifier(router)
         self._test_tag = test_tag
         self._is_waiting = is_waiting
         self._on_change = on_change
@@ -108,6 +111,7 @@ class Session:
         except BaseException:
             await self.close()
             raise
+        self._history.observe_mark(lease.mark)
         self._lease.start_lease(lease.session_id, lease.lease_seconds, send_time)
         self._tasks.append(asyncio.create_task(self._renew_lease()))
 
@@ -121,12 +125,14 @@ class Session:
 
         After a timeout or cancellation the tags may be held: claim them again or close the session.
         """
+        granted_count = self._receipts[shard].granted_count if shard in self._receipts else 0
         try:
-            request = ClaimTags(shard, self.session_id, tags.tobytes())
+            request = ClaimTags(shard, self.session_id, tags.tobytes(), granted_count)
             result = await self._router.call_leader(request, timeout_seconds)
         except SessionExpiredError as error:
             self._mark_ended(error)
             raise
+        self._history.observe_mark(result.mark)
         known_receipt = self._receipts.get(shard)
         if known_receipt is None or result.receipt.granted_count > known_receipt.granted_count:
             self._receipts[shard] = result.receipt
@@ -152,7 +158,13 @@ class Session:
             try:
                 blob = await upload_blob(self._router, blob_name, update)
                 request = AcceptUpdate(
-                    self.session_id, update_id, base_version, claims, blob.digest, blob.receipts
+                    self.session_id,
+                    update_id,
+                    base_version,
+                    claims,
+                    blob.digest,
+                    blob.receipts,
+                    self._history.get_marks(),
                 )
             except SessionExpiredError as error:
                 self._mark_ended(error)
@@ -166,6 +178,7 @@ class Session:
                 await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
                 await self._router.refresh_topology()
                 continue
+            self._history.observe_mark(verdict.mark)
             if verdict.rejection == Rejection.SESSION_EXPIRED:
                 self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
             self.report_progress()
@@ -192,7 +205,12 @@ class Session:
 
         self._mark_ended(
             await renew_lease(
-                self._router, self._lease, EVENT_LOOP_RENEWAL_FRACTION, prepare_renewal, self._on_change
+                self._router,
+                self._lease,
+                EVENT_LOOP_RENEWAL_FRACTION,
+                prepare_renewal,
+                self._on_change,
+                self._history.observe_mark,
             )
         )
 

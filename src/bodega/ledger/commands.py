@@ -58,7 +58,19 @@ class RevokeCommand(msgspec.Struct, array_like=True, tag=5):
     member_number: int
 
 
-Command = TickCommand | CloseCommand | AcceptCommand | PublishCommand | TopologyCommand | RevokeCommand
+class TimelineCommand(msgspec.Struct, array_like=True, tag=16):
+    timeline_id: int  # See protocol/history.py.
+
+
+Command = (
+    TickCommand
+    | CloseCommand
+    | AcceptCommand
+    | PublishCommand
+    | TopologyCommand
+    | RevokeCommand
+    | TimelineCommand
+)
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 

@@ -13,6 +13,8 @@ from bodega.ledger.submissions import Submissions
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.errors import (
     BodegaError,
+    ConflictError,
+    HistoryLostError,
     InputError,
     NotLeaderError,
     OutcomeUnknownError,
@@ -22,6 +24,7 @@ from bodega.protocol.errors import (
     TagKeyMismatchError,
     encode_error,
 )
+from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
@@ -132,6 +135,10 @@ class LedgerLeader:
     async def close_session(self, peer: Peer, request: messages.CloseSession) -> None:
         await self._commit_command(commands.CloseCommand(request.session_id, peer.member_number))
 
+    async def verify_history(self, peer: Peer, request: messages.VerifyHistory) -> HistoryMark:
+        await self._check_marks(request.marks)
+        return self._live.get_mark()
+
     async def get_session_owner(self, peer: Peer, request: messages.GetSessionOwner) -> int:
         if request.session_id > self._live.position:
             await self._leadership.confirm_leadership()
@@ -142,6 +149,7 @@ class LedgerLeader:
     # Updates and model versions
 
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
+        await self._check_marks(request.marks)  # Receipts from a lost history are still validly signed.
         return _raise_if_error(await self._submissions.accept_update(peer.member_number, request))
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
@@ -197,10 +205,11 @@ class LedgerLeader:
         shard, after_position = request.shard, request.after_position
         if shard >= len(self._live.feeds):
             raise InputError(f"{shard=} is out of range for {len(self._live.feeds)} shards")
+        await self._check_marks([request.mark])
         if after_position > self._live.position:
-            raise NotLeaderError(
-                f"{after_position=} is ahead of this replica's position {self._live.position}"
-            )
+            await self._leadership.confirm_leadership()
+        if after_position > self._live.position:
+            raise HistoryLostError(f"{after_position=} is past the ledger's position {self._live.position}")
         feed = self._live.feeds[shard]
         if after_position > feed.cursor:
             self._feed_cursors[shard] = after_position
@@ -209,9 +218,10 @@ class LedgerLeader:
             lambda: self._state.has_events(shard, after_position),
             request.wait_seconds,
         )
-        if after_position < feed.cursor:  # Only a deposed shard leader asks this.
-            message = f"{after_position=} is behind position {feed.cursor}, which shard {shard} has committed"
-            raise RequestRefusedError(message, retry_after_seconds=0.5)
+        if after_position < feed.cursor:
+            raise ConflictError(
+                f"{after_position=} is behind position {feed.cursor}, which shard {shard} has committed"
+            )
         return self._state.read_events(shard, after_position)
 
     async def watch_control_state(
@@ -255,6 +265,16 @@ class LedgerLeader:
 
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
         return _raise_if_error(await self._enqueue_lease_request(request))
+
+    async def _check_marks(self, marks: list[HistoryMark]) -> None:
+        if all(map(self._live.contains_mark, marks)):
+            return
+        await self._leadership.confirm_leadership()  # A mark may be from this leader's successor.
+        if not all(map(self._live.contains_mark, marks)):
+            raise HistoryLostError(
+                "the ledger has lost entries that it had confirmed: the cluster was restored from an older "
+                "copy, or recovered with data loss"
+            )
 
     def _enqueue_lease_request(self, request: commands.Opening | commands.Renewal) -> asyncio.Future[Any]:
         result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()

@@ -8,7 +8,7 @@ from typing import Any, Self
 
 import msgspec
 
-from bodega.ledger.commands import TopologyCommand, decode_command, encode_command
+from bodega.ledger.commands import TimelineCommand, TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.relay import RenewalRelay
@@ -26,6 +26,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.RenewSession: LedgerLeader.renew_session,
     messages.RelayRenewals: LedgerLeader.renew_relayed_sessions,
     messages.CloseSession: LedgerLeader.close_session,
+    messages.VerifyHistory: LedgerLeader.verify_history,
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
     messages.AcceptUpdate: LedgerLeader.accept_update,
     messages.ListUpdates: LedgerLeader.list_updates,
@@ -101,11 +102,16 @@ class LedgerService:
         await self.compute_state_digest()
 
     async def run_leader(self, leadership: Leadership) -> None:
-        while self._state.live.control is None:
+        timeline = TimelineCommand(self._context.runtime.random.randrange(1, 2**53))
+        while True:
             try:
-                await leadership.propose_command(
-                    encode_command(TopologyCommand(self._context.config.topology))
-                )
+                # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
+                leadership.propose_command(encode_command(timeline))
+                if self._state.live.control is None:
+                    await leadership.propose_command(
+                        encode_command(TopologyCommand(self._context.config.topology))
+                    )
+                break
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
         self._leader = LedgerLeader(self._context, self._settings, self._state, self._database, leadership)

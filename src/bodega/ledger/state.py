@@ -21,6 +21,7 @@ from bodega.ledger.commands import (
     Renewal,
     RevokeCommand,
     TickCommand,
+    TimelineCommand,
     TopologyCommand,
 )
 from bodega.ledger.ranges import merge_ranges
@@ -32,6 +33,7 @@ from bodega.protocol.errors import (
     NoProgressError,
     SessionExpiredError,
 )
+from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.ledger_messages import (
     AcceptedUpdate,
     EventBatch,
@@ -83,6 +85,17 @@ class LiveState(msgspec.Struct):
     timed_out_session_count: int = 0
     model: ModelVersion | None = None
     control: ControlState | None = None
+    timeline_id: int = 0
+    # Earlier timeline id -> its last log index; one per election. Never mutated, like `accepted_ranges`.
+    timeline_ends: dict[int, int] = {}
+
+    def get_mark(self) -> HistoryMark:
+        return HistoryMark(self.timeline_id, self.applied_index)
+
+    def contains_mark(self, mark: HistoryMark) -> bool:
+        if mark.timeline_id == self.timeline_id:
+            return mark.log_index <= self.applied_index
+        return mark.log_index <= self.timeline_ends.get(mark.timeline_id, -1)
 
     def get_topology(self, default: Topology) -> Topology:
         return default if self.control is None else self.control.topology
@@ -91,6 +104,7 @@ class LiveState(msgspec.Struct):
 class UpdateEntry(msgspec.Struct, array_like=True, gc=False):
     update: AcceptedUpdate
     ledger_position: int
+    mark: HistoryMark = START_MARK
 
 
 class History(Protocol):
@@ -117,7 +131,7 @@ class LedgerState:
         self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
 
     def apply_command(self, index: int, command: Command) -> object:
-        self.live.applied_index = index
+        previous_index, self.live.applied_index = self.live.applied_index, index
         match command:
             case AcceptCommand():
                 return self._accept_update(command)
@@ -129,6 +143,10 @@ class LedgerState:
                 return self._publish_model(command.model)
             case TopologyCommand():
                 return self._set_topology(command.topology)
+            case TimelineCommand():
+                self.live.timeline_ends = self.live.timeline_ends | {self.live.timeline_id: previous_index}
+                self.live.timeline_id = command.timeline_id
+                return None
             case RevokeCommand():
                 self._revoke_member(command.member_number)
                 return None
@@ -156,7 +174,7 @@ class LedgerState:
         if may_be_accepted and (entry := self._history.find_update(session_id, update_id)):
             if entry.update.member_number != member_number:
                 return _create_ownership_error(session_id)
-            return Verdict(True, entry.update.update_number, entry.ledger_position)
+            return Verdict(True, entry.update.update_number, entry.ledger_position, mark=entry.mark)
         if self.has_expired(session_id):
             return Verdict(False, rejection=Rejection.SESSION_EXPIRED)
         session = self.live.sessions.get(session_id)
@@ -172,7 +190,7 @@ class LedgerState:
         """`after_position` must be between the shard's cursor and the ledger's position."""
         events = self.live.feeds[shard].events
         start = bisect.bisect_right(events, after_position, key=_get_position)
-        batch = EventBatch(self.live.position, [])
+        batch = EventBatch(self.live.position, [], self.live.get_mark())
         range_byte_count = 0
         for position, event in events[start : start + _MAX_BATCH_EVENTS + 1]:
             if len(batch.events) == _MAX_BATCH_EVENTS or range_byte_count >= _MAX_BATCH_RANGE_BYTES:
@@ -217,7 +235,7 @@ class LedgerState:
         self.member_session_counts[opening.member_number] += 1
         self._update_id_bounds[session_id] = (0, "")
         self._broadcast_event(SessionOpened(session_id, opening.member_number))
-        return Lease(session_id, self._lease_seconds)
+        return Lease(session_id, self._lease_seconds, live.get_mark())
 
     def _renew_session(self, renewal: Renewal) -> Lease | BodegaError:
         live = self.live
@@ -237,7 +255,7 @@ class LedgerState:
                 f"for {self._progress_timeout_ms / 1000:g} s"
             )
         session.deadline_ms = live.time_ms + self._lease_ms
-        return Lease(renewal.session_id, self._lease_seconds)
+        return Lease(renewal.session_id, self._lease_seconds, live.get_mark())
 
     def _close_session(self, command: CloseCommand) -> BodegaError | None:
         session = self.live.sessions.get(command.session_id)
@@ -295,8 +313,8 @@ class LedgerState:
             record_count=command.record_count,
             digest=command.digest,
         )
-        self._history.add_update(UpdateEntry(update, live.position))
-        return Verdict(True, live.update_count, live.position)
+        self._history.add_update(UpdateEntry(update, live.position, live.get_mark()))
+        return Verdict(True, live.update_count, live.position, mark=live.get_mark())
 
     def _publish_model(self, model: ModelVersion) -> ModelVersion | BodegaError:
         newest = self.live.model

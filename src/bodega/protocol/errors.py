@@ -66,6 +66,12 @@ class ConflictError(BodegaError):
     code = "conflict"
 
 
+class HistoryLostError(BodegaError):
+    """The cluster no longer has state that it confirmed to the caller, as after the restore of a copy."""
+
+    code = "history_lost"
+
+
 class RetryableError(BodegaError):
     """The same request may succeed later or elsewhere. Every request is safe to repeat."""
 

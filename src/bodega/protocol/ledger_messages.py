@@ -1,11 +1,13 @@
 """Requests to the leader of the ledger, and the events that it feeds to shards."""
 
 import enum
+from typing import Annotated, TypeAlias
 
 import msgspec
 
 from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
 from bodega.protocol.errors import ErrorBody
+from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
 from bodega.protocol.request import (
     EVERYONE,
@@ -23,6 +25,8 @@ from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
 
+HistoryMarks: TypeAlias = Annotated[list[HistoryMark], msgspec.Meta(max_length=1024)]
+
 
 class LedgerRequest(GroupRequest[ResponseT]):
     @property
@@ -36,6 +40,7 @@ class LedgerRequest(GroupRequest[ResponseT]):
 class Lease(msgspec.Struct):
     session_id: int
     lease_seconds: float  # The session lasts at least this long from when the request was sent.
+    mark: HistoryMark = START_MARK
 
 
 class OpenSession(LedgerRequest[Lease]):
@@ -71,6 +76,13 @@ class CloseSession(LedgerRequest[None]):
     session_id: Count
 
 
+class VerifyHistory(LedgerRequest[HistoryMark]):
+    """Return the current mark, or fail with HistoryLostError unless the history contains all `marks`."""
+
+    roles = MEMBERS
+    marks: HistoryMarks
+
+
 # Updates
 
 
@@ -90,6 +102,7 @@ class Verdict(msgspec.Struct):
     update_number: int = 0  # From 1, without gaps, in ledger order.
     ledger_position: int = 0  # The update is saved on a shard that has reached this position.
     rejection: Rejection | None = None
+    mark: HistoryMark = START_MARK
 
 
 class AcceptUpdate(LedgerRequest[Verdict]):
@@ -107,6 +120,7 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     claims: list[ShardClaims]  # In ascending shard order.
     digest: Digest
     blob_receipts: list[BlobReceipt]
+    marks: HistoryMarks = msgspec.field(default_factory=list)  # Checked first, as by VerifyHistory.
 
 
 class ReceiptSummary(msgspec.Struct, array_like=True, gc=False):
@@ -238,6 +252,7 @@ LedgerEvent = SessionOpened | UpdateAccepted | SessionExpired
 class EventBatch(msgspec.Struct, array_like=True):
     ledger_position: int  # `events` are all of the shard's events after the asked position, up to here.
     events: list[LedgerEvent]
+    mark: HistoryMark = START_MARK  # At or after `ledger_position`.
 
 
 class ReadEvents(LedgerRequest[EventBatch]):
@@ -245,6 +260,9 @@ class ReadEvents(LedgerRequest[EventBatch]):
 
     An empty batch may still advance the position. The shard should commit such a position now and
     then, because the ledger keeps each event until every shard has asked past it.
+
+    Fails with HistoryLostError if the shard has events that the ledger lacks, and with ConflictError if it
+    has asked past `after_position` before.
     """
 
     roles = NODES
@@ -252,6 +270,7 @@ class ReadEvents(LedgerRequest[EventBatch]):
     after_position: Count
     wait_seconds: WaitSeconds
     may_relay: bool = False  # A follower then asks the leader, instead of redirecting.
+    mark: HistoryMark = START_MARK  # Of the last batch that the shard has committed.
 
 
 # Control

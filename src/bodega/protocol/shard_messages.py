@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.request import MEMBERS, OPERATORS, Count, GroupRequest, ResponseT, WaitSeconds
 from bodega.protocol.topology import format_shard_group
 
@@ -44,6 +45,7 @@ class ClaimResult(msgspec.Struct):
     receipt: ClaimReceipt
     ledger_position: int  # The shard has saved every ledger event up to here.
     backoff_seconds: float = 0.0  # If nothing was won: how long to postpone claims that may lose too.
+    mark: HistoryMark = START_MARK  # The answer holds while the ledger's history contains it.
 
 
 class ClaimTags(ShardRequest[ClaimResult]):
@@ -52,6 +54,7 @@ class ClaimTags(ShardRequest[ClaimResult]):
     roles = MEMBERS
     session_id: Count
     tags: bytes
+    granted_count: Count = 0  # Of the caller's newest receipt. HistoryLostError if the shard has fewer.
 
 
 class LookupResult(msgspec.Struct):
@@ -67,6 +70,7 @@ class LookUpTags(ShardRequest[LookupResult]):
 
 class RegisterResult(msgspec.Struct):
     sharing: bytes  # One Sharing byte per tag.
+    mark: HistoryMark = START_MARK  # As in ClaimResult.
 
 
 class RegisterTags(ShardRequest[RegisterResult]):

@@ -1,12 +1,15 @@
 """Copies a shard's events from the ledger into the shard's own log."""
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
 
-from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.errors import BodegaError, ConflictError, HistoryLostError, RetryableError
+from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import EventBatch, ReadEvents
+from bodega.raft.interface import Leadership
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Progress
 from bodega.transport.router import Router
@@ -31,33 +34,47 @@ class LedgerFeed:
         )
         self._stale_seconds = settings.min_stale_feed_seconds
         self._relay_end_time = -math.inf
+        self.mark: HistoryMark | None = None  # The ledger's newest; None until it has answered in this term.
+        self.has_caught_up = False  # In this term, the shard has applied a batch of the ledger.
+        self.inconsistency: ConflictError | HistoryLostError | None = None
+
+    def reset_term_state(self) -> None:
+        self.mark, self.has_caught_up, self.inconsistency = None, False, None
 
     async def run(
         self,
         progress: Progress,
         commit_batch: Callable[[EventBatch], Awaitable[object]],
-        resign_leadership: Callable[[], None],
+        leadership: Leadership,
     ) -> None:
-        """Follow the ledger until cancelled. `commit_batch` advances `progress`."""
+        """Follow the ledger until cancelled or found inconsistent. `commit_batch` advances `progress`."""
         settings = self._settings
         loop = asyncio.get_running_loop()
         commit_time = loop.time()
         while True:
             poll_time = loop.time()
-            batch = await self._read_batch(progress.ledger_position)
-            if batch is None:
-                resign_leadership()
-            elif batch.ledger_position > progress.ledger_position and (
-                batch.events or loop.time() - commit_time >= settings.position_commit_seconds
-            ):
-                try:
-                    await commit_batch(batch)
-                    commit_time = loop.time()
-                except RetryableError as error:
-                    logger.debug("shard %d could not commit ledger events: %s", self._shard, error)
+            try:
+                if (batch := await self._read_batch(progress)) is None:
+                    leadership.resign_leadership()
+                else:
+                    self.mark = batch.mark
+                    if batch.ledger_position > progress.ledger_position and (
+                        batch.events or loop.time() - commit_time >= settings.position_commit_seconds
+                    ):
+                        await commit_batch(batch)
+                        commit_time = loop.time()
+                    self.has_caught_up = True
+            except (ConflictError, HistoryLostError) as error:
+                with contextlib.suppress(RetryableError):
+                    await leadership.confirm_leadership()  # A deposed leader is behind too.
+                    logger.error("shard %d is inconsistent with the ledger: %s", self._shard, error)
+                    self.inconsistency = error
+                    return
+            except RetryableError as error:
+                logger.debug("shard %d could not commit ledger events: %s", self._shard, error)
             await asyncio.sleep(max(0.0, poll_time + self._interval_seconds - loop.time()))
 
-    async def _read_batch(self, position: int) -> EventBatch | None:
+    async def _read_batch(self, progress: Progress) -> EventBatch | None:
         """Return None if the ledger gave no batch within the staleness timeout."""
         settings = self._settings
         loop = asyncio.get_running_loop()
@@ -65,11 +82,17 @@ class LedgerFeed:
         try:
             batch = await self._router.call_leader(
                 ReadEvents(
-                    self._shard, position, settings.feed_wait_seconds, loop.time() < self._relay_end_time
+                    self._shard,
+                    progress.ledger_position,
+                    settings.feed_wait_seconds if self.mark else 0.0,
+                    loop.time() < self._relay_end_time,
+                    progress.mark,
                 ),
                 self._stale_seconds,
                 _HEDGE_DELAY_SECONDS,
             )
+        except (ConflictError, HistoryLostError):
+            raise
         except BodegaError as error:
             logger.warning("shard %d resigns because its ledger feed is stale: %s", self._shard, error)
             await asyncio.sleep(max(0.0, deadline - loop.time()))

@@ -20,6 +20,7 @@ from bodega.protocol import limits
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
+    HistoryLostError,
     InputError,
     NotLeaderError,
     QuotaExceededError,
@@ -27,6 +28,7 @@ from bodega.protocol.errors import (
     RetryableError,
     SessionExpiredError,
 )
+from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, get_holder_value
 from bodega.protocol.ledger_messages import EventBatch, SessionExpired
 from bodega.protocol.receipts import sign_claims
@@ -74,6 +76,7 @@ class ShardLeader:
         storage: ShardStorage,
         leadership: Leadership,
         counters: collections.Counter[str],
+        feed: LedgerFeed,
     ) -> None:
         self._context = context
         self._shard = shard
@@ -82,6 +85,7 @@ class ShardLeader:
         self._state = storage.state
         self._leadership = leadership
         self._counters = counters
+        self._feed = feed
         seed = context.runtime.random.getrandbits(64)
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
         self.watchers = ClaimWatchers(self._state, settings)
@@ -98,7 +102,12 @@ class ShardLeader:
         self._disk_check_time = -math.inf
         self._low_disk_resignation_time = asyncio.get_running_loop().time() + _MIN_LOW_DISK_TERM_SECONDS
 
-    async def run(self, feed: LedgerFeed) -> None:
+    @property
+    def history_mark(self) -> HistoryMark:
+        """At or after every ledger event that an answer can reflect."""
+        return self._feed.mark or self._state.progress.mark
+
+    async def run(self) -> None:
         try:
             start_time = asyncio.get_running_loop().time()
             async with asyncio.TaskGroup() as tasks:
@@ -115,10 +124,11 @@ class ShardLeader:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.watchers.run_wakeups())
                 tasks.create_task(self.claim_table.run_rebuilds())
-                await feed.run(self._state.progress, self._commit_events, self._leadership.resign_leadership)
+                await self._feed.run(self._state.progress, self._commit_events, self._leadership)
         finally:
             self.is_ready = False
             self._has_ended = True
+            self._feed.reset_term_state()
             self._batcher.close()
             self.watchers.close()
             self.claim_table.close()
@@ -177,7 +187,7 @@ class ShardLeader:
             await self._leadership.confirm_leadership()
         self._counters["registered_tags_total"] += len(tags)
         self._counters["done_answers_total"] += len(tags) - len(undone_tags)
-        return RegisterResult(sharing.tobytes())
+        return RegisterResult(sharing.tobytes(), self.history_mark)
 
     async def wait_until_saved(self, request: WaitUntilSaved) -> SavedPosition:
         await self._wait_for_position(request.ledger_position, request.wait_seconds)
@@ -203,7 +213,7 @@ class ShardLeader:
             except (InputError, QuotaExceededError, RetryableError) as error:
                 fail_claim(claim, error)
                 outcomes.append(error)
-            except SessionExpiredError as error:
+            except (SessionExpiredError, HistoryLostError) as error:
                 outcomes.append(error)
         barrier = self._last_commit or asyncio.ensure_future(self._leadership.confirm_leadership())
         barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
@@ -217,6 +227,11 @@ class ShardLeader:
         tail = self.claim_table.get_session_tail(session_id)
         if tail.member_number != claim.member_number:
             raise AccessDeniedError(f"session {session_id} belongs to another member")
+        if claim.request.granted_count > tail.granted_count:  # Other tags would get the lost offsets.
+            raise HistoryLostError(
+                f"shard {self._shard} has lost claims of session {session_id}: it was restored from an older "
+                "copy, or recovered with data loss"
+            )
 
         def propose_grant(new_tags: memoryview) -> None:
             self._check_grant_allowed(tail)
@@ -237,6 +252,7 @@ class ShardLeader:
             decision.claim_ids,
             ClaimReceipt(tail.granted_count, mac),
             self._state.progress.ledger_position,
+            mark=self.history_mark,
         )
 
     def _commit_events(self, batch: EventBatch) -> Awaitable[object]:

@@ -9,7 +9,13 @@ from typing import Any, Self
 import msgspec
 
 from bodega.index.tag_index import IndexSettings
-from bodega.protocol.errors import InputError, NotLeaderError
+from bodega.protocol.errors import (
+    ConflictError,
+    HistoryLostError,
+    InputError,
+    NotLeaderError,
+    RequestRefusedError,
+)
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.shard_messages import (
@@ -112,11 +118,11 @@ class ShardService:
 
     async def run_leader(self, leadership: Leadership) -> None:
         self._leader = ShardLeader(
-            self._context, self._shard, self._settings, self._storage, leadership, self._counters
+            self._context, self._shard, self._settings, self._storage, leadership, self._counters, self._feed
         )
         try:
             with unwrap_exception_group():
-                await self._leader.run(self._feed)
+                await self._leader.run()
         finally:
             self._leader = None
 
@@ -127,6 +133,12 @@ class ShardService:
         leader = self._leader
         if leader is None:
             raise NotLeaderError(f"{self._context.process_name} does not lead shard {self._shard}")
+        if self._feed.inconsistency is not None and not isinstance(request, CountDoneTags):
+            raise RequestRefusedError(
+                f"shard {self._shard} and the ledger hold data from different times, as after the restore of "
+                f"a copy of a running cluster: {self._feed.inconsistency}",
+                retry_after_seconds=5.0,
+            )
         if not leader.is_ready:
             await leader.wait_until_ready()
         match request:
@@ -154,6 +166,10 @@ class ShardService:
             "released_tags_total": state.progress.released_tag_count,
             "registered_tag_count": state.progress.registered_tag_count,
             "ledger_position": state.progress.ledger_position,
+            "has_read_ledger": int(self._feed.has_caught_up),
+            "is_ahead_of_ledger": int(isinstance(self._feed.inconsistency, HistoryLostError)),
+            "is_behind_ledger": int(isinstance(self._feed.inconsistency, ConflictError)),
+            "lost_tag_count": state.progress.lost_tag_count,
             "open_claim_tag_count": state.open_tag_count,
             "open_claim_count": len(state.claim_owners),
             "session_count": len(state.sessions),

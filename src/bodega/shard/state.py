@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from bodega.protocol.errors import InvariantError
+from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import get_holder_value
 from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionOpened, UpdateAccepted
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
@@ -68,6 +69,9 @@ class Progress(msgspec.Struct):
     done_tag_count: int = 0
     released_tag_count: int = 0
     registered_tag_count: int = 0  # Distinct ones, except that racing registrations each count.
+    mark: HistoryMark = START_MARK  # Of the last batch of ledger events.
+    # Accepted offsets that were never granted here. Only a restore or `force-recovery` can lose a grant.
+    lost_tag_count: int = 0
 
 
 class EventEffects(msgspec.Struct):
@@ -140,7 +144,7 @@ class ShardState:
                 self.sessions[event.session_id] = Session(event.member_number)
             else:
                 self._expire_session(event, effects)
-        self.progress.ledger_position = batch.ledger_position
+        self.progress.ledger_position, self.progress.mark = batch.ledger_position, batch.mark
         return effects
 
     def _expire_session(self, event: SessionExpired, effects: EventEffects) -> None:
@@ -155,6 +159,10 @@ class ShardState:
         session = self._get_session(event.session_id)
         # An offset is inside a range if and only if an odd number of bounds are at or below it.
         bounds = np.frombuffer(event.ranges, "<u4").tolist()
+        if bounds[-1] > session.granted_count:  # A member's old receipt must not stop the shard.
+            lost_bounds = [max(bound, session.granted_count) for bound in bounds]
+            self.progress.lost_tag_count += sum(lost_bounds[1::2]) - sum(lost_bounds[::2])
+            bounds = [min(bound, session.granted_count) for bound in bounds]
         start = max(0, bisect.bisect_right(session.claims, bounds[0], key=_get_first_offset) - 1)
         stop = bisect.bisect_left(session.claims, bounds[-1], key=_get_first_offset)
         accepted_parts: list[bytes] = []

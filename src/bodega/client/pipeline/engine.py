@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from bodega.client.corpus import Corpus
+from bodega.client.history import HistoryVerifier
 from bodega.client.model_cache import ModelCache
 from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.pipeline.backlog import Backlog, Stage
@@ -48,6 +49,7 @@ class Engine:
         self.corpus = corpus
         self.settings = settings
         self.models = ModelCache(router)
+        self.history = HistoryVerifier(router)
         self._router = router
         self._outage_monitor = OutageMonitor(router, tagger, self._describe_outage)
         # The tagger checks every batch against this tag, and the ledger checks it against the run's. So a
@@ -62,7 +64,7 @@ class Engine:
             router.runtime.random if settings.shuffle else None,
         )
         self.changed = self._backlog.changed
-        self._registrar = Registrar(router, self._backlog, settings)
+        self._registrar = Registrar(router, self._backlog, settings, self.history)
         self._watcher = ClaimWatcher(router, self._backlog, settings)
         self._claimer: Claimer | None = None
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
@@ -247,6 +249,7 @@ class Engine:
             while self._backlog.saved_positions[shard] < position:
                 saved = await self._router.call_leader(WaitUntilSaved(shard, position, _SAVE_POLL_SECONDS))
                 self._backlog.record_saved_position(shard, saved.ledger_position)
+        await self.history.verify_marks()
 
     async def _run_pipeline(self) -> None:
         try:
@@ -256,6 +259,7 @@ class Engine:
                 tasks.create_task(self._watcher.run())
                 tasks.create_task(FreedTagPoller(self._router, self._backlog, self.settings).run())
                 tasks.create_task(self._run_sessions())
+                tasks.create_task(self.history.run())
                 tasks.create_task(self._outage_monitor.run())
         except Exception as error:
             self._error = self._error or list_leaf_errors(error)[0]
@@ -287,6 +291,7 @@ class Engine:
                 renewal_identity=self._renewal_identity,
                 is_waiting=self._is_waiting,
                 on_change=self.changed.notify_waiters,
+                history=self.history,
             ) as session:
                 self._session_count += 1
                 self._claimer = claimer = Claimer(
@@ -299,6 +304,7 @@ class Engine:
                     claiming.cancel()
                 self._claimer = None
                 claimer.requeue_records()
+            await self.history.verify_marks()  # A restored ledger lacks the session, or has reused its id.
             if not isinstance(cause, SessionExpiredError):
                 raise cause
             reason = "for lack of training progress" if session.lacks_progress else "with its lease"

@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 
+from bodega.client.history import HistoryVerifier
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.settings import ClientSettings
@@ -14,7 +15,10 @@ from bodega.transport.router import Router
 class Registrar:
     """Keeps at most one call in flight per shard, and serves the fullest shard first."""
 
-    def __init__(self, router: Router, backlog: Backlog, settings: ClientSettings) -> None:
+    def __init__(
+        self, router: Router, backlog: Backlog, settings: ClientSettings, history: HistoryVerifier
+    ) -> None:
+        self._history = history
         self._router = router
         self._backlog = backlog
         self._settings = settings
@@ -59,6 +63,7 @@ class Registrar:
         backlog, shard, entries = self._backlog, call.shard, call.entries
         request = RegisterTags(shard, entries["tag"].tobytes())
         result = await self._router.call_leader(request, None, self._settings.register_hedge_delay_seconds)
+        self._history.observe_mark(result.mark)
         self.calls.remove_call(call)
         self._is_idle[shard] = True
         sharing = np.frombuffer(result.sharing, np.uint8)
