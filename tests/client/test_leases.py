@@ -8,7 +8,7 @@ import pytest
 from bodega import AccessDeniedError, OutcomeUnknownError
 from bodega.client.lease import LeaseState, renew_lease
 from bodega.protocol.errors import SessionExpiredError
-from bodega.protocol.ledger_messages import RevokeMember
+from bodega.protocol.ledger_messages import Lease, RevokeMember
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
@@ -109,6 +109,7 @@ def test_deadline_counts_from_when_the_renewal_was_sent():
         if clock.seconds > 100.0:
             raise SessionExpiredError("expired")
         clock.seconds += 0.25
+        return Lease(1, 0.5)
 
     router = SimpleNamespace(call_leader=answer_slowly_once)
     renewal = renew_lease(router, lease, 0.2, lambda: True, lambda: None)

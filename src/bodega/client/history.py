@@ -8,7 +8,7 @@ from bodega.transport.router import Router
 
 
 class HistoryVerifier:
-    """Every answer that this client has received still holds while the ledger's history contains its marks."""
+    """The answers that this client has received hold while the ledger's history contains its marks."""
 
     def __init__(self, router: Router) -> None:
         self._router = router
