@@ -180,7 +180,8 @@ class RaftCore:
         if self.leader is not None:
             self.leader.handle_tick(tick_count % self.settings.heartbeat_ticks == 0)
             return
-        self._elapsed_ticks += 1
+        # A vote leaves only once it is durable. Counting that time lets a slow disk depose each new leader.
+        self._elapsed_ticks += self._write_ticks is None or self.leader_name is not None
         if self._elapsed_ticks >= self.settings.election_ticks:
             self.leader_name = None
         if self.recovery is not None:
