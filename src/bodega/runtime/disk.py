@@ -1,8 +1,8 @@
 """Durable file writes.
 
-Servers write and sync through `Disk` so that the simulator can lose, tear or refuse unsynced
-writes. Opening, reading, mapping, linking, renaming and deleting use `os` directly. The methods
-block; call the ones that sync in a worker thread.
+Servers write and sync through `Disk` so that the simulator can lose, tear or refuse unsynced writes, and
+undo unsynced changes to directories. Opening, reading, mapping, linking, renaming and deleting use `os`
+directly. The methods block; call the ones that sync in a worker thread.
 """
 
 import contextlib
@@ -12,6 +12,8 @@ import os
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+
+from bodega.runtime import volatile_memory
 
 DIRECT_BLOCK_BYTES = 4096  # The alignment of the address, offset and size of a direct write.
 
@@ -52,6 +54,13 @@ class Disk:
 
     def get_free_bytes(self, directory: Path) -> int:
         return shutil.disk_usage(directory).free
+
+    def open_volatile_page(self, directory: Path) -> memoryview:
+        """Return the memory for `directory` that outlives the process, but not a reboot."""
+        return volatile_memory.open_page(directory)
+
+    def delete_orphaned_pages(self) -> None:
+        volatile_memory.delete_orphaned_pages()
 
     def replace_file(self, path: Path, data: bytes | bytearray | memoryview) -> None:
         """Atomically and durably set the content of `path`, with mode 0600."""

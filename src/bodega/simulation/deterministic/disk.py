@@ -1,14 +1,28 @@
-"""A Disk over real files that remembers what is not synced, so that a power loss can lose or tear it."""
+"""A Disk over real files that remembers what is not synced, so that a power loss can lose or tear it.
+
+A power loss undoes all, or a random part, of:
+- the 512-byte sectors of each write since the file's last sync, and the file's growth;
+- the creates, links, renames and deletions since the directory's last sync, in any order. A rename is atomic.
+It also clears the volatile memory. A kill loses nothing, but what was unsynced stays unsynced.
+Other faults: a full disk, one failed sync, and `damage_file`.
+
+Not modelled:
+- Content that bypasses `Disk`, and truncation, are durable at once. So are SQLite's files and their names.
+- A failed sync does not drop the dirty pages, as Linux does.
+- Read errors, misdirected or lost synced writes, and a write that damages the rest of its sector.
+- A full disk refuses only the growth of a file, not a new directory entry.
+"""
 
 import errno
 import os
 import random
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from bodega.runtime.disk import Disk
+from bodega.runtime.volatile_memory import PAGE_BYTES
+from bodega.simulation.deterministic.directories import DirectoryTracker
 
 _SECTOR_BYTES = 512
 _FREE_BYTES = 2**40
@@ -21,14 +35,22 @@ class _UnsyncedWrite(NamedTuple):
 
 
 class FaultyDisk(Disk):
-    """SQLite does its own writes, which count as durable."""
-
     def __init__(self) -> None:
         self.is_full = False
         self.fails_next_sync = False
         # Called with the file's path before each write and sync. It may crash the process there.
         self.observe_operation: Callable[[str], None] | None = None
         self._unsynced_writes: dict[int, list[_UnsyncedWrite]] = {}  # By inode.
+        self._directories = DirectoryTracker()
+        self._root = Path("/")
+        self._inodes_after_kill: set[tuple[Path, int]] | None = None
+        self._volatile_pages: dict[Path, bytearray] = {}  # By directory, relative to the root.
+
+    def mount_directory(self, root: Path) -> None:
+        """Call before a process starts. What `root` holds is durable, unless a kill left it like this."""
+        self._root = root
+        if self._inodes_after_kill != _list_inodes(root):
+            self._directories.sync_tree(root)
 
     def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
         self._notify_observer(descriptor)
@@ -52,6 +74,14 @@ class FaultyDisk(Disk):
     def sync_directory(self, directory: Path) -> None:
         if self.observe_operation is not None:
             self.observe_operation(str(directory))
+        self._directories.sync_directory(directory)
+
+    def open_volatile_page(self, directory: Path) -> memoryview:
+        key = directory.relative_to(self._root)
+        return memoryview(self._volatile_pages.setdefault(key, bytearray(PAGE_BYTES)))
+
+    def delete_orphaned_pages(self) -> None:
+        """The pages are freed with the disk."""
 
     def get_free_bytes(self, directory: Path) -> int:
         return 0 if self.is_full else _FREE_BYTES
@@ -59,14 +89,20 @@ class FaultyDisk(Disk):
     def copy_after_crash(self, source: Path, target: Path, generator: random.Random | None) -> "FaultyDisk":
         """Copy `source` as a restart would find it: after a kill, or with `generator` a power loss."""
         successor = FaultyDisk()
-        shutil.copytree(source, target)
-        for path in sorted(source.rglob("*")):
-            if writes := self._unsynced_writes.get(path.stat().st_ino):
-                copy_path = target / path.relative_to(source)
+
+        def copy_unsynced_writes(inode_number: int, path: Path) -> None:
+            if writes := self._unsynced_writes.get(inode_number):
                 if generator is None:
-                    successor._unsynced_writes[copy_path.stat().st_ino] = list(writes)
+                    successor._unsynced_writes[path.stat().st_ino] = list(writes)
                 else:
-                    copy_path.write_bytes(_lose_writes(copy_path.read_bytes(), writes, generator))
+                    path.write_bytes(_lose_writes(path.read_bytes(), writes, generator))
+
+        if generator is None:
+            successor._directories = self._directories.copy_after_kill(source, target, copy_unsynced_writes)
+            successor._inodes_after_kill = _list_inodes(target)
+            successor._volatile_pages = {key: page.copy() for key, page in self._volatile_pages.items()}
+        else:
+            self._directories.copy_after_power_loss(source, target, generator, copy_unsynced_writes)
         return successor
 
     def _notify_observer(self, descriptor: int) -> None:
@@ -98,6 +134,10 @@ def _lose_writes(data: bytes, writes: list[_UnsyncedWrite], generator: random.Ra
     if generator.random() < 0.5:
         del content[generator.randint(min(writes[0].old_file_size, len(content)), len(content)) :]
     return bytes(content)
+
+
+def _list_inodes(root: Path) -> set[tuple[Path, int]]:
+    return {(path, path.stat().st_ino) for path in root.rglob("*")}
 
 
 def _get_descriptor_path(descriptor: int) -> str:

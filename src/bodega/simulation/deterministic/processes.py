@@ -112,6 +112,7 @@ class SimulatedServer(SimulatedProcess):
 
     async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
         if not endpoint.loop.is_dead:
+            self.disk.mount_directory(self.directory)
             self.server = ServerProcess(
                 self.directory, self.config, self.name, Runtime(endpoint, self.disk, generator)
             )
