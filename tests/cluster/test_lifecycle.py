@@ -23,8 +23,10 @@ from tests.cluster.commands import get_pids, get_status, run_command, start_comm
 TEXTS = [f"record {number}" for number in range(500)]
 
 
-def read_status(directory):
-    return json.loads(run_command("status", directory, "--json").stdout)
+def read_status(directory, expected_exit_code=0):
+    return json.loads(
+        run_command("status", directory, "--json", expected_exit_code=expected_exit_code).stdout
+    )
 
 
 def test_a_run_survives_faults_and_a_move_of_its_directory(start_new_cluster, tmp_path, monkeypatch):
@@ -43,6 +45,7 @@ def test_a_run_survives_faults_and_a_move_of_its_directory(start_new_cluster, tm
     os.kill(pids["server-1-registry-1"], signal.SIGSTOP)
     os.kill(pids["server-1-store"], signal.SIGKILL)
     wait_until(lambda: get_pids(cluster)["server-1-store"] is None)
+    wait_until(lambda: get_status(cluster).is_serving)
     status = read_status(cluster.path)
     assert {p["name"]: p["pid"] for p in status["processes"]} == pids | {"server-1-store": None}
     assert status["done_tag_count"] == len(TEXTS)
@@ -56,7 +59,7 @@ def test_a_run_survives_faults_and_a_move_of_its_directory(start_new_cluster, tm
 
     run_command("down", cluster.path)
     assert not any(map(psutil.pid_exists, restarted_pids.values()))
-    status = read_status(cluster.path)
+    status = read_status(cluster.path, expected_exit_code=1)
     assert (status["is_serving"], status["done_tag_count"]) == (False, None)
 
     moved = ClusterDirectory(cluster.path.rename(tmp_path / "moved here"))
@@ -77,6 +80,19 @@ def test_a_busy_port_is_named_and_nothing_keeps_running(create_cluster, command)
     assert process.returncode == 2
     assert f"server-1-store exited with code 2: cannot listen on {address}" in error_output
     assert not any(get_pids(cluster).values())
+
+
+def test_a_copied_directory_does_not_report_the_originals_health(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    copy_path = shutil.copytree(cluster.path, tmp_path / "the copy", ignore=shutil.ignore_patterns("data"))
+    report = run_command("status", copy_path, expected_exit_code=1).stdout
+    assert "another copy of this directory serves" in report
+    assert "cannot listen on" in run_command("up", copy_path, "--detach", expected_exit_code=2).stderr
+    assert not any(get_pids(ClusterDirectory(copy_path)).values())
+    run_command("down", cluster.path)
+    assert (
+        f"`bodega up '{copy_path}' --detach`" in run_command("status", copy_path, expected_exit_code=1).stdout
+    )
 
 
 def test_down_never_signals_a_reused_pid(create_cluster):
@@ -117,4 +133,9 @@ def test_status_names_the_loss_of_every_replica(create_cluster):
     cluster = create_cluster(node_count=1, tag_scheme="shared-key")
     shutil.rmtree(cluster.get_node_directory("server-1") / "data")
     run_command("up", cluster.path, "--detach", "--timeout-seconds", 0, expected_exit_code=1)
-    wait_until(lambda: "no replica has opened any data" in run_command("status", cluster.path).stdout)
+    wait_until(
+        lambda: (
+            "no replica has opened any data"
+            in run_command("status", cluster.path, expected_exit_code=1).stdout
+        )
+    )

@@ -176,7 +176,9 @@ def test_forced_recovery_needs_consent(start_new_cluster):
     kill_node(cluster, "server-2")
     start_cluster(cluster, nodes=["server-2"])
     wait_until(lambda: len(asyncio.run(plan_forced_recovery(cluster, ()))) == 2)
-    assert "waiting for server-1-registry-1" in run_command("status", cluster.path).stdout
+    assert (
+        "waiting for server-1-registry-1" in run_command("status", cluster.path, expected_exit_code=1).stdout
+    )
     assert "trained twice" in run_command("node", "force-recovery", cluster.path, expected_exit_code=2).stderr
     assert not get_status(cluster).is_serving
 

@@ -14,17 +14,23 @@ from bodega.cluster.status import ClusterStatus, ProcessReport, fetch_status
 @cluster_argument
 @json_option
 def show_status(cluster: ClusterDirectory, as_json: bool) -> None:
-    """Print health and progress. Exits with 0 even if the cluster is down."""
+    """Print health and progress. Exits with 1 unless the cluster serves."""
     status = asyncio.run(fetch_status(cluster))
     if as_json:
         print_json(status)
     else:
         click.echo(_format_status(status))
+    if not status.is_serving:
+        raise click.exceptions.Exit(1)
 
 
 def _format_status(status: ClusterStatus) -> str:
     state = (
-        "healthy" if status.is_healthy else "serving, with problems" if status.is_serving else "not serving"
+        "not serving"
+        if not status.is_serving
+        else "healthy"
+        if status.is_healthy
+        else "serving, with problems"
     )
     counts = {
         "Done tags": status.done_tag_count,

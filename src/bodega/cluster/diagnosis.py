@@ -1,6 +1,8 @@
 """Turns a survey into what is wrong and what the operator should do about it."""
 
 import datetime
+import shlex
+import statistics
 from collections.abc import Collection, Iterator
 
 import msgspec
@@ -8,13 +10,18 @@ import msgspec
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.renewal import read_expiry_time
 from bodega.node.survey import Survey
-from bodega.protocol.errors import AccessDeniedError
+from bodega.protocol.errors import AccessDeniedError, ConflictError
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 
 _LOW_DISK_BYTES = 2**30
 _RENEWAL_NOTICE = datetime.timedelta(days=60)
 _MAX_LISTED_NAME_COUNT = 8
+# Metric -> the least value that is a problem, its least ratio to the other nodes' median, and its text.
+_SLOW_NODE_METRICS = {
+    "disk_sync_seconds": (0.08, 4.0, "has a slow disk: a sync takes {:.2f} s"),
+    "tcp_retransmitted_fraction": (0.05, 1.5, "loses packets: it retransmits {:.0%} of its TCP segments"),
+}
 _ROLE_OUTAGES = {
     ProcessRole.AGGREGATOR: "No aggregator responds, so accepted updates wait in the stores.",
     ProcessRole.KEY_SERVICE: "No key service responds, so members cannot tag records.",
@@ -26,11 +33,24 @@ class Problem(msgspec.Struct):
     action: str
 
 
+_SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
+    "is_refusing_updates": Problem(
+        "Refusing updates",
+        "Free or add disk space, or add a node. If many updates are not aggregated, check the aggregators.",
+    ),
+    "is_blocked": Problem(
+        "No store that responds has the next accepted update, so the model waits",
+        "Bring the stores back with their disks. The operator's guide has the steps if every copy is lost.",
+    ),
+}
+
+
 class Diagnosis:
     def __init__(
         self, cluster: ClusterDirectory, topology: Topology, survey: Survey, running_names: Collection[str]
     ) -> None:
         self._cluster = cluster
+        self._path = shlex.quote(str(cluster.path))
         self._topology = topology
         self._survey = survey
         self._running_names = running_names
@@ -39,12 +59,14 @@ class Diagnosis:
         if not self._survey.statuses:
             return [*self._check_processes(), *self._check_certificate()]
         return [
+            *self._check_consistency(),
             *self._check_groups(),
             *self._check_roles(),
             *self._check_processes(),
             *self._check_ledger(summary, control),
             *self._check_moves(),
             *self._check_disks(),
+            *self._check_slow_nodes(),
             *self._check_certificate(),
         ]
 
@@ -57,7 +79,12 @@ class Diagnosis:
             yield Problem(f"{cause}: {_format_names(names)}.", action)
 
     def _explain_silence(self, process: ProcessInfo) -> tuple[str, str]:
-        path = self._cluster.path
+        path = self._path
+        if isinstance(self._survey.errors.get(process.name), ConflictError):
+            return (
+                "Not running, and another copy of this directory serves on their ports",
+                "Use that copy, or stop it with `bodega down` first. Two copies must never run together.",
+            )
         if self._cluster.is_local(process) and process.name not in self._running_names:
             return "Not running", f"Run `bodega up {path} --detach`; logs are in {path}/nodes/*/logs."
         if isinstance(self._survey.errors.get(process.name), AccessDeniedError):
@@ -76,12 +103,39 @@ class Diagnosis:
             f"`bodega node replace {path} {process.node}`.",
         )
 
+    def _check_consistency(self) -> Iterator[Problem]:
+        def list_shards(metric_name: str) -> list[str]:
+            return [g for g in self._topology.replicas if self._survey.get_highest_metric(g, metric_name)]
+
+        ahead, behind = list_shards("is_ahead_of_ledger"), list_shards("is_behind_ledger")
+        for shards, relation in ((ahead, "newer"), (behind, "older")):
+            if shards:
+                yield Problem(
+                    f"Refusing to serve, with data {relation} than the ledger's: {_format_names(shards)}. "
+                    "The data was restored from a copy of a running cluster, or recovered with data loss.",
+                    "Put the original data back, or a copy that was taken while every process was stopped. "
+                    "Otherwise export the model and start a new run from it.",
+                )
+        if shards := list_shards("lost_tag_count"):
+            count = sum(self._survey.get_highest_metric(shard, "lost_tag_count") or 0 for shard in shards)
+            yield Problem(
+                f"{count:,} records of accepted updates may be trained twice: a restore or a forced recovery "
+                f"lost their claims on {_format_names(shards)}.",
+                "The run goes on. To rule out duplicates, start a new run from an earlier model version.",
+            )
+        checked = {*list_shards("has_read_ledger"), *ahead, *behind, LEDGER_GROUP}
+        if shards := [g for g in self._topology.replicas if g not in checked and self._survey.find_leader(g)]:
+            yield Problem(
+                f"Waiting for the ledger's events: {_format_names(shards)}.",
+                "If it lasts, check the ledger and the network between nodes.",
+            )
+
     def _check_groups(self) -> Iterator[Problem]:
         blocked, empty, electing, recovering = [], [], [], []
         missing_names: dict[str, None] = {}
         for group, voters in self._topology.replicas.items():
             silent = [n for n in self._topology.get_group_hosts(group) if n not in self._survey.statuses]
-            if self._survey.find_leader(group) is not None:
+            if self._survey.find_leader_name(group, len(voters)) is not None:
                 recovering += [
                     f"{group} on {name}"
                     for name in voters
@@ -98,8 +152,8 @@ class Diagnosis:
             yield Problem(
                 f"No leader for {_format_names(blocked)}: waiting for {_format_names(list(missing_names))}. "
                 "A restarted replica does not vote until it has heard from enough of its peers.",
-                "Bring those processes back, with an empty disk if need be (`bodega node replace`). As a "
-                "last resort, see `bodega node force-recovery --help`.",
+                "This is normal while they start. If it lasts, bring them back; the operator's guide has the "
+                "steps for a lost disk.",
             )
         if empty:
             yield Problem(
@@ -145,6 +199,10 @@ class Diagnosis:
                 "Wait before you restart another node.",
             )
 
+        for metric_name, problem in _SERVICE_PROBLEMS.items():
+            if names := [name for name, status in statuses.items() if status.metrics.get(metric_name)]:
+                yield Problem(f"{problem.description}: {_format_names(names)}.", problem.action)
+
     def _check_ledger(self, summary: LedgerSummary | None, control: ControlState | None) -> Iterator[Problem]:
         if summary is None and self._survey.find_leader(LEDGER_GROUP) is not None:
             yield Problem(
@@ -187,6 +245,22 @@ class Diagnosis:
                     f"{node} has {free_bytes // 2**20} MiB of disk space left, and will refuse new work.",
                     "Free or add space, or add a node. Never delete files under data/.",
                 )
+
+    def _check_slow_nodes(self) -> Iterator[Problem]:
+        """Nodes that share a host, and so are equally slow, are not named."""
+        for metric_name, (min_value, min_ratio, description) in _SLOW_NODE_METRICS.items():
+            values = {
+                process.node: status.metrics[metric_name]
+                for name, process in self._topology.processes.items()
+                if (status := self._survey.statuses.get(name)) and metric_name in status.metrics
+            }
+            for node, value in values.items():
+                others = [other for other_node, other in values.items() if other_node != node]
+                if others and value >= max(min_value, min_ratio * statistics.median(others)):
+                    yield Problem(
+                        f"{node} {description.format(value)}.",
+                        f"Repair the machine, or take it out with `bodega node remove {self._path} {node}`.",
+                    )
 
     def _check_certificate(self) -> Iterator[Problem]:
         """The operator's certificate is issued and renewed together with the oldest of the nodes'."""

@@ -10,14 +10,14 @@ from bodega.cluster.diagnosis import Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
 from bodega.node import layout
 from bodega.node.survey import Survey
-from bodega.protocol.errors import RetryableError
+from bodega.protocol.errors import ConflictError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary, WatchControlState
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 from bodega.transport.router import Router
 
 _SURVEY_TIMEOUT_SECONDS = 1.5
-_FOLLOW_UP_TIMEOUT_SECONDS = 0.7
+_FOLLOW_UP_TIMEOUT_SECONDS = 1.5
 _SETTLE_ATTEMPT_COUNT = 3
 _SETTLE_DELAY_SECONDS = 0.1
 
@@ -48,7 +48,7 @@ class ClusterStatus(msgspec.Struct):
     """A count is None if no replica that knows it has answered."""
 
     run_id: str
-    is_serving: bool  # Every group has a leader, and a model version exists.
+    is_serving: bool  # Every group has a leader, the shards match the ledger, and a model version exists.
     is_healthy: bool  # There is no problem.
     done_tag_count: int | None
     accepted_update_count: int | None
@@ -75,7 +75,7 @@ async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
 
 async def observe_cluster(cluster: ClusterDirectory) -> Observation:
     async with cluster.connect_as_operator() as router:
-        survey = await survey_cluster(router)
+        survey = await _survey_own_processes(cluster, router)
         summary, control = await _ask_ledger(router, survey)
         # The shards save an accepted update a moment after the ledger.
         for _ in range(_SETTLE_ATTEMPT_COUNT):
@@ -83,7 +83,7 @@ async def observe_cluster(cluster: ClusterDirectory) -> Observation:
             if survey.errors or summary is None or done_count == summary.accepted_record_count:
                 break
             await asyncio.sleep(_SETTLE_DELAY_SECONDS)
-            survey = await survey_cluster(router)
+            survey = await _survey_own_processes(cluster, router)
             summary, control = await _ask_ledger(router, survey)
     return Observation(_build_status(cluster, router.topology, survey, summary, control), survey, summary)
 
@@ -99,6 +99,20 @@ async def survey_cluster(router: Router, timeout_seconds: float = _SURVEY_TIMEOU
             router.update_topology(await router.call_process(newest, GetTopology(), timeout_seconds))
         asked = survey.statuses.keys() | survey.errors.keys()
         await survey.ask_processes(router, router.topology.processes.keys() - asked, timeout_seconds)
+    return survey
+
+
+async def _survey_own_processes(cluster: ClusterDirectory, router: Router) -> Survey:
+    """A copy of a local cluster has the original's ports and certificates, but not its pid files' locks."""
+    survey = await survey_cluster(router)
+    for name, status in list(survey.statuses.items()):
+        process = router.topology.processes.get(name)
+        if (
+            process
+            and cluster.is_local(process)
+            and cluster.get_local_process(process).read_pid() != status.pid
+        ):
+            survey.remove_status(name, ConflictError(f"pid {status.pid} runs from another directory"))
     return survey
 
 
@@ -126,7 +140,7 @@ def _build_status(
     groups = [
         GroupReport(
             group,
-            leader.process_name if (leader := survey.find_leader(group)) else None,
+            survey.find_leader_name(group, len(voters)),
             voters,
             topology.retiring_replicas.get(group, []),
             {replica.process_name: replica.status.applied_index for replica in survey.get_replicas(group)},
@@ -137,13 +151,17 @@ def _build_status(
     running_names = {process.name for process in processes if process.pid is not None}
     problems = Diagnosis(cluster, topology, survey, running_names).list_problems(summary, control)
     model = summary.model if summary else None
+    # A busy ledger may not answer in time. An aggregator then tells whether it has published a version.
+    has_model = model is not None or any(
+        s.metrics.get("model_version", -1) >= 0 for s in survey.statuses.values()
+    )
 
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
         return confirmed_count if summary else survey.get_highest_metric(LEDGER_GROUP, metric_name)
 
     return ClusterStatus(
         run_id=cluster.read_config().plan.manifest.run_id,
-        is_serving=model is not None and all(group.leader for group in groups),
+        is_serving=has_model and all(group.leader and _is_consistent(survey, group.name) for group in groups),
         is_healthy=not problems,
         done_tag_count=_count_done_tags(topology, survey),
         accepted_update_count=get_ledger_count(
@@ -163,6 +181,15 @@ def _build_status(
         processes=processes,
         groups=groups,
     )
+
+
+def _is_consistent(survey: Survey, group: str) -> bool:
+    """Tell whether a shard's leader has found its state to match the ledger's, as far as is known."""
+    leader = survey.find_leader(group)
+    if leader is None or group == LEDGER_GROUP:
+        return True
+    is_refusing = leader.metrics.get("is_ahead_of_ledger") or leader.metrics.get("is_behind_ledger")
+    return bool(leader.metrics.get("has_read_ledger")) and not is_refusing
 
 
 def _report_process(

@@ -1,6 +1,7 @@
 """One round of status requests, and what it shows about each group."""
 
 import asyncio
+import collections
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -47,6 +48,18 @@ class Survey:
     def find_leader(self, group: str) -> Replica | None:
         leaders = [replica for replica in self.get_replicas(group) if replica.status.role == "leader"]
         return max(leaders, key=lambda replica: replica.status.term, default=None)
+
+    def find_leader_name(self, group: str, voter_count: int) -> str | None:
+        """A leader that answers too slowly still leads while a majority follows it."""
+        if leader := self.find_leader(group):
+            return leader.process_name
+        names = collections.Counter(replica.status.leader for replica in self.get_replicas(group))
+        return next((name for name, count in names.items() if name and count > voter_count // 2), None)
+
+    def remove_status(self, name: str, error: BodegaError) -> None:
+        self.errors[name] = error
+        for group in self.statuses.pop(name).groups:
+            self._replicas[group] = [r for r in self._replicas[group] if r.process_name != name]
 
     def is_caught_up(self, group: str, process_name: str) -> bool:
         """Tell whether the process has a replica of `group` that votes and has opened its state."""

@@ -1,0 +1,77 @@
+"""What `bodega status` concludes from given answers of the processes."""
+
+import pytest
+
+from bodega.cluster.diagnosis import Diagnosis
+from bodega.node.host_probe import parse_tcp_counters
+from bodega.node.survey import Survey
+from bodega.protocol.process_messages import GroupStatus, ProcessStatus
+
+LEADER = "server-1-registry-1"
+
+
+@pytest.fixture
+def describe_problems(create_cluster):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    topology = cluster.read_topology()
+
+    def describe_with_metrics(node_metrics=None, shard_metrics=None, silent_names=()):
+        survey = Survey()
+        for name, process in topology.processes.items():
+            replica = {"role": "leader" if name == LEADER else "follower", "leader": LEADER}
+            metrics = {"has_read_ledger": 1} | (shard_metrics or {})
+            groups = {
+                group: GroupStatus(replica, {"session_count": 0} if group == "ledger" else metrics)
+                for group, voters in topology.replicas.items()
+                if name in voters
+            }
+            process_metrics = {"disk_sync_seconds": 0.002, "tcp_retransmitted_fraction": 0.01}
+            process_metrics |= (node_metrics or {}).get(process.node, {})
+            if name not in silent_names:
+                survey.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, process_metrics, groups))
+        problems = Diagnosis(cluster, topology, survey, topology.processes).list_problems(None, None)
+        return [problem.description for problem in problems if "did not confirm" not in problem.description]
+
+    return describe_with_metrics
+
+
+def test_a_slow_node_is_named_unless_all_are_as_slow(describe_problems):
+    assert describe_problems() == []
+    slow_disk, packet_loss = {"disk_sync_seconds": 0.45}, {"tcp_retransmitted_fraction": 0.2}
+    assert describe_problems({"server-2": slow_disk, "server-3": packet_loss}) == [
+        "server-2 has a slow disk: a sync takes 0.45 s.",
+        "server-3 loses packets: it retransmits 20% of its TCP segments.",
+    ]
+    assert (
+        describe_problems(dict.fromkeys(["server-1", "server-2", "server-3", "aggregator"], slow_disk)) == []
+    )
+
+
+def test_a_leader_that_answers_late_is_not_reported_as_missing(describe_problems):
+    assert describe_problems(silent_names=[LEADER]) == [
+        f"Running but not responding (starting, paused or overloaded): {LEADER}."
+    ]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        ({"node_metrics": {"server-1": {"is_refusing_updates": 1}}}, "Refusing updates: server-1"),
+        (
+            {"shard_metrics": {"is_behind_ledger": 1, "has_read_ledger": 0}},
+            "older than the ledger's: shard-0",
+        ),
+        (
+            {"shard_metrics": {"lost_tag_count": 1200}},
+            "1,200 records of accepted updates may be trained twice",
+        ),
+    ],
+)
+def test_refusals_and_losses_are_problems(describe_problems, arguments, expected_text):
+    (description,) = describe_problems(**arguments)
+    assert expected_text in description
+
+
+def test_tcp_counters_are_found_by_name():
+    text = "Ip: OutSegs\nIp: 1\nTcp: InSegs RetransSegs OutSegs\nTcp: 5 7 900\n"
+    assert parse_tcp_counters(text) == (900, 7)
