@@ -9,6 +9,7 @@ from cryptography import x509
 
 from bodega.cluster.renewal import read_expiry_time
 from bodega.cluster.tag_keys import TagKeyFile
+from bodega.node.process_config import read_process_config
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.ledger_messages import OpenSession
@@ -113,7 +114,7 @@ def test_certificates_are_renewed_without_a_restart(start_new_cluster, tmp_path,
 
     run_command("node", "renew", cluster.path)
     for process in cluster.list_local_processes():
-        config = read_config_file(cluster.get_node_directory(process.node) / "node.toml", NodeConfig)
+        config = read_process_config(cluster.get_node_directory(process.node), process.name)
         assert read_expiry_time(config.tls) > read_expiry_time(old_credentials.tls) + datetime.timedelta(
             days=1
         )

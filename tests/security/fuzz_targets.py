@@ -98,7 +98,7 @@ def check_wire(edits):
         await server.listening.wait()
         stream = b"".join(encode_frame(FrameKind.REQUEST, 1, request) for request in REQUESTS)
         network.connection.data_received(apply_edits(stream, edits))
-        await asyncio.gather(*server.scheduler._tasks)
+        await asyncio.gather(*server.tasks)
         serving.cancel()
         return network.frames
 

@@ -661,6 +661,8 @@ async def wipe_each_node_as_soon_as_the_last_has_recovered(cluster):
 
     def has_recovered(server):
         status = server.server.get_status()
+        if server.config.is_gateway:
+            return True
         if server.server.registry is None:
             return status.metrics["is_synchronized"] and not status.metrics["missing_blob_count"]
         roles = [replica.role for replica in get_host(server).get_status().values()]

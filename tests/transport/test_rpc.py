@@ -2,7 +2,6 @@ import asyncio
 import contextlib
 import itertools
 import socket
-import time
 
 import msgspec
 import pytest
@@ -13,7 +12,6 @@ from bodega.protocol import errors, limits
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.protocol.shard_messages import LookupResult, LookUpTags
 from bodega.protocol.topology import Topology
-from bodega.transport import server as server_module
 from bodega.transport.certificates import create_authority
 from bodega.transport.framing import FramedConnection, FrameKind, encode_frame
 from bodega.transport.router import Router
@@ -151,33 +149,13 @@ def test_frames_survive_any_segmentation(bodies, cut_points):
         def receive_frame(self, kind, call_id, body):
             received.append(msgspec.msgpack.decode(body))
 
-    collector = Collector(100)
-    collector.connection_made(asyncio.Transport())
-    stream = b"".join(encode_frame(FrameKind.REQUEST, 1, body) for body in bodies)
-    bounds = [0, *sorted(cut_points), len(stream) + 251]
-    for start, stop in itertools.pairwise(bounds):
-        collector.data_received(stream[start:stop])
+    async def receive_stream():
+        collector = Collector(100)
+        collector.connection_made(asyncio.Transport())
+        stream = b"".join(encode_frame(FrameKind.REQUEST, 1, body) for body in bodies)
+        bounds = [0, *sorted(cut_points), len(stream) + 251]
+        for start, stop in itertools.pairwise(bounds):
+            collector.data_received(stream[start:stop])
+
+    asyncio.run(receive_stream())
     assert received == bodies
-
-
-def test_request_that_starts_late_is_refused_without_running(monkeypatch):
-    monkeypatch.setattr(server_module, "_MAX_REQUESTS_PER_ITERATION", 1)
-    monkeypatch.setattr(server_module, "_MAX_START_DELAY_SECONDS", 0.01)
-    handled_tags = []
-
-    async def block_event_loop(peer, request):
-        handled_tags.append(request.tags)
-        time.sleep(0.02)
-        return LookupResult(request.tags)
-
-    async def run_scenario():
-        async with serve_group(block_event_loop) as (router, (server,)):
-            calls = [router.call_process("p0", LookUpTags(0, bytes([index])), 60) for index in range(20)]
-            outcomes = await asyncio.gather(*calls, return_exceptions=True)
-            refusals = [outcome for outcome in outcomes if isinstance(outcome, errors.RequestRefusedError)]
-            assert refusals
-            assert all(refusal.retry_after_seconds for refusal in refusals)
-            assert [outcome.states for outcome in outcomes if outcome not in refusals] == handled_tags
-            assert [usage.request_byte_count for usage in server.member_usage.values()] == [0]
-
-    asyncio.run(run_scenario())

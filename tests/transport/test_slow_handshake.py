@@ -51,7 +51,7 @@ def test_connection_is_closed_only_after_a_long_silence(monkeypatch):
         async with serve_handlers(process, {LookUpTags: answer_empty_lookups}):
             await router.call_process("p", LookUpTags(0, b""), 60)
             for max_silence_seconds, expected_count in ((1000.0, 1), (0.0, 2)):
-                monkeypatch.setattr(router_module, "_MAX_SILENCE_SECONDS", max_silence_seconds)
+                monkeypatch.setattr(router_module, "MAX_SILENCE_SECONDS", max_silence_seconds)
                 with pytest.raises(OutcomeUnknownError):
                     await router.call_process("p", LookUpTags(0, b"x"), 0.01)
                 await router.call_process("p", LookUpTags(0, b""), 60)

@@ -1,4 +1,4 @@
-"""`bodega up`, `down` and `serve`."""
+"""`bodega up`, `down`, `serve` and `upgrade`."""
 
 import asyncio
 from pathlib import Path
@@ -9,6 +9,7 @@ from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, enable_progress_log, print_progress
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.upgrade import add_gateways
 from bodega.node.supervisor import Supervisor
 from bodega.protocol.errors import InputError
 
@@ -50,6 +51,20 @@ def stop_cluster(cluster: ClusterDirectory) -> None:
     """Stop every local process. The data stays."""
     launcher.stop_cluster(cluster)
     print_progress("No process of this directory is running.")
+
+
+@click.command("upgrade")
+@cluster_argument
+def upgrade_cluster(cluster: ClusterDirectory) -> None:
+    """Add gateways to a running cluster that has none. `bodega up` does so on one host."""
+    paths = asyncio.run(add_gateways(cluster))
+    for path in paths:
+        click.echo(path)
+    print_progress(
+        "Copy each file into its node's directory, then restart `bodega serve` there."
+        if paths
+        else "The cluster has its gateways; nothing was changed."
+    )
 
 
 @click.command("serve")

@@ -15,6 +15,7 @@ _COMMANDS = {
     "init": ("init:init_cluster", "Write a cluster's configuration and keys."),
     "up": ("lifecycle:start_cluster", "Start every local process that is not running."),
     "down": ("lifecycle:stop_cluster", "Stop every local process."),
+    "upgrade": ("lifecycle:upgrade_cluster", "Add gateways to a cluster that has none."),
     "serve": ("lifecycle:serve_node", "Run one machine's share of the cluster."),
     "status": ("status:show_status", "Print health and progress."),
     "dashboard": ("dashboard:show_dashboard", "Serve a read-only page about the run."),

@@ -121,7 +121,7 @@ class ClusterDirectory:
     async def connect_as_operator(self) -> AsyncIterator[Router]:
         """Yield a router, and afterwards remember any newer topology that it has learned."""
         credentials = self.read_operator_credentials()
-        router = Router(create_runtime(credentials.tls), credentials.topology)
+        router = Router(create_runtime(credentials.tls, Role.OPERATOR), credentials.topology)
         try:
             yield router
         finally:

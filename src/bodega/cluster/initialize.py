@@ -12,13 +12,22 @@ from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster import machines as machine_model
 from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory
 from bodega.cluster.machines import Machine
-from bodega.cluster.planning import OPERATOR, ClusterPlan, describe_node_peer, plan_node_config, plan_topology
+from bodega.cluster.planning import (
+    OPERATOR,
+    ClusterPlan,
+    describe_node_peer,
+    has_gateway,
+    plan_gateway_config,
+    plan_node_config,
+    plan_topology,
+)
 from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.settings import validate_settings
 from bodega.cluster.tag_keys import TagKeyFile, generate_key_file, read_tag_manifest
 from bodega.node import layout
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_UPDATE_BYTES
 from bodega.protocol.manifest import (
     Aggregation,
@@ -74,6 +83,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     machines = (
         options.machines if options.machines is not None else _plan_local_machines(options, is_key_shared)
     )
+    machines = machine_model.add_default_gateways(machines)
     topology = plan_topology(machines, options.shard_count)
     if is_key_shared == bool(topology.get_process_names(ProcessRole.KEY_SERVICE)):
         quantifier = "no" if is_key_shared else "a"
@@ -120,7 +130,15 @@ def write_node_directory(
         Disk().replace_file(directory / INITIAL_MODEL_FILE_NAME, model_data)
     tls = issue_identity(config.authority, describe_node_peer(config.plan.topology, machine.name))
     write_config_file(layout.get_config_path(directory), plan_node_config(config.plan, machine, tls, tag_key))
+    if has_gateway(config.plan.topology, machine.name):
+        write_gateway_config(cluster, config, machine)
     Disk().sync_directory(directory.parent)
+
+
+def write_gateway_config(cluster: ClusterDirectory, config: ClusterConfig, machine: Machine) -> None:
+    tls = issue_identity(config.authority, Peer(Role.GATEWAY, machine.name))
+    path = layout.get_gateway_config_path(cluster.get_node_directory(machine.name))
+    write_config_file(path, plan_gateway_config(config.plan, machine, tls))
 
 
 def _check_empty(path: Path) -> None:

@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.revocation import deliver_revocations
 from bodega.cluster.status import fetch_status
+from bodega.cluster.upgrade import add_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.topology import ProcessRole
@@ -101,6 +102,9 @@ async def launch_cluster(
     finally:
         serving.cancel()
     await deliver_revocations(cluster)
+    if needs_gateways(cluster):
+        await add_gateways(cluster)
+        pids |= await launch_cluster(cluster, timeout_seconds, nodes, cpus)
     return pids
 
 
@@ -118,6 +122,8 @@ async def supervise_cluster(cluster: ClusterDirectory) -> None:
                 logger.info("the cluster serves; press Ctrl-C to stop it")
                 return
 
+    if needs_gateways(cluster):
+        await launch_cluster(cluster)
     processes = cluster.list_local_processes()
     directories = dict.fromkeys(cluster.get_node_directory(process.node) for process in processes)
     announcement = asyncio.ensure_future(announce_serving())

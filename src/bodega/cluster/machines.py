@@ -13,11 +13,13 @@ from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.transport.tls import split_address
 
 LOOPBACK_HOST = "127.0.0.1"
-SERVER_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
+SERVER_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE, ProcessRole.GATEWAY)
 MAX_PROCESS_COUNT = 128
 
 _DNS_LABEL_PATTERN = r"\A[a-z]([a-z0-9-]{0,61}[a-z0-9])?\Z"
 _HOST_PATTERN = r"\A[A-Za-z0-9_.:-]+\Z"
+_ADDRESS_PATTERN = r"\A([A-Za-z0-9_.:\[\]-]+:[1-9][0-9]{0,4})?\Z"
+_MEMBER_FACING_ROLES = (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE)
 _SCALED_ROLES = (ProcessRole.REGISTRY, ProcessRole.KEY_SERVICE)
 
 
@@ -26,17 +28,19 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, msgspec.Meta(pattern=_HOST_PATTERN)]
     zone: str = ""
     roles: Annotated[tuple[ProcessRole, ...], msgspec.Meta(min_length=1)] = SERVER_ROLES
-    # Of registry or key service processes. A machine has at most one store and one aggregator.
+    # Of registry or key service processes. Also of gateways, on a machine that runs nothing else.
     process_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 2
     # Process i listens on base_port + i, and serves HTTP on loopback after the last such port.
     base_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 7400
     listen_host: str = ""  # The address to bind, where `host` is not one of the machine's own.
+    # The host:port by which members reach its gateway or key service, such as that of a load balancer.
+    member_address: Annotated[str, msgspec.Meta(pattern=_ADDRESS_PATTERN)] = ""
 
     def list_process_roles(self) -> dict[str, ProcessRole]:
         """Return each process's name and role."""
         roles: dict[str, ProcessRole] = {}
         for role in self.roles:
-            if role in _SCALED_ROLES:
+            if role in _SCALED_ROLES or self.roles == (ProcessRole.GATEWAY,):
                 noun = role.value.removeprefix("key-")
                 roles |= {f"{self.name}-{noun}-{index + 1}": role for index in range(self.process_count)}
             else:
@@ -52,7 +56,13 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         http_host = host if is_loopback_host(self.host) else LOOPBACK_HOST
         return [
             ProcessInfo(
-                name, self.name, role, f"{host}:{port}", f"{http_host}:{port + len(roles)}", self.zone
+                name,
+                self.name,
+                role,
+                f"{host}:{port}",
+                f"{http_host}:{port + len(roles)}",
+                self.zone,
+                self.member_address if role in _MEMBER_FACING_ROLES else "",
             )
             for port, (name, role) in enumerate(roles.items(), self.base_port)
         ]
@@ -77,6 +87,18 @@ def create_local_machines(
         if key_process_count
     ]
     return [*servers, *key_nodes, Machine("aggregator", LOOPBACK_HOST, roles=(ProcessRole.AGGREGATOR,))]
+
+
+def add_default_gateways(machines: list[Machine]) -> list[Machine]:
+    """If no machine has the role gateway, give it to each one that has a store."""
+    if any(ProcessRole.GATEWAY in machine.roles for machine in machines):
+        return machines
+    return [
+        msgspec.structs.replace(machine, roles=(*machine.roles, ProcessRole.GATEWAY))
+        if ProcessRole.STORE in machine.roles
+        else machine
+        for machine in machines
+    ]
 
 
 def assign_consecutive_ports(machines: list[Machine], first_port: int) -> list[Machine]:

@@ -72,7 +72,7 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
         cluster.save_machines(machines)  # First, so that `replace_node` can finish an interrupted call.
         return topology_changes.add_processes(topology, processes)
 
-    await _change_topology(cluster, add_processes)
+    await change_topology(cluster, add_processes)
     for machine in machines:
         _write_empty_node(cluster, machine)
     return processes
@@ -87,7 +87,7 @@ async def retire_nodes(cluster: ClusterDirectory, nodes: Collection[str]) -> Non
             raise InputError(f"the cluster in {cluster.path} has no node {unknown_nodes[0]!r}")
         return topology_changes.retire_nodes(topology, nodes)
 
-    await _change_topology(cluster, retire_known_nodes)
+    await change_topology(cluster, retire_known_nodes)
 
 
 async def remove_nodes(cluster: ClusterDirectory, nodes: Collection[str], timeout_seconds: float) -> None:
@@ -161,7 +161,7 @@ async def _fetch_topology(router: Router, timeout_seconds: float | None = None) 
     return router.topology
 
 
-async def _change_topology(cluster: ClusterDirectory, change: Callable[[Topology], Topology]) -> None:
+async def change_topology(cluster: ClusterDirectory, change: Callable[[Topology], Topology]) -> None:
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         for _ in range(_MAX_CONFLICT_COUNT):

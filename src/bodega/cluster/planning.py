@@ -44,11 +44,17 @@ def plan_topology(machines: list[Machine], shard_count: int | None = None) -> To
 
 
 def describe_node_peer(topology: Topology, node: str) -> Peer:
-    is_key_node = any(
-        process.node == node and process.role == ProcessRole.KEY_SERVICE
-        for process in topology.processes.values()
+    """Return the identity in node.toml. Only a node that holds data or aggregates gets a node's rights."""
+    roles = {process.role for process in topology.processes.values() if process.node == node}
+    if roles == {ProcessRole.GATEWAY}:
+        return Peer(Role.GATEWAY, node)
+    return Peer(Role.KEY_SERVICE if ProcessRole.KEY_SERVICE in roles else Role.NODE, node)
+
+
+def has_gateway(topology: Topology, node: str) -> bool:
+    return any(
+        topology.processes[name].node == node for name in topology.get_process_names(ProcessRole.GATEWAY)
     )
-    return Peer(Role.KEY_SERVICE if is_key_node else Role.NODE, node)
 
 
 def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_key: bytes) -> NodeConfig:
@@ -65,6 +71,18 @@ def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_
         tag_key=tag_key if ProcessRole.KEY_SERVICE in roles else b"",
         listen_host=machine.listen_host,
         settings=plan.settings,
+    )
+
+
+def plan_gateway_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity) -> NodeConfig:
+    return NodeConfig(
+        CONFIG_FORMAT_VERSION,
+        machine.name,
+        plan.manifest,
+        plan.topology,
+        tls,
+        listen_host=machine.listen_host,
+        is_gateway=True,
     )
 
 

@@ -7,19 +7,20 @@ import msgspec
 from cryptography import x509
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.planning import OPERATOR, describe_node_peer
+from bodega.cluster.planning import OPERATOR, describe_node_peer, has_gateway
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
 from bodega.protocol.errors import InputError
-from bodega.protocol.identity import TlsIdentity
+from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.certificates import issue_identity
 
 
-class NodeCertificateFile(msgspec.Struct, frozen=True):
+class NodeCertificateFile(msgspec.Struct, frozen=True, omit_defaults=True):
     format_version: int
     node: str
     tls: TlsIdentity
+    gateway_tls: TlsIdentity | None = None
 
 
 def read_expiry_time(identity: TlsIdentity) -> datetime.datetime:
@@ -34,7 +35,12 @@ def renew_certificates(cluster: ClusterDirectory) -> list[Path]:
         topology = config.plan.topology
         for node, process in {process.node: process for process in topology.processes.values()}.items():
             tls = issue_identity(config.authority, describe_node_peer(topology, node))
-            certificate = NodeCertificateFile(CONFIG_FORMAT_VERSION, node, tls)
+            gateway_tls = (
+                issue_identity(config.authority, Peer(Role.GATEWAY, node))
+                if has_gateway(topology, node)
+                else None
+            )
+            certificate = NodeCertificateFile(CONFIG_FORMAT_VERSION, node, tls, gateway_tls)
             if cluster.is_local(process):
                 _install_identity(certificate, cluster.get_node_directory(node))
             else:
@@ -55,6 +61,7 @@ def _install_identity(certificate: NodeCertificateFile, node_directory: Path) ->
     def replace_identity(config: NodeConfig) -> NodeConfig:
         if (config.name, config.tls.ca_certificate) != (certificate.node, certificate.tls.ca_certificate):
             raise InputError(f"the certificate of {certificate.node} is not for the node in {node_directory}")
-        return msgspec.structs.replace(config, tls=certificate.tls)
+        tls = certificate.gateway_tls if config.is_gateway else certificate.tls
+        return msgspec.structs.replace(config, tls=tls or config.tls)
 
     update_node_config(node_directory, replace_identity)

@@ -3,11 +3,21 @@
 from pathlib import Path
 
 CONFIG_FILE_NAME = "node.toml"
+GATEWAY_CONFIG_FILE_NAME = "gateway.toml"
 GROUPS_DIRECTORY_NAME = "groups"  # Inside a registry's data directory.
 
 
 def get_config_path(node_directory: Path) -> Path:
     return node_directory / CONFIG_FILE_NAME
+
+
+def get_gateway_config_path(node_directory: Path) -> Path:
+    return node_directory / GATEWAY_CONFIG_FILE_NAME
+
+
+def list_config_paths(node_directory: Path) -> list[Path]:
+    gateway_path = get_gateway_config_path(node_directory)
+    return [get_config_path(node_directory), *([gateway_path] if gateway_path.exists() else [])]
 
 
 def get_data_directory(node_directory: Path, process_name: str) -> Path:

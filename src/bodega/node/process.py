@@ -14,13 +14,13 @@ import uvloop
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
 from bodega.node.garbage_collector import run_garbage_collector
-from bodega.node.layout import get_config_path, get_pid_path
+from bodega.node.layout import get_pid_path
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
+from bodega.node.process_config import read_process_config
 from bodega.node.server import ServerProcess
-from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
-from bodega.runtime.config_file import read_config_file
+from bodega.protocol.identity import Role
 from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
 from bodega.transport.tls import TlsNetwork, create_network_runtime
@@ -32,23 +32,21 @@ _MAX_THREAD_COUNT = 256  # Started on demand. A log sync must never queue behind
 
 
 async def serve_until_terminated(node_directory: Path, process_name: str) -> None:
-    config_path = get_config_path(node_directory)
-
     def reload_config() -> None:
         """Take over a renewed certificate and further revocations. Other changes need a restart."""
         try:
-            new_config = read_config_file(config_path, NodeConfig)
+            new_config = read_process_config(node_directory, process_name)
             server.rpc_server.revoke_members(new_config.revoked_members)
             network.load_identity(new_config.tls)
         except BodegaError as error:
-            logger.error("cannot reload %s: %s", config_path, error)
+            logger.error("cannot reload the configuration in %s: %s", node_directory, error)
         else:
-            logger.info("reloaded %s", config_path)
+            logger.info("reloaded the configuration in %s", node_directory)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
     asyncio.get_running_loop().set_default_executor(LoopExecutor(_MAX_THREAD_COUNT))
-    config = read_config_file(config_path, NodeConfig)
-    network = TlsNetwork(config.tls, is_node=True)
+    config = read_process_config(node_directory, process_name)
+    network = TlsNetwork(config.tls, Role.NODE)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
     if server.registry:
         # Otherwise the first claim would wait for them, with the event loop blocked.

@@ -1,32 +1,27 @@
 """One server process, independent of the operating system: its service, RPC server and control state."""
 
 import asyncio
-import functools
 import os
 import pkgutil
 import time
-from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeAlias, cast
+from typing import TYPE_CHECKING, cast
 
 from bodega.node.control import follow_control_state, load_control_state
 from bodega.node.layout import get_control_path, get_data_directory
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.errors import InputError, RequestRefusedError
-from bodega.protocol.identity import Peer, Role
-from bodega.protocol.ledger_messages import WatchControlState
+from bodega.protocol.errors import InputError
+from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology, ProcessStatus
-from bodega.protocol.request import Request
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.router import Router
-from bodega.transport.server import RpcServer
+from bodega.transport.server import Handlers, RpcServer
 from bodega.transport.service import Service, ServiceContext
 
 if TYPE_CHECKING:
+    from bodega.gateway.service import GatewayService
     from bodega.node.registry import RegistryService
-
-_AnyHandlers: TypeAlias = Mapping[type[Request[Any]], Callable[[Peer, Any], Any]]
 
 # Imported by name, so that a process loads only the code of its own role.
 _SERVICE_CLASSES = {
@@ -34,6 +29,7 @@ _SERVICE_CLASSES = {
     ProcessRole.STORE: "bodega.aggregation.store.service:StoreService",
     ProcessRole.AGGREGATOR: "bodega.aggregation.aggregator:Aggregator",
     ProcessRole.KEY_SERVICE: "bodega.tagging.key_service:KeyService",
+    ProcessRole.GATEWAY: "bodega.gateway.service:GatewayService",
 }
 
 
@@ -56,17 +52,16 @@ class ServerProcess:
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
-        handlers: _AnyHandlers = {
+        handlers: Handlers = {
             **self.service.get_handlers(),
             GetTopology: self._get_topology,
             GetProcessStatus: self._get_status,
         }
         notification_handlers = self.registry.get_notification_handlers() if self.registry else {}
-        self.rpc_server = RpcServer(
-            runtime.network,
-            self._refuse_removed_nodes(handlers),
-            self._refuse_removed_nodes(notification_handlers),
-        )
+        self.rpc_server = RpcServer(runtime.network, handlers, notification_handlers)
+        self.rpc_server.is_node_removed = lambda node: node in router.topology.removed_nodes
+        if info.role == ProcessRole.GATEWAY:
+            self.rpc_server.forward_request = cast("GatewayService", self.service).forwarder.forward_request
         self.rpc_server.revoke_members([*control.revoked_members, *config.revoked_members])
 
     async def run(self) -> None:
@@ -94,23 +89,6 @@ class ServerProcess:
             groups=self.registry.get_group_statuses() if self.registry else {},
             claim_latency=self.registry.claim_latency if self.registry else None,
         )
-
-    def _refuse_removed_nodes(self, handlers: _AnyHandlers) -> _AnyHandlers:
-        """A removed node's certificate is still valid. It may only learn that it was removed."""
-        router = self.context.router
-
-        def call_handler(handler: Callable[[Peer, Any], Any], peer: Peer, request: object) -> Any:
-            if peer.name in router.topology.removed_nodes and peer.role == Role.NODE:
-                # Retryable: this process may not know yet that the name was added again.
-                raise RequestRefusedError(f"node {peer.name} has been removed", retry_after_seconds=1.0)
-            return handler(peer, request)
-
-        return {
-            request_type: functools.partial(call_handler, handler)
-            if Role.NODE in request_type.roles and request_type not in (GetTopology, WatchControlState)
-            else handler
-            for request_type, handler in handlers.items()
-        }
 
     def _apply_control_state(self, control: ControlState) -> None:
         self.context.router.update_topology(control.topology)

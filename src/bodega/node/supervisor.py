@@ -18,6 +18,7 @@ import psutil
 
 from bodega.node import layout
 from bodega.node.pid_file import lock_pid_file, read_running_pid
+from bodega.node.process_config import read_process_config
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.topology import ProcessRole
@@ -114,9 +115,9 @@ def list_started_processes(node_directory: Path) -> list[LocalProcess]:
 
 
 def update_node_config(node_directory: Path, update_config: Callable[[NodeConfig], NodeConfig]) -> None:
-    """Rewrite node.toml, and have the running processes reload it."""
-    config_path = layout.get_config_path(node_directory)
-    write_config_file(config_path, update_config(read_config_file(config_path, NodeConfig)))
+    """Rewrite node.toml and gateway.toml, and have the running processes reload them."""
+    for config_path in layout.list_config_paths(node_directory):
+        write_config_file(config_path, update_config(read_config_file(config_path, NodeConfig)))
     for process in list_started_processes(node_directory):
         process.send_signal(signal.SIGHUP)
 
@@ -202,7 +203,7 @@ class Supervisor:
         self._needs_kernels = False
         self._children: list[_Child] = []
         for directory in map(Path.resolve, node_directories):
-            config = read_config_file(layout.get_config_path(directory), NodeConfig)
+            config = read_process_config(directory)
             lock_pid_file(layout.get_pid_path(directory, _SUPERVISOR_NAME))
             for process in config.topology.processes.values():
                 if process.node == config.name:

@@ -19,6 +19,7 @@ _REQUIRED_NODE_COUNTS = {
     ProcessRole.STORE: BLOB_REPLICA_COUNT,
     ProcessRole.AGGREGATOR: 1,
     ProcessRole.KEY_SERVICE: 1,
+    ProcessRole.GATEWAY: 1,
 }
 DATA_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
 

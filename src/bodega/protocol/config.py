@@ -43,6 +43,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     listen_host: str = ""  # Overrides the host of each process's address when binding.
     settings: dict[str, dict[str, Any]] = {}  # Section name -> overrides of that package's settings.
     revoked_members: list[int] = []  # Revoked while the ledger was unreachable; refused like its own.
+    is_gateway: bool = False  # Then this is gateway.toml: a gateway's certificate, and no other secret.
 
     def __repr__(self) -> str:
         return f"NodeConfig(name={self.name!r})"

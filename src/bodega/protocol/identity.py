@@ -10,13 +10,19 @@ from bodega.protocol.limits import MAX_MEMBER_COUNT
 class Role(enum.StrEnum):
     MEMBER = "member"
     NODE = "node"
+    GATEWAY = "gateway"  # It may speak for members, and has no rights of its own over any state.
     KEY_SERVICE = "key-service"
     OPERATOR = "operator"
 
 
+# The DNS names in the certificates of all gateways and of all key services, so that a load balancer may
+# choose among them. No node can have such a name, since a node's name is one DNS label.
+SHARED_SERVER_NAMES = {Role.GATEWAY: "gateway.bodega", Role.KEY_SERVICE: "key-service.bodega"}
+
+
 class Peer(msgspec.Struct, frozen=True):
     role: Role
-    name: str  # A member's name, or a node's name for NODE and KEY_SERVICE.
+    name: str  # A member's name, or the node's name for a server.
     member_number: int = 0  # Positive for members. Never reused.
 
 

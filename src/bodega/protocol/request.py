@@ -17,6 +17,7 @@ Digest: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 
 MEMBERS = frozenset({Role.MEMBER})
 NODES = frozenset({Role.NODE})
+GATEWAYS = frozenset({Role.GATEWAY})
 OPERATORS = frozenset({Role.OPERATOR})
 EVERYONE = frozenset(Role)
 
@@ -25,6 +26,7 @@ class Request(msgspec.Struct, Generic[ResponseT], tag=True):
     """Every request is idempotent. A long poll has a `wait_seconds` field."""
 
     roles: ClassVar[frozenset[Role]] = frozenset()
+    is_bulk: ClassVar[bool] = False  # A member sends it on the connection for bulk transfers.
 
 
 class GroupRequest(Request[ResponseT]):

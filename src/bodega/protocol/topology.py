@@ -16,6 +16,7 @@ class ProcessRole(enum.StrEnum):
     STORE = "store"
     AGGREGATOR = "aggregator"
     KEY_SERVICE = "key-service"
+    GATEWAY = "gateway"
 
 
 class ProcessInfo(msgspec.Struct, frozen=True):
@@ -25,6 +26,10 @@ class ProcessInfo(msgspec.Struct, frozen=True):
     address: str  # host:port
     http_address: str = ""  # Health, metrics and the dashboard; empty for none.
     zone: str = ""
+    member_address: str = ""  # Where members connect instead of `address`, such as a load balancer.
+
+    def describe_for_members(self) -> "ProcessInfo":
+        return msgspec.structs.replace(self, address=self.member_address) if self.member_address else self
 
 
 class Topology(msgspec.Struct, frozen=True, dict=True):
@@ -45,6 +50,14 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
 
     def get_process_names(self, role: ProcessRole) -> list[str]:
         return [process.name for process in self.processes.values() if process.role == role]
+
+    def list_member_gateways(self) -> list[ProcessInfo]:
+        """Credentials from before gateways list none. The upgrade gives gateways the stores' addresses."""
+        names = self.get_process_names(ProcessRole.GATEWAY) or self.get_process_names(ProcessRole.STORE)
+        return [
+            msgspec.structs.replace(self.processes[name].describe_for_members(), role=ProcessRole.GATEWAY)
+            for name in names
+        ]
 
     def get_group_hosts(self, group: str) -> list[str]:
         return self.replicas[group] + self.retiring_replicas.get(group, [])

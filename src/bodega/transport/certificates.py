@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.identity import SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
 
 _AUTHORITY_VALIDITY = datetime.timedelta(days=3650)
 _CERTIFICATE_VALIDITY = datetime.timedelta(days=730)
@@ -49,7 +49,7 @@ def create_authority(run_id: str) -> CertificateAuthority:
 
 
 def issue_identity(authority: CertificateAuthority, peer: Peer) -> TlsIdentity:
-    """Only nodes and key services get certificates that are valid for a server."""
+    """Only servers get certificates that are valid for a server. A gateway's does not name its node."""
     authority_key = serialization.load_pem_private_key(authority.private_key.encode(), password=None)
     if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
         raise InputError("the certificate authority's private key is not an elliptic curve key")
@@ -64,11 +64,13 @@ def issue_identity(authority: CertificateAuthority, peer: Peer) -> TlsIdentity:
     issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
     builder = _start_certificate(subject, issuer, key, _CERTIFICATE_VALIDITY)
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-    if peer.role in (Role.NODE, Role.KEY_SERVICE):
+    server_names = [peer.name] if peer.role in (Role.NODE, Role.KEY_SERVICE) else []
+    if peer.role in SHARED_SERVER_NAMES:
+        server_names.append(SHARED_SERVER_NAMES[peer.role])
+    if server_names:
         usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
-        builder = builder.add_extension(
-            x509.SubjectAlternativeName([x509.DNSName(peer.name)]), critical=False
-        )
+        names = x509.SubjectAlternativeName(list(map(x509.DNSName, server_names)))
+        builder = builder.add_extension(names, critical=False)
     builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     return TlsIdentity(
         authority.certificate, _sign_certificate(builder, authority_key), _encode_private_key(key)

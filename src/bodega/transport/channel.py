@@ -2,14 +2,14 @@
 
 import asyncio
 import functools
+import math
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 
 from bodega.protocol import limits
 from bodega.protocol.errors import (
-    AccessDeniedError,
     BodegaError,
     ErrorBody,
     InputError,
@@ -20,12 +20,20 @@ from bodega.protocol.errors import (
 from bodega.protocol.request import Request, ResponseT, get_response_type
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import Network
-from bodega.transport.framing import CONNECTION_CALL_ID, FramedConnection, FrameKind
+from bodega.transport.framing import (
+    CONNECTION_CALL_ID,
+    PROTOCOL_VERSION,
+    FramedConnection,
+    FrameKind,
+    encode_frame,
+    join_frame,
+)
 
 _MAX_QUEUED_NOTIFICATION_BYTES = 64 * 2**20
 _MAX_NOTIFICATIONS_BEFORE_CONNECT = 64
 
 _decode_error_body = msgspec.msgpack.Decoder(ErrorBody).decode
+_decode_progress = msgspec.msgpack.Decoder(list[int] | None).decode
 
 
 @functools.cache
@@ -33,30 +41,70 @@ def _get_response_decoder(request_type: type[Request[Any]]) -> Callable[[memoryv
     return msgspec.msgpack.Decoder(get_response_type(request_type)).decode
 
 
+class PendingCall(Protocol):
+    """Gets one reply or one failure, unless it is forgotten first."""
+
+    progress_time: float  # When the peer last confirmed that it is working on the call.
+
+    def receive_reply(self, kind: int, body: memoryview) -> None: ...
+
+    def fail(self, error: BodegaError) -> None: ...
+
+
+class FutureCall:
+    __slots__ = ("future", "progress_time", "request_type")
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, request: Request[Any]) -> None:
+        self.future: asyncio.Future[Any] = loop.create_future()
+        self.request_type = type(request)
+        self.progress_time = loop.time()
+
+    def receive_reply(self, kind: int, body: memoryview) -> None:
+        if kind != FrameKind.RESPONSE:
+            self.fail(decode_error(_decode_error_body(body)))
+        elif not self.future.done():
+            self.future.set_result(_get_response_decoder(self.request_type)(body))
+
+    def fail(self, error: BodegaError) -> None:
+        if not self.future.done():
+            self.future.set_exception(error)
+
+
 class Channel(FramedConnection):
     """Fails all of its calls when the connection is lost, and is not reused afterwards."""
 
-    def __init__(self, network: Network, process: ProcessInfo, on_failure: Callable[[], None]) -> None:
-        """`on_failure` is called if the connection breaks or cannot be made, but not if a side closes it."""
+    def __init__(self, network: Network, process: ProcessInfo) -> None:
         super().__init__(limits.MAX_SERVER_FRAME_BYTES)
+        self.loop = asyncio.get_running_loop()
         self.process = process
         self.is_closed = False
-        self._on_failure = on_failure
-        self._loop = asyncio.get_running_loop()
-        self._calls: dict[int, tuple[asyncio.Future[Any], Request[Any]]] = {}
+        self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
+        self._calls: dict[int, PendingCall] = {}
         self._last_call_id = 0
-        self._silence = (-1, 0.0)  # A value of `received_chunk_count`, and since when it is known to hold.
+        self._silence_start_time = -math.inf
+        self._unsent_frames: dict[int, bytes | bytearray] = {}  # By call id, until the connection is made.
         self._unsent_notifications: list[Request[Any]] = []
-        self._connect_task = self._loop.create_task(self._connect(network))
+        self._connect_task = self.loop.create_task(self._connect(network))
 
     def start_call(self, request: Request[ResponseT]) -> asyncio.Future[ResponseT]:
         """Send `request`. The caller enforces a timeout, and cancels the future to give up."""
-        self._last_call_id = call_id = self._last_call_id % 0xFFFFFFFF + 1
-        future: asyncio.Future[ResponseT] = self._loop.create_future()
-        self._calls[call_id] = (future, request)
-        future.add_done_callback(lambda _: self._calls.pop(call_id, None))
-        self.send_frame(FrameKind.REQUEST, call_id, request)
-        return future
+        call = FutureCall(self.loop, request)
+        call_id = self._add_call(call)
+        call.future.add_done_callback(lambda _: self.forget_call(call_id))
+        self._send_request(call_id, encode_frame(FrameKind.REQUEST, call_id, request))
+        return call.future
+
+    def start_encoded_call(
+        self, call: PendingCall, kind: FrameKind, prefix: bytes, body: bytes | memoryview
+    ) -> int:
+        """Return the id for `forget_call`."""
+        call_id = self._add_call(call)
+        self._send_request(call_id, join_frame(kind, call_id, prefix, body))
+        return call_id
+
+    def forget_call(self, call_id: int) -> None:
+        self._calls.pop(call_id, None)
+        self._unsent_frames.pop(call_id, None)
 
     def send_notification(self, request: Request[None]) -> None:
         """Send `request` without a reply. It is dropped if the peer is not reading."""
@@ -67,64 +115,81 @@ class Channel(FramedConnection):
             self.send_frame(FrameKind.NOTIFICATION, CONNECTION_CALL_ID, request)
 
     def record_silence(self, start_time: float) -> float:
-        """Note that nothing has arrived since `start_time`. Return the whole silence in seconds."""
-        if self._silence[0] != self.received_chunk_count:
-            self._silence = (self.received_chunk_count, start_time)
-        return self._loop.time() - self._silence[1]
+        """Note that an answer has been due since `start_time`. Return the whole silence in seconds."""
+        if self.transport is None or self.receive_time > start_time:
+            return 0.0  # A handshake has its own timeout.
+        if self.receive_time >= self._silence_start_time:
+            self._silence_start_time = start_time
+        return self.loop.time() - self._silence_start_time
 
     def close(self, error: BodegaError) -> None:
         """Drop the connection, and fail each unanswered call with `error`."""
         self.is_closed = True
         self._connect_task.cancel()
         self.abort_connection()
-        for future, _ in list(self._calls.values()):
-            if not future.done():
-                future.set_exception(error)
-
-    def break_connection(self, error: BodegaError) -> None:
-        if not self.is_closed:
-            self.close(error)
-            self._on_failure()
+        calls, self._calls, self._unsent_frames = self._calls, {}, {}
+        for call in calls.values():
+            call.fail(error)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         if self.is_closed:
             self.abort_connection()
             return
-        for call_id, (future, request) in self._calls.items():
-            if not future.done():
-                self.send_frame(FrameKind.REQUEST, call_id, request)
+        self.receive_time = self.loop.time()
+        for frame in self._unsent_frames.values():
+            self.write_frame(frame)
         for notification in self._unsent_notifications:
             self.send_notification(notification)
-        self._unsent_notifications = []
+        self._unsent_frames, self._unsent_notifications = {}, []
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        self.break_connection(OutcomeUnknownError(f"lost the connection to {self.process.name}"))
+        self.close(OutcomeUnknownError(f"lost the connection to {self.process.name}"))
 
-    def fail_connection(self, error: BodegaError) -> None:
+    def fail_connection(self, error: BodegaError, version: int = PROTOCOL_VERSION) -> None:
         self.close(error)
+
+    def handle_slow_transfer(self) -> None:
+        self.slow_transfer_time = self.receive_time
 
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         try:
-            if call_id == CONNECTION_CALL_ID:
+            if kind == FrameKind.PROGRESS:
+                self._record_progress(_decode_progress(body))
+            elif call_id == CONNECTION_CALL_ID:
                 self.close(decode_error(_decode_error_body(body)))
-            elif (call := self._calls.get(call_id)) and not call[0].done():
-                future, request = call
-                if kind == FrameKind.RESPONSE:
-                    future.set_result(_get_response_decoder(type(request))(body))
-                else:
-                    future.set_exception(decode_error(_decode_error_body(body)))
+            elif (call := self._calls.get(call_id)) is not None:
+                call.receive_reply(kind, body)
+                self._calls.pop(call_id, None)
         except msgspec.DecodeError as error:
             self.close(InputError(f"malformed response from {self.process.name}: {error}"))
+
+    def _add_call(self, call: PendingCall) -> int:
+        self._last_call_id = call_id = self._last_call_id % 0xFFFFFFFF + 1
+        self._calls[call_id] = call
+        return call_id
+
+    def _send_request(self, call_id: int, frame: bytes | bytearray) -> None:
+        if self.transport is None:
+            self._unsent_frames[call_id] = frame
+        else:
+            self.write_frame(frame)
+
+    def _record_progress(self, call_ids: list[int] | None) -> None:
+        if call_ids is None:
+            self.handle_slow_transfer()
+        for call_id in call_ids or ():
+            if (call := self._calls.get(call_id)) is not None:
+                call.progress_time = self.receive_time
 
     async def _connect(self, network: Network) -> None:
         try:
             await network.connect(self.process, lambda: self)
-        except AccessDeniedError as error:
+        except InputError as error:
             self.close(error)
         except OSError as error:
-            reason = error.strerror or type(error).__name__
-            self.break_connection(
+            reason = error.strerror or str(error) or type(error).__name__
+            self.close(
                 RequestRefusedError(f"cannot reach {self.process.name} at {self.process.address}: {reason}")
             )

@@ -1,11 +1,13 @@
 """Frames: a 10-byte header, then one MessagePack value.
 
 The header holds the body length (uint32), the protocol version (uint8), the kind (uint8) and the
-call id (uint32), little-endian.
+call id (uint32), little-endian. The body of a routed frame starts with a prefix: its length (uint16) and
+a MessagePack value. So a gateway passes a request on without decoding or encoding it.
 """
 
 import asyncio
 import enum
+import math
 import struct
 from typing import cast
 
@@ -13,10 +15,13 @@ import msgspec
 
 from bodega.protocol.errors import BodegaError, FormatVersionError, InputError, encode_error
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 HEADER = struct.Struct("<IBBI")
 CONNECTION_CALL_ID = 0  # An error with this id ends the connection and fails all of its calls.
+# A frame that takes longer than this to arrive is a slow transfer, which extends the timeouts of calls.
+SLOW_TRANSFER_SECONDS = 0.25
 
+_PREFIX_LENGTH = struct.Struct("<H")
 _encode_into = msgspec.msgpack.Encoder().encode_into
 
 
@@ -25,6 +30,15 @@ class FrameKind(enum.IntEnum):
     RESPONSE = 1
     ERROR = 2
     NOTIFICATION = 3  # A request that gets no reply.
+    ADDRESSED_REQUEST = 4  # From a member to a gateway. The prefix is an Addressee.
+    FORWARDED_REQUEST = 5  # From a gateway. The prefix is the member's Peer.
+    # To a member. The ids of calls that are still being worked on, or nil while a request arrives slowly.
+    PROGRESS = 6
+
+
+class Addressee(msgspec.Struct, array_like=True):
+    process_name: str
+    timeout_seconds: float  # Counted by the gateway, so the member's link does not use it up.
 
 
 def encode_frame(kind: FrameKind, call_id: int, body: object) -> bytearray:
@@ -34,20 +48,43 @@ def encode_frame(kind: FrameKind, call_id: int, body: object) -> bytearray:
     return frame
 
 
+def join_frame(kind: int, call_id: int, prefix: bytes, body: bytes | memoryview) -> bytes:
+    """Frame a body that is encoded already."""
+    return b"".join((HEADER.pack(len(prefix) + len(body), PROTOCOL_VERSION, kind, call_id), prefix, body))
+
+
+def encode_prefix(value: object) -> bytes:
+    data = msgspec.msgpack.encode(value)
+    return _PREFIX_LENGTH.pack(len(data)) + data
+
+
+def split_prefix(body: memoryview) -> tuple[memoryview, memoryview]:
+    """Return the prefix's value and the request, both encoded."""
+    end = _PREFIX_LENGTH.size + int.from_bytes(body[: _PREFIX_LENGTH.size], "little")
+    return body[_PREFIX_LENGTH.size : end], body[end:]
+
+
 class FramedConnection(asyncio.Protocol):
     """Splits a byte stream into frames. Subclasses implement `receive_frame`."""
 
+    loop: asyncio.AbstractEventLoop
+
     def __init__(self, max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
-        self.received_chunk_count = 0  # Lets owners tell a silent connection from a live one.
+        self.receive_time = -math.inf  # Lets owners tell a silent connection from a live one.
         self.transport: asyncio.Transport | None = None
         self._chunks: list[bytes] = []
         self._missing_byte_count = 0
+        self._slow_transfer_time = math.inf  # From when the incomplete frame counts as slow.
+
+    def handle_slow_transfer(self) -> None:
+        """Called once per SLOW_TRANSFER_SECONDS while bytes of one frame keep arriving."""
 
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         raise NotImplementedError
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.loop = asyncio.get_running_loop()
         self.transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -55,8 +92,11 @@ class FramedConnection(asyncio.Protocol):
         self._chunks = []
 
     def data_received(self, data: bytes) -> None:
-        self.received_chunk_count += 1
+        self.receive_time = now = self.loop.time()
         if self._chunks:
+            if now >= self._slow_transfer_time:
+                self._slow_transfer_time = now + SLOW_TRANSFER_SECONDS
+                self.handle_slow_transfer()
             self._chunks.append(data)
             self._missing_byte_count -= len(data)
             if self._missing_byte_count > 0:
@@ -70,11 +110,7 @@ class FramedConnection(asyncio.Protocol):
             if end <= len(data):
                 body_length, version, kind, call_id = HEADER.unpack_from(data, start)
                 if version != PROTOCOL_VERSION:
-                    self.fail_connection(
-                        FormatVersionError(
-                            f"frame has protocol version {version}, expected {PROTOCOL_VERSION}"
-                        )
-                    )
+                    self._refuse_version(version)
                     return
                 if body_length > self.max_frame_bytes:
                     self.fail_connection(
@@ -87,20 +123,32 @@ class FramedConnection(asyncio.Protocol):
             if end > len(data):
                 self._chunks = [data[start:]]
                 self._missing_byte_count = end - len(data)
+                self._slow_transfer_time = now + SLOW_TRANSFER_SECONDS
                 return
             self.receive_frame(kind, call_id, view[start + HEADER.size : end])
             start = end
 
     def send_frame(self, kind: FrameKind, call_id: int, body: object) -> None:
-        if self.transport is not None and not self.transport.is_closing():
-            self.transport.write(encode_frame(kind, call_id, body))
+        self.write_frame(encode_frame(kind, call_id, body))
 
-    def fail_connection(self, error: BodegaError) -> None:
-        """Tell the peer why, then close."""
-        self.send_frame(FrameKind.ERROR, CONNECTION_CALL_ID, encode_error(error))
+    def write_frame(self, frame: bytes | bytearray) -> None:
+        if self.transport is not None and not self.transport.is_closing():
+            self.transport.write(frame)
+
+    def fail_connection(self, error: BodegaError, version: int = PROTOCOL_VERSION) -> None:
+        """Tell the peer why, in a frame of the protocol `version` that it reads. Then close."""
+        body = msgspec.msgpack.encode(encode_error(error))
+        self.write_frame(HEADER.pack(len(body), version, FrameKind.ERROR, CONNECTION_CALL_ID) + body)
         if self.transport is not None:
             self.transport.close()
             self.transport = None
+
+    def _refuse_version(self, version: int) -> None:
+        message = (
+            f"one end of the connection speaks protocol version {min(version, PROTOCOL_VERSION)} and the "
+            f"other version {max(version, PROTOCOL_VERSION)}; upgrade bodega to the cluster's version"
+        )
+        self.fail_connection(FormatVersionError(message), version)
 
     def abort_connection(self) -> None:
         if self.transport is not None:

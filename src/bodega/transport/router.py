@@ -1,7 +1,9 @@
-"""Sends each request to the process that can answer it, through redirects, failures and moves."""
+"""Sends each request of a server or an operator to the process that can answer it.
+
+It follows redirects, failures and moves. Members use the subclass in member_router.py.
+"""
 
 import asyncio
-import functools
 import logging
 import math
 from collections.abc import Coroutine
@@ -17,9 +19,9 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
-from bodega.protocol.topology import ProcessRole, Topology
+from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
-from bodega.runtime.tasks import cancel_futures
+from bodega.runtime.tasks import cancel_futures, cancel_tasks
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.channel import Channel
 
@@ -28,12 +30,11 @@ logger = logging.getLogger(__name__)
 CALL_TIMEOUT_SECONDS = 5.0
 HEDGE_DELAY_SECONDS = 1.0  # No election ends sooner.
 # A busy server is silent too, and each new connection costs it a handshake.
-_MAX_SILENCE_SECONDS = 14.0
+MAX_SILENCE_SECONDS = 14.0
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 0.3
 _TOPOLOGY_REFRESH_SECONDS = 2.0  # Longer than an election.
 _TOPOLOGY_SOURCE_COUNT = 3
-_MAX_RECONNECTION_DELAY_SECONDS = 20.0  # About as long as one process needs for 4,000 handshakes.
 
 
 class Router:
@@ -46,7 +47,6 @@ class Router:
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
         self._channels: dict[str, Channel] = {}
-        self._reconnection_timers: dict[str, asyncio.TimerHandle] = {}
         self._leaders: dict[str, str] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._next_refresh_time = -math.inf
@@ -57,7 +57,7 @@ class Router:
             self.topology = topology
             self.topology_changed.notify_waiters()
             for name, channel in self._channels.items():
-                if topology.processes.get(name) != channel.process:
+                if name not in topology.processes or self._describe_process(name) != channel.process:
                     channel.close(OutcomeUnknownError(f"{name} has moved or left the cluster"))
 
     async def refresh_topology(self) -> None:
@@ -70,24 +70,21 @@ class Router:
                 return False
             return True
 
-        # Old credentials may name only registries that have since been replaced.
-        for role in (ProcessRole.REGISTRY, ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR):
-            names = self.topology.get_process_names(role)
-            # The cause may be overload, which further handshakes would make worse.
-            connected_names = [n for n in names if n in self._channels and self._channels[n].transport]
-            if len(connected_names) >= _TOPOLOGY_SOURCE_COUNT:
-                names = connected_names
-            sample = self.runtime.random.sample(names, min(_TOPOLOGY_SOURCE_COUNT, len(names)))
-            if any(await asyncio.gather(*map(ask_process, sample))) or connected_names:
+        names = self.topology.get_process_names(ProcessRole.REGISTRY)
+        other_names = [name for name in self.topology.processes if name not in names]
+        # An old configuration may name only registries that have since been replaced.
+        for candidates in (names, other_names):
+            sample = self.runtime.random.sample(candidates, min(_TOPOLOGY_SOURCE_COUNT, len(candidates)))
+            if any(await asyncio.gather(*map(ask_process, sample))):
                 return
 
     def send_notification(self, process_name: str, request: Request[None]) -> None:
         if process_name in self.topology.processes and not self._is_closed:
-            self._get_channel(process_name).send_notification(request)
+            self.get_channel(process_name).send_notification(request)
 
     def reset_connection(self, process_name: str) -> None:
         if channel := self._channels.get(process_name):
-            channel.break_connection(OutcomeUnknownError(f"{process_name} does not respond"))
+            channel.close(OutcomeUnknownError(f"{process_name} does not respond"))
 
     def discard_unsent_requests(self, process_name: str) -> None:
         """Reset the connection if requests are queued in this process because the peer does not read."""
@@ -135,11 +132,7 @@ class Router:
 
     async def close(self) -> None:
         self._is_closed = True
-        for timer in self._reconnection_timers.values():
-            timer.cancel()
-        for task in self._background_tasks:
-            task.cancel()
-        await asyncio.gather(*self._background_tasks, return_exceptions=True)
+        await cancel_tasks(self._background_tasks)
         for channel in self._channels.values():
             channel.close(OutcomeUnknownError("the router was closed"))
         if self._refresh_task is not None:
@@ -211,26 +204,15 @@ class Router:
             self._next_refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
             self._refresh_task = loop.create_task(self.refresh_topology())
 
-    def _get_channel(self, process_name: str) -> Channel:
+    def get_channel(self, process_name: str) -> Channel:
         channel = self._channels.get(process_name)
         if channel is None or channel.is_closed:
-            on_failure = functools.partial(self._schedule_reconnection, process_name)
-            channel = Channel(self.runtime.network, self.topology.processes[process_name], on_failure)
+            channel = Channel(self.runtime.network, self._describe_process(process_name))
             self._channels[process_name] = channel
         return channel
 
-    def _schedule_reconnection(self, process_name: str) -> None:
-        """Connect again ahead of need, so that a process that returns does not get all clients at once."""
-
-        def reconnect_process() -> None:
-            del self._reconnection_timers[process_name]
-            if process_name in self.topology.processes:
-                self._get_channel(process_name)
-
-        if process_name not in self._reconnection_timers and not self._is_closed:
-            self._reconnection_timers[process_name] = asyncio.get_running_loop().call_later(
-                _MAX_RECONNECTION_DELAY_SECONDS * self.runtime.random.uniform(0.05, 1.0), reconnect_process
-            )
+    def _describe_process(self, process_name: str) -> ProcessInfo:
+        return self.topology.processes[process_name]
 
     def start_call(
         self, process_name: str, request: Request[ResponseT], timeout_seconds: float
@@ -238,28 +220,16 @@ class Router:
         """Send at once, as `call_process` does. Cancel the future to give up."""
         loop = asyncio.get_running_loop()
         if process_name not in self.topology.processes or self._is_closed:
-            refusal: asyncio.Future[ResponseT] = loop.create_future()
-            refusal.set_exception(
-                RequestRefusedError("the router is closed", retry_after_seconds=_MAX_BACKOFF_SECONDS)
-                if self._is_closed
-                else RequestRefusedError(f"{process_name} is not in the cluster")
-            )
-            return refusal
-        channel = self._get_channel(process_name)
+            return self._refuse_call(process_name)
+        channel = self.get_channel(process_name)
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
         attempt = channel.start_call(request)
-        # A handshake has its own timeout. Abandoning it would waste the work of a server that is
-        # overloaded with handshakes, and add another (journal/scale-reconnection.md).
-        chunk_count = channel.received_chunk_count if channel.transport is not None else None
         timeout_seconds += getattr(request, "wait_seconds", 0.0)
 
         def expire_attempt() -> None:
             error = OutcomeUnknownError(f"{process_name} did not answer within {timeout_seconds:g} s")
-            is_silent = (
-                channel.received_chunk_count == chunk_count and timeout_seconds >= CALL_TIMEOUT_SECONDS
-            )
-            if is_silent and channel.record_silence(loop.time() - timeout_seconds) >= _MAX_SILENCE_SECONDS:
-                channel.break_connection(error)  # TCP may back off for minutes after a partition.
+            if channel.record_silence(loop.time() - timeout_seconds) >= MAX_SILENCE_SECONDS:
+                channel.close(error)  # TCP may back off for minutes after a partition.
             elif not attempt.done():
                 attempt.set_exception(error)
 
@@ -271,6 +241,15 @@ class Router:
         timer = loop.call_later(timeout_seconds, expire_attempt)
         attempt.add_done_callback(finish_attempt)
         return attempt
+
+    def _refuse_call(self, process_name: str) -> asyncio.Future[Any]:
+        refusal = asyncio.get_running_loop().create_future()
+        refusal.set_exception(
+            RequestRefusedError("the router is closed", retry_after_seconds=_MAX_BACKOFF_SECONDS)
+            if self._is_closed
+            else RequestRefusedError(f"{process_name} is not in the cluster")
+        )
+        return refusal
 
 
 def _suggests_old_topology(error: RetryableError, topology: Topology, is_overdue: bool) -> bool:

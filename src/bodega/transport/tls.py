@@ -1,44 +1,38 @@
 """The production network: TCP with mutually authenticated TLS 1.3."""
 
 import asyncio
-import contextlib
-import functools
 import os
 import pkgutil
 import random
 import socket
 import ssl
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+import urllib.request
+
+import aiohappyeyeballs
 
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.identity import SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
-from bodega.protocol.topology import ProcessInfo
+from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, ProtocolFactory
-from bodega.transport.tls_stream import TlsStream
 
 # Names a `module:function` that modifies each new Runtime. `bodega simulate` injects faults and
 # records histories through it; child processes inherit it.
 RUNTIME_HOOK_VARIABLE = "BODEGA_RUNTIME_HOOK"
 
 _LISTEN_BACKLOG = 4096
-# libuv accepts one connection per descriptor and iteration, which on a busy loop is a few per second.
-_ACCEPTS_PER_ITERATION = 64
-# Without it, TCP's backoff keeps a connection silent for about as long again as a partition lasted.
+# Between servers. Without it, TCP's backoff keeps a connection silent for about as long again as a
+# partition lasted. It also ends a connection whose peer is slow to read, so members do not use it.
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
 _TCP_CONNECT_TIMEOUT_SECONDS = 5.0
-# A node offers this ALPN name, so that its handshakes do not queue behind those of members. It is an
-# unauthenticated hint that only affects scheduling.
-_NODE_PROTOCOL_NAME = "bodega-node"
-_KEY_EXCHANGE_THREAD_COUNT = 2
-_HANDSHAKE_THREAD_NICENESS = 5  # A third of the event loop's weight, where they share a core.
+_NEXT_ADDRESS_DELAY_SECONDS = 0.25  # RFC 8305.
 
 
-def create_runtime(identity: TlsIdentity) -> Runtime:
-    return create_network_runtime(TlsNetwork(identity))
+def create_runtime(identity: TlsIdentity, role: Role = Role.MEMBER) -> Runtime:
+    return create_network_runtime(TlsNetwork(identity, role))
 
 
 def create_network_runtime(network: "TlsNetwork") -> Runtime:
@@ -54,10 +48,11 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 class TlsNetwork:
-    def __init__(self, identity: TlsIdentity, is_node: bool = False) -> None:
+    def __init__(self, identity: TlsIdentity, role: Role) -> None:
+        """`role` is that of `identity`. Only members use the proxy that HTTPS_PROXY names."""
+        self._role = role
+        self._dialed_addresses: set[str] = set()
         self._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if is_node:
-            self._client_context.set_alpn_protocols([_NODE_PROTOCOL_NAME])
         self._server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._server_context.num_tickets = 0
         for context in (self._client_context, self._server_context):
@@ -67,6 +62,7 @@ class TlsNetwork:
 
     def load_identity(self, identity: TlsIdentity) -> None:
         """Use `identity` for new connections; open ones are not affected."""
+        self._identity = identity
         # The ssl module loads private keys only from a file. This one has mode 0600.
         with tempfile.NamedTemporaryFile("w") as chain_file:
             chain_file.write(f"{identity.certificate}\n{identity.private_key}")
@@ -81,44 +77,41 @@ class TlsNetwork:
                 ) from error
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
-        host, port = split_address(process.address)
+        if self._role == Role.MEMBER and process.address in self._dialed_addresses:
+            # The earlier connection may have ended because the certificate has expired since. The import
+            # is late to keep the renewal process small.
+            from bodega.transport.certificates import check_identity
+
+            check_identity(self._identity)
+        self._dialed_addresses.add(process.address)
         # An unreachable host fails the short first step. A busy one gets longer for the handshake.
         async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
-            tcp_transport, stream = await asyncio.get_running_loop().create_connection(
-                lambda: TlsStream(self._client_context, process.node), host, port
-            )
+            tcp_socket = await self._open_socket(*split_address(process.address))
+        server_name = _get_server_name(process)
         try:
-            with contextlib.ExitStack() as cleanup:
-                cleanup.callback(stream.abort)
-                if not stream.is_closing():
-                    tcp_transport.get_extra_info("socket").setsockopt(
-                        socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS
-                    )
-                async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                    await stream.run_handshake()
-                stream.attach_protocol(protocol_factory())
-                cleanup.pop_all()
+            await asyncio.get_running_loop().create_connection(
+                protocol_factory,
+                sock=tcp_socket,
+                ssl=self._client_context,
+                server_hostname=server_name,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+            )
         except ssl.SSLCertVerificationError as error:
             raise AccessDeniedError(
-                f"the server at {process.address} is not {process.node} of the cluster that issued these "
+                f"the server at {process.address} is not {server_name} of the cluster that issued these "
                 f"credentials: {error.verify_message}"
             ) from error
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
-        host, port = split_address(address)
-        acceptor = _Acceptor(protocol_factory)
-        create_server = functools.partial(
-            asyncio.get_running_loop().create_server,
-            lambda: TlsStream(self._server_context, on_connect=acceptor.start_handshake),
-            backlog=_LISTEN_BACKLOG,
-        )
+        """libuv accepts one connection per iteration, so a burst of handshakes delays a call by few."""
         try:
-            with contextlib.ExitStack() as servers:
-                servers.callback(acceptor.close)
-                server = servers.enter_context(contextlib.closing(await create_server(host, port)))
-                for listening_socket in (_ACCEPTS_PER_ITERATION - 1) * list(server.sockets):
-                    servers.callback((await create_server(sock=listening_socket.dup())).close)
-                return servers.pop_all()
+            return await asyncio.get_running_loop().create_server(
+                protocol_factory,
+                *split_address(address),
+                ssl=self._server_context,
+                backlog=_LISTEN_BACKLOG,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+            )
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
@@ -129,41 +122,23 @@ class TlsNetwork:
             Role(subject["organizationalUnitName"]), subject["givenName"], int(subject["serialNumber"])
         )
 
+    async def _open_socket(self, host: str, port: int) -> socket.socket:
+        proxy_url = urllib.request.getproxies().get("https") if self._role == Role.MEMBER else None
+        if proxy_url and not urllib.request.proxy_bypass(host):
+            from bodega.transport.proxy import connect_through_proxy
 
-class _Acceptor:
-    """Runs the handshakes of members on threads of low priority, in order of arrival."""
+            return await connect_through_proxy(proxy_url, host, port)
+        tcp_socket = await aiohappyeyeballs.start_connection(
+            await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM),
+            happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS,
+        )
+        if self._role in (Role.NODE, Role.GATEWAY):
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
+        return tcp_socket
 
-    def __init__(self, protocol_factory: ProtocolFactory) -> None:
-        self._protocol_factory = protocol_factory
-        # The second flight has its own queue, so that it does not wait for later connections.
-        self._executors = [
-            ThreadPoolExecutor(thread_count, "handshake", os.nice, (_HANDSHAKE_THREAD_NICENESS,))
-            for thread_count in (_KEY_EXCHANGE_THREAD_COUNT, 1)
-        ]
-        self._streams: dict[asyncio.Task[None], TlsStream] = {}
-        self._is_closed = False
 
-    def start_handshake(self, stream: TlsStream) -> None:
-        if self._is_closed:
-            stream.abort()
-            return
-        task = asyncio.create_task(self._accept_stream(stream))
-        self._streams[task] = stream
-        task.add_done_callback(self._streams.pop)
-
-    def close(self) -> None:
-        self._is_closed = True
-        for task, stream in self._streams.items():
-            task.cancel()
-            stream.abort()
-        for executor in self._executors:
-            executor.shutdown(wait=False, cancel_futures=True)
-
-    async def _accept_stream(self, stream: TlsStream) -> None:
-        with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
-            cleanup.callback(stream.abort)
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                is_node = _NODE_PROTOCOL_NAME.encode() in await stream.peek_handshake_data()
-                await stream.run_handshake(() if is_node else self._executors)
-            stream.attach_protocol(self._protocol_factory())
-            cleanup.pop_all()
+def _get_server_name(process: ProcessInfo) -> str:
+    is_balanced = process.role == ProcessRole.KEY_SERVICE and process.address == process.member_address
+    if process.role == ProcessRole.GATEWAY or is_balanced:
+        return SHARED_SERVER_NAMES[Role(process.role)]
+    return process.node

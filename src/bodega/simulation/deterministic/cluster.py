@@ -15,10 +15,9 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import assign_consecutive_ports, create_local_machines
 from bodega.cluster.model import download_newest_model
 from bodega.cluster.planning import OPERATOR
-from bodega.node import layout
+from bodega.node.process_config import read_process_config
 from bodega.node.registry import RegistryService
 from bodega.node.server import ServerProcess
-from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion, ListUpdates
@@ -26,7 +25,6 @@ from bodega.protocol.manifest import TagScheme
 from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.tensors import decode_tensors
 from bodega.raft.interface import StateMachine
-from bodega.runtime.config_file import read_config_file
 from bodega.runtime.environment import Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.network import Endpoint, NetworkConditions, VirtualNetwork
@@ -110,10 +108,10 @@ class SimulatedCluster:
         )
         for process in self.credentials.topology.processes.values():
             node_directory = cluster.get_node_directory(process.node)
-            config = read_config_file(layout.get_config_path(node_directory), NodeConfig)
+            config = read_process_config(node_directory, process.name)
             config = msgspec.structs.replace(config, receipt_key=_RECEIPT_KEY)  # It seeds the index's hashes.
             shutil.copytree(node_directory, directory / process.name)
-            peer = Peer(Role.NODE, process.node)
+            peer = Peer(Role.GATEWAY if config.is_gateway else Role.NODE, process.node)
             self.servers[process.name] = SimulatedServer(
                 self.network, process.name, peer, config, directory / process.name, self._observe_server
             )

@@ -1,0 +1,1 @@
+"""The stateless role that stands between members and the other servers."""

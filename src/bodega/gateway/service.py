@@ -1,0 +1,91 @@
+"""A gateway: members' TLS, routing to leaders, the fair queue and notices. It stores nothing."""
+
+import asyncio
+
+from bodega.gateway.forwarding import Forwarder
+from bodega.gateway.leaders import LeaderTable
+from bodega.gateway.notices import Notices
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.gateway_messages import PingGateway, WatchGroups, WatchRecords
+from bodega.protocol.identity import Peer
+from bodega.protocol.process_messages import GetProcessStatus, GetTopology
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
+from bodega.runtime.tasks import cancel_tasks
+from bodega.transport.server import Handlers
+from bodega.transport.service import ServiceContext
+
+# A poll returns at once on an expiry or a change of leader. Its wait only delays the news of done claims,
+# of claims that are watched from now on, and of a process that has gone silent.
+_MIN_WAIT_SECONDS = 0.25
+_MAX_WAIT_SECONDS = 1.0
+_MAX_POLLS_PER_SECOND = 32
+_POLL_TIMEOUT_SECONDS = 1.5
+_RETRY_SECONDS = 0.25
+
+
+class GatewayService:
+    def __init__(self, context: ServiceContext) -> None:
+        self._router = context.router
+        self._leaders = LeaderTable()
+        self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
+        local_types: list[type] = [*self.get_handlers(), GetTopology, GetProcessStatus]
+        self.forwarder = Forwarder(context.router, self._leaders, frozenset(t.__name__ for t in local_types))
+        self._leaders.on_change = self.forwarder.handle_leader_change
+
+    def get_handlers(self) -> Handlers:
+        return {PingGateway: self._answer_ping, WatchRecords: self._notices.watch_records}
+
+    def get_metrics(self) -> dict[str, float]:
+        return {
+            "reachable_group_count": self._leaders.reachable_group_count,
+            "watcher_count": self._notices.watcher_count,
+            **self.forwarder.get_metrics(),
+        }
+
+    async def run(self) -> None:
+        router = self._router
+        polls: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.forwarder.run())
+            tasks.create_task(self._notices.run())
+            while True:
+                topology = router.topology
+                names = topology.get_process_names(ProcessRole.REGISTRY)
+                await cancel_tasks([polls.pop(name) for name in list(polls) if name not in names])
+                wait_seconds = min(
+                    _MAX_WAIT_SECONDS, max(_MIN_WAIT_SECONDS, len(names) / _MAX_POLLS_PER_SECOND)
+                )
+                for name in names:
+                    if name not in polls:
+                        polls[name] = tasks.create_task(self._follow_registry(name, wait_seconds))
+                await router.topology_changed.wait_until(lambda: router.topology is not topology)  # noqa: B023
+
+    async def _follow_registry(self, name: str, wait_seconds: float) -> None:
+        loop = asyncio.get_running_loop()
+        try:
+            while True:
+                await self._poll_registry(name, wait_seconds)
+        finally:
+            self._leaders.record_terms(name, {}, loop.time())
+
+    async def _poll_registry(self, name: str, wait_seconds: float) -> None:
+        loop, terms = asyncio.get_running_loop(), self._leaders.get_terms(name)
+        shards = [parse_shard_group(group) for group in terms if group != LEDGER_GROUP]
+        claims = {shard: ids for shard in shards if (ids := self._notices.encode_watched_claims(shard))}
+        channel = self._router.get_channel(name) if name in self._router.topology.processes else None
+        try:
+            request = WatchGroups(terms, claims, wait_seconds)
+            news = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
+        except BodegaError:
+            if channel is None or channel.is_closed:
+                self._leaders.record_terms(name, {}, loop.time())
+            elif loop.time() - channel.receive_time >= _POLL_TIMEOUT_SECONDS:
+                self._leaders.record_terms(name, {}, loop.time() - _POLL_TIMEOUT_SECONDS)
+            await asyncio.sleep(_RETRY_SECONDS)
+            return
+        self._leaders.record_news(name, news)
+        for shard, shard_news in news.shards.items():
+            self._notices.record_news(shard, shard_news)
+
+    async def _answer_ping(self, peer: Peer, request: PingGateway) -> int:
+        return self._router.topology.version

@@ -1,0 +1,63 @@
+"""Requests that a gateway answers by itself, and its subscription to each registry process."""
+
+import msgspec
+
+from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.request import GATEWAYS, MEMBERS, Count, Request, WaitSeconds
+from bodega.protocol.shard_messages import FreedTags
+
+
+class UnreachableError(OutcomeUnknownError):
+    """The gateway reaches no leader for the request. Another gateway may."""
+
+    code = "unreachable"
+
+
+class PingGateway(Request[int]):
+    """Return the version of the gateway's topology."""
+
+    roles = MEMBERS
+
+
+class RecordNotices(msgspec.Struct):
+    topology_version: int
+    ended_claim_ids: dict[int, list[int]] = {}  # By shard.
+    freed_tags: dict[int, FreedTags] = {}  # By shard.
+    is_incomplete: bool = False  # The gateway reaches no leader of some shard, so ask another one next.
+
+
+class WatchRecords(Request[RecordNotices]):
+    """Wait for hints to claim records again, on all shards at once. The reply may be empty.
+
+    A claim ends when each of its tags is done, or when its session expires. An expiry ends the wait; a
+    claim that became done does so only with `wake_on_done`. Claim ids survive a change of leader.
+    """
+
+    roles = MEMBERS
+    watcher_id: Count  # Random. A poll ends the earlier one of the same member and id.
+    claims: dict[Count, bytes]  # By shard: distinct uint64 claim ids.
+    wake_on_done: bool
+    # Empty, or one uint64 per shard: the `position` of its last FreedTags, or 2**64 - 1 for no interest.
+    freed_positions: bytes
+    wait_seconds: WaitSeconds
+
+
+class ShardNews(msgspec.Struct, array_like=True):
+    ledger_position: int
+    freed_position: int  # The end of the list of freed tags.
+    expired_claim_ids: list[int]  # Also those whose outcome the leader does not know.
+    done_claim_ids: list[int]
+
+
+class GroupNews(msgspec.Struct):
+    terms: dict[str, int]  # Of each group that the process leads.
+    shards: dict[int, ShardNews]
+
+
+class WatchGroups(Request[GroupNews]):
+    """Wait until the process leads other groups than `known_terms`, or one of `claims` has expired."""
+
+    roles = GATEWAYS
+    known_terms: dict[str, int]
+    claims: dict[Count, bytes]  # As in WatchRecords.
+    wait_seconds: WaitSeconds
