@@ -19,7 +19,7 @@ from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
 from bodega.protocol.process_messages import GetTopology
-from bodega.protocol.receipts import sign_blob
+from bodega.protocol.receipts import is_valid_blob_receipt
 from bodega.protocol.store_messages import FindBlobs, UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_tensors, encode_update, read_schema
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
@@ -106,7 +106,7 @@ class FakeLedger:
         receipt_lists = (request.blob_receipts, request.master_blob_receipts)
         for key, receipts in zip(request.model.blob_keys, receipt_lists, strict=False):
             stores = self.topology.get_blob_stores(key[0])
-            valid_stores = {r.store for r in receipts if r.mac == sign_blob(RECEIPT_KEY, r.store, *key)}
+            valid_stores = {r.store for r in receipts if is_valid_blob_receipt(RECEIPT_KEY, key, r)}
             assert 2 * len(valid_stores.intersection(stores)) > len(stores)
         if self.before_publish:
             await self.before_publish()

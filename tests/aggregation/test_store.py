@@ -26,7 +26,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.receipts import sign_blob
+from bodega.protocol.receipts import is_valid_blob_receipt
 from bodega.protocol.store_messages import ReadBlobs, ReadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.runtime.checked_file import write_checked_file
@@ -78,7 +78,7 @@ def test_blob_reaches_every_store_and_survives_a_restart(tmp_path, element_count
         digest, receipts = await upload_blob(cluster.member, "update.1.a", data)
         assert digest == hashlib.sha256(data).digest()
         assert len({receipt.store for receipt in receipts}) >= 2
-        assert all(r.mac == sign_blob(RECEIPT_KEY, r.store, "update.1.a", digest) for r in receipts)
+        assert all(is_valid_blob_receipt(RECEIPT_KEY, ("update.1.a", digest), r) for r in receipts)
         await cluster.wait_for_holders(("update.1.a", digest), cluster.stores)  # Not accepted: no repair.
         for store in cluster.stores:
             await cluster.stop_process(store)

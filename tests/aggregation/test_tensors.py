@@ -8,12 +8,14 @@ import safetensors.numpy
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
+    UpdateValidator,
     decode_tensors,
     encode_tensors,
     encode_update,
     get_dtype,
     read_schema,
     validate_update,
+    view_update,
 )
 
 MODEL = {"weight": np.zeros((2, 3), np.float32), "steps": np.zeros((), np.int64)}
@@ -91,3 +93,23 @@ def test_damaged_bytes_are_refused_or_decode_to_the_schema():
         except InputError:
             continue
         assert read_schema(encode_tensors(decode_tensors(data))) == SCHEMA
+
+
+@pytest.mark.parametrize("piece_bytes", [1, 7, 1000])
+def test_norms_do_not_depend_on_how_the_bytes_arrive(piece_bytes):
+    generator = np.random.default_rng(0)
+    delta = {name: generator.normal(size=9).astype(get_dtype(name)) for name in FLOAT_DTYPE_NAMES}
+    delta |= {"count": np.array([10**6]), "empty": np.zeros(0), "variance": np.array([3, 4], np.float32)}
+    data = encode_update(delta, b"salt", ["variance"])
+    validator = UpdateValidator(read_schema(data), len(data))
+    for offset in range(0, len(data), piece_bytes):
+        validator.check_bytes(data[offset : offset + piece_bytes])
+    values = np.concatenate([delta[name].astype(np.float64) for name in FLOAT_DTYPE_NAMES])
+    assert (validator.norm, validator.buffer_norm) == pytest.approx((np.linalg.norm(values), 5))
+
+
+@pytest.mark.parametrize("scale", [0.0, 1e-30, 1e30])
+def test_norm_of_a_bf16_delta_for_an_f32_model_survives_extreme_values(scale):
+    delta = MODEL | {"weight": np.full((2, 3), scale, ml_dtypes.bfloat16)}
+    norm, _ = validate_update(SCHEMA, view_update(delta, b""))
+    assert norm == pytest.approx(scale * 6**0.5, rel=0.01, abs=0)

@@ -16,7 +16,7 @@ from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.service import LedgerService
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
+from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.history import START_MARK
 from bodega.protocol.identity import Peer, Role, TlsIdentity
@@ -30,6 +30,7 @@ from bodega.transport.service import ServiceContext
 
 KEY = b"k" * 32
 DIGEST = b"d" * 32
+INCARNATION = b"first start"
 STORES = ["store-1", "store-2", "store-3"]
 OWNER, OTHER = Peer(Role.MEMBER, "owner", 1), Peer(Role.MEMBER, "other", 2)
 NODE = Peer(Role.NODE, "server-1")
@@ -50,6 +51,15 @@ CONFIG = NodeConfig(
     receipt_key=KEY,
     settings={"ledger": {"tick_seconds": 0.002, "cached_update_count": 2}},
 )
+
+
+class FakeStores:
+    """A router to stores that hold every blob."""
+
+    def start_call(self, store, request, timeout_seconds):
+        future = asyncio.get_running_loop().create_future()
+        future.set_result((True, INCARNATION))
+        return future
 
 
 class LocalLedger:
@@ -79,7 +89,7 @@ class LocalLedger:
 async def open_service(directory):
     runtime = Runtime(None, None, random.Random(0))
     return await LedgerService.open(
-        ServiceContext("p", CONFIG, runtime, None, directory, directory), directory
+        ServiceContext("p", CONFIG, runtime, FakeStores(), directory, directory), directory
     )
 
 
@@ -107,7 +117,7 @@ def with_ledger(tmp_path):
 
 
 def sign_blob_receipts(blob_name, stores=STORES[:2], digest=DIGEST):
-    return [BlobReceipt(store, sign_blob(KEY, store, blob_name, digest)) for store in stores]
+    return [sign_blob(KEY, (blob_name, digest), store, INCARNATION) for store in stores]
 
 
 def build_update(session_id, update_id, start, stop, shard=0, stores=STORES[:2]):
@@ -145,6 +155,17 @@ def test_overlapping_update_is_rejected_whole(with_ledger):
         overlapping.claims += build_update(session_id, "b", 9, 12, shard=1).claims
         assert (await ledger.call(overlapping)).rejection == messages.Rejection.OFFSETS_ALREADY_ACCEPTED
         assert (await ledger.call(build_update(session_id, "c", 0, 5, shard=0))).accepted
+
+    with_ledger(run_scenario)
+
+
+@pytest.mark.parametrize("change", [{"incarnation": b""}, {"norm": 1e-9}, {"buffer_norm": 1e-9}])
+def test_every_field_of_a_receipt_is_signed(with_ledger, change):
+    async def run_scenario(ledger, session_id):
+        request = build_update(session_id, "a", 0, 10)
+        request.blob_receipts = [msgspec.structs.replace(r, **change) for r in request.blob_receipts]
+        with pytest.raises(errors.AccessDeniedError, match="receipt is not valid"):
+            await ledger.call(request)
 
     with_ledger(run_scenario)
 

@@ -13,7 +13,6 @@ class StoreSettings(msgspec.Struct, frozen=True):
     max_reads_per_member: int = 64
     segment_bytes: int = 16 * 2**20
     commit_interval_seconds: float = 0.03  # Between fsyncs of the log, while uploads overlap.
-    partial_sync_bytes: int = 32 * 2**20  # Bounds the dirty pages of one upload.
     partial_timeout_seconds: float = 300.0
     collection_interval_seconds: float = 1.0
     max_late_key_count: int = 65_536

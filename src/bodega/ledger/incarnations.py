@@ -34,10 +34,10 @@ class StoreIncarnations:
             self._current.pop(store, None)
 
     def has_majority(self, copies: ReceiptSummary) -> bool:
-        """The answer holds until the next suspension. A receipt of release 0.1.0 has no incarnation."""
+        """The answer holds until the next suspension."""
         count = 0
         for store, incarnation in copies.incarnations.items():
-            count += not incarnation or incarnation == self._current.get(store)
+            count += incarnation == self._current.get(store)
         return count >= copies.majority_count
 
     async def find_copies(self, key: BlobKey, stores: list[str]) -> ReceiptSummary | None:

@@ -9,7 +9,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import AcceptUpdate, ReceiptSummary
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
-from bodega.protocol.receipts import sign_blob, sign_claims
+from bodega.protocol.receipts import is_valid_blob_receipt, sign_claims
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 
@@ -54,7 +54,7 @@ def summarize_receipts(
     stores = topology.get_blob_stores(key[0])
     summary = ReceiptSummary(len(stores) // 2 + 1, {})
     for receipt in receipts:
-        if not hmac.compare_digest(receipt.mac, sign_blob(config.receipt_key, receipt.store, *key)):
+        if not is_valid_blob_receipt(config.receipt_key, key, receipt):
             raise AccessDeniedError(f"a store's receipt is not valid for blob {key[0]}")
         if receipt.store in stores:
             summary.incarnations[receipt.store] = receipt.incarnation

@@ -15,11 +15,16 @@ class ParsedBlobName(msgspec.Struct, frozen=True):
     model_version: int = 0
 
 
-class BlobReceipt(msgspec.Struct, frozen=True, omit_defaults=True):
+class BlobReceipt(msgspec.Struct, frozen=True):
+    """Vouches that `store` holds a durable, validated copy of a blob. `mac` covers every other field."""
+
     store: str
-    mac: bytes
     # Changes whenever the store may have lost a copy; see ledger/incarnations.py.
-    incarnation: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+    incarnation: Annotated[bytes, msgspec.Meta(max_length=32)]
+    # L2 norms of an update's floating-point deltas, and of the tensors that it marks as buffers.
+    norm: float
+    buffer_norm: float
+    mac: bytes
 
 
 def format_update_blob_name(session_id: int, update_id: str) -> str:

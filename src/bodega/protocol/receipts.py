@@ -1,8 +1,11 @@
 """Receipts: MACs by which shards and stores vouch to the ledger for what a client relays."""
 
 import hashlib
+import hmac
 
 import msgspec
+
+from bodega.protocol.blobs import BlobReceipt
 
 RECEIPT_BYTES = 16
 
@@ -12,9 +15,22 @@ def sign_claims(receipt_key: bytes, session_id: int, shard: int, granted_count: 
     return _compute_mac(receipt_key, ("claims", session_id, shard, granted_count))
 
 
-def sign_blob(receipt_key: bytes, store: str, blob_name: str, digest: bytes) -> bytes:
-    """Vouch that `store` holds a durable, validated copy of the blob."""
-    return _compute_mac(receipt_key, ("blob", store, blob_name, digest))
+def sign_blob(
+    receipt_key: bytes,
+    key: tuple[str, bytes],
+    store: str,
+    incarnation: bytes,
+    norms: tuple[float, float] = (0.0, 0.0),
+) -> BlobReceipt:
+    """`key` is the blob's name and digest."""
+    mac = _compute_mac(receipt_key, ("blob", *key, store, incarnation, *norms))
+    return BlobReceipt(store, incarnation, *norms, mac)
+
+
+def is_valid_blob_receipt(receipt_key: bytes, key: tuple[str, bytes], receipt: BlobReceipt) -> bool:
+    norms = receipt.norm, receipt.buffer_norm
+    expected = sign_blob(receipt_key, key, receipt.store, receipt.incarnation, norms)
+    return hmac.compare_digest(receipt.mac, expected.mac)
 
 
 def _compute_mac(receipt_key: bytes, statement: tuple[object, ...]) -> bytes:

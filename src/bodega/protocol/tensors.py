@@ -1,21 +1,22 @@
 """Models and updates as safetensors bytes.
 
-The safetensors library writes them. Its readers copy every tensor or need a file of their own, so
-the header is parsed here and tensors are views of the caller's buffer.
+The safetensors library copies every tensor, or needs a whole file. So the header is written and parsed
+here, and tensors and bytes are views of each other.
 """
 
+import collections
 import functools
 import importlib
 import math
 import mmap
-from collections.abc import Callable, Mapping
-from typing import Annotated, Any, TypeAlias
+from collections.abc import Collection, Mapping
+from typing import Annotated, Any, NamedTuple, TypeAlias
 
 import msgspec
 import numpy as np
-import safetensors.numpy
 from numpy.typing import NDArray
 
+from bodega.protocol.buffers import BlobData, BufferList, wrap_buffer
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TensorSpec
 
@@ -32,23 +33,36 @@ DTYPE_NAMES: Mapping[str, str] = {
 }
 FLOAT_DTYPE_NAMES = ("F64", "F32", "F16", "BF16")
 
-_NUMPY_DTYPE_NAMES = tuple(DTYPE_NAMES.values())
+_SAFETENSORS_DTYPE_NAMES = {numpy_name: name for name, numpy_name in DTYPE_NAMES.items()}
 _METADATA_KEY = "__metadata__"
 _LENGTH_BYTES = 8
-_MAX_HEADER_BYTES = 16 * 2**20
-_FINITE_CHECK_ELEMENTS = 2**18
+MAX_HEADER_BYTES = 16 * 2**20
+_BLOCK_BYTES = 2**20
+# Below this, a sum of squares in F32 may have lost its terms to underflow.
+_MIN_F32_SQUARE_SUM = 1e-25
 
 _Size: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**40)]
 
 
-class _HeaderEntry(msgspec.Struct):
+class HeaderEntry(msgspec.Struct):
     dtype: str
     shape: Annotated[list[_Size], msgspec.Meta(max_length=32)]
-    data_offsets: tuple[_Size, _Size]
+    data_offsets: tuple[_Size, _Size]  # From the end of the header.
 
 
+class Header(NamedTuple):
+    data_start: int  # The offset of the tensor bytes.
+    entries: dict[str, HeaderEntry]  # They cover those bytes in order, without gap or overlap.
+    buffer_names: frozenset[str]  # The tensors of an update that hold values instead of deltas.
+
+
+class _Metadata(msgspec.Struct):
+    buffers: str = ""  # A JSON list of tensor names; safetensors allows only strings here.
+
+
+_decode_metadata = msgspec.json.Decoder(_Metadata | None).decode
 _decode_header = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-_decode_header_entry = msgspec.json.Decoder(_HeaderEntry).decode
+_decode_header_entry = msgspec.json.Decoder(HeaderEntry).decode
 
 
 @functools.cache
@@ -58,31 +72,75 @@ def get_dtype(name: str) -> np.dtype[Any]:
     return np.dtype(DTYPE_NAMES[name])
 
 
-def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> bytes:
+def sort_tensor_names(schema: Mapping[str, TensorSpec]) -> list[str]:
+    """Return the order in a file. Wide types come first, which aligns every tensor."""
+    return sorted(schema, key=lambda name: (-get_dtype(schema[name].dtype).itemsize, name))
+
+
+def encode_header(schema: Mapping[str, TensorSpec], metadata: dict[str, str] | None = None) -> bytes:
+    """Return the bytes that precede the tensors, which follow in the order of `sort_tensor_names`."""
+    entries: dict[str, object] = {_METADATA_KEY: metadata} if metadata else {}
+    offset = 0
+    for name in sort_tensor_names(schema):
+        spec = schema[name]
+        end_offset = offset + math.prod(spec.shape) * get_dtype(spec.dtype).itemsize
+        entries[name] = HeaderEntry(spec.dtype, spec.shape, (offset, end_offset))
+        offset = end_offset
+    header = msgspec.json.encode(entries)
+    header += b" " * (-len(header) % 8)
+    return len(header).to_bytes(_LENGTH_BYTES, "little") + header
+
+
+def view_bytes(tensor: NDArray[Any]) -> memoryview:
+    """Copies only a tensor that is big-endian or not contiguous."""
+    if tensor.dtype.byteorder == ">":
+        tensor = tensor.astype(tensor.dtype.newbyteorder("<"))
+    return np.ascontiguousarray(tensor).reshape(-1).view(np.uint8).data
+
+
+def view_file(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> BufferList:
+    """Return a safetensors file that shares memory with `tensors`."""
     if not isinstance(tensors, Mapping):
         raise InputError(f"expected a dict of tensor names to NumPy arrays, got {type(tensors).__name__}")
-    contiguous_tensors = {}
+    schema = {}
     for name, tensor in tensors.items():
         if not isinstance(name, str) or name == _METADATA_KEY:
             raise InputError(f"{name!r} is not a valid tensor name")
         if not isinstance(tensor, np.ndarray | np.generic):
             raise InputError(f"tensor {name!r} has type {type(tensor).__name__}, expected numpy.ndarray")
-        if tensor.dtype.name not in _NUMPY_DTYPE_NAMES:
+        if (dtype_name := _SAFETENSORS_DTYPE_NAMES.get(tensor.dtype.name)) is None:
             raise InputError(
-                f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(_NUMPY_DTYPE_NAMES)}"
+                f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(DTYPE_NAMES.values())}"
             )
-        contiguous_tensors[name] = np.asarray(tensor, order="C")  # The library ignores strides.
-    return safetensors.numpy.save(contiguous_tensors, metadata)
+        schema[name] = TensorSpec(dtype_name, list(tensor.shape))
+    return BufferList(
+        [encode_header(schema, metadata), *(view_bytes(tensors[name]) for name in sort_tensor_names(schema))]
+    )
 
 
-def encode_update(delta: Mapping[str, NDArray[Any]], salt: bytes) -> bytes:
+def view_update(
+    delta: Mapping[str, NDArray[Any]], salt: bytes, buffer_names: Collection[str] = ()
+) -> BufferList:
     """The secret `salt` keeps the update's digest from being an unkeyed hash of its records."""
-    return encode_tensors(delta, {"salt": salt.hex()})
+    metadata = {"salt": salt.hex()}
+    if buffer_names:
+        metadata["buffers"] = msgspec.json.encode(sorted(buffer_names)).decode()
+    return view_file(delta, metadata)
+
+
+def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> bytes:
+    return bytes(view_file(tensors, metadata))
+
+
+def encode_update(
+    delta: Mapping[str, NDArray[Any]], salt: bytes, buffer_names: Collection[str] = ()
+) -> bytes:
+    return bytes(view_update(delta, salt, buffer_names))
 
 
 def view_tensors(data: TensorBuffer) -> Tensors:
     """Return arrays that share memory with `data`."""
-    data_start, entries = _parse_header(data)
+    data_start, entries, _ = parse_header(data, len(data))
     return {name: _view_tensor(data, data_start, name, entry) for name, entry in entries.items()}
 
 
@@ -92,84 +150,48 @@ def decode_tensors(data: TensorBuffer) -> Tensors:
 
 
 def read_schema(data: TensorBuffer) -> dict[str, TensorSpec]:
-    return {name: TensorSpec(entry.dtype, entry.shape) for name, entry in _parse_header(data)[1].items()}
+    entries = parse_header(data, len(data)).entries
+    return {name: TensorSpec(entry.dtype, entry.shape) for name, entry in entries.items()}
+
+
+def read_buffer_names(data: TensorBuffer) -> frozenset[str]:
+    return parse_header(data, len(data)).buffer_names
 
 
 def count_tensor_bytes(schema: Mapping[str, TensorSpec]) -> int:
     return sum(math.prod(spec.shape) * get_dtype(spec.dtype).itemsize for spec in schema.values())
 
 
-def validate_update(
-    schema: Mapping[str, TensorSpec], data: TensorBuffer, on_read: Callable[[int], None] = lambda _: None
-) -> None:
-    """Raise InputError unless `data` has exactly the tensors of `schema`, with finite values.
-
-    `on_read` gets the size of each block of `data` that has been read.
-    """
-    data_start, entries = _parse_header(data)
-    if entries.keys() != schema.keys():
-        raise InputError(
-            f"the update's tensor names differ from the model's: missing {_list_extra_names(schema, entries)}"
-            f", unexpected {_list_extra_names(entries, schema)}"
-        )
-    for name, entry in entries.items():
-        spec = schema[name]
-        if entry.shape != spec.shape:
-            raise InputError(
-                f"tensor {name!r} of the update has shape {tuple(entry.shape)}, "
-                f"but the model's has shape {tuple(spec.shape)}"
-            )
-        if entry.dtype != spec.dtype:
-            raise InputError(
-                f"tensor {name!r} of the update has dtype {entry.dtype}, "
-                f"but the model's has dtype {spec.dtype}"
-            )
-        if entry.dtype in FLOAT_DTYPE_NAMES and not _is_finite(
-            _view_tensor(data, data_start, name, entry), on_read
-        ):
-            raise InputError(
-                f"tensor {name!r} of the update has a value that is not finite (NaN or infinity)"
-            )
-
-
-def _list_extra_names(tensors: Mapping[str, object], other_tensors: Mapping[str, object]) -> list[str]:
-    return [name[:200] for name in tensors if name not in other_tensors][:10]
-
-
-def _is_finite(tensor: NDArray[Any], on_read: Callable[[int], None]) -> bool:
-    """Compare bit patterns: np.isfinite has no SIMD loop for the 16-bit types."""
-    bits = tensor.reshape(-1).view(f"<u{tensor.itemsize}")
-    exponent_mask = np.array(np.inf, tensor.dtype).view(bits.dtype)
-    for start in range(0, bits.size, _FINITE_CHECK_ELEMENTS):
-        block = bits[start : start + _FINITE_CHECK_ELEMENTS]
-        if (block & exponent_mask).max() == exponent_mask:
-            return False
-        on_read(block.nbytes)
-    return True
-
-
-def _view_tensor(data: TensorBuffer, data_start: int, name: str, entry: _HeaderEntry) -> NDArray[Any]:
+def _view_tensor(data: TensorBuffer, data_start: int, name: str, entry: HeaderEntry) -> NDArray[Any]:
     try:
         return np.ndarray(entry.shape, get_dtype(entry.dtype), data, data_start + entry.data_offsets[0])
     except ValueError as error:
         raise InputError(f"tensor {name[:200]!r} has invalid shape {entry.shape}: {error}") from error
 
 
-def _parse_header(data: TensorBuffer) -> tuple[int, dict[str, _HeaderEntry]]:
-    """Return the offset of the tensor bytes, and entries that cover them without gap or overlap."""
-    data_start = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES], "little")
-    if data_start > min(len(data), _MAX_HEADER_BYTES):
-        raise InputError(f"not safetensors data: a header of {data_start} bytes in {len(data)} bytes")
+def read_header_length(prefix: TensorBuffer, byte_count: int) -> int:
+    """Return the offset of the tensor bytes in a file of `byte_count` bytes that starts with `prefix`."""
+    data_start = _LENGTH_BYTES + int.from_bytes(prefix[:_LENGTH_BYTES], "little")
+    if data_start > min(byte_count, MAX_HEADER_BYTES):
+        raise InputError(f"not safetensors data: a header of {data_start} bytes in {byte_count} bytes")
+    return data_start
+
+
+def parse_header(prefix: TensorBuffer, byte_count: int) -> Header:
+    """`prefix` contains at least the header of a file of `byte_count` bytes."""
+    data_start = read_header_length(prefix, byte_count)
     try:
-        entries = {
-            name: _decode_header_entry(raw_entry)
-            for name, raw_entry in _decode_header(data[_LENGTH_BYTES:data_start]).items()
-            if name != _METADATA_KEY
-        }
+        raw_entries = _decode_header(prefix[_LENGTH_BYTES:data_start])
+        metadata = _decode_metadata(raw_entries.pop(_METADATA_KEY, b"null"))
+        buffer_names: frozenset[str] = frozenset()
+        if metadata and metadata.buffers:
+            buffer_names = msgspec.json.decode(metadata.buffers, type=frozenset[str])
+        entries = {name: _decode_header_entry(raw_entry) for name, raw_entry in raw_entries.items()}
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"not safetensors data: invalid header: {str(error)[:200]}") from error
     offset = 0
-    for name, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):
+    entries = dict(sorted(entries.items(), key=lambda item: item[1].data_offsets))
+    for name, entry in entries.items():
         if entry.dtype not in DTYPE_NAMES:
             raise InputError(
                 f"tensor {name[:200]!r} has dtype {entry.dtype[:20]}, "
@@ -182,6 +204,110 @@ def _parse_header(data: TensorBuffer) -> tuple[int, dict[str, _HeaderEntry]]:
                 f"expected {expected_offsets}"
             )
         offset = expected_offsets[1]
-    if data_start + offset != len(data):
-        raise InputError(f"not safetensors data: found {len(data)} bytes, expected {data_start + offset}")
-    return data_start, entries
+    if data_start + offset != byte_count:
+        raise InputError(f"not safetensors data: found {byte_count} bytes, expected {data_start + offset}")
+    return Header(data_start, entries, buffer_names)
+
+
+class UpdateValidator:
+    """Takes an update of `byte_count` bytes in pieces, and keeps only its header in memory."""
+
+    def __init__(self, schema: Mapping[str, TensorSpec], byte_count: int) -> None:
+        # L2 norms of the floating-point values so far: of the deltas, and of the buffers.
+        self.norm = self.buffer_norm = 0.0
+        self._buffer_names: frozenset[str] = frozenset()
+        self._schema = schema
+        self._byte_count = byte_count
+        self._data_start = 0  # Until the header is complete.
+        self._offset = 0  # In the update, of the first byte of `_remainder`.
+        self._remainder = b""  # The start of the header, or of one element.
+        self._unread_entries: collections.deque[tuple[str, HeaderEntry]] = collections.deque()
+
+    def check_bytes(self, piece: bytes | memoryview) -> None:
+        """Raise InputError unless the update can have exactly the schema's tensors, with finite values."""
+        data = memoryview(self._remainder + piece if self._remainder else piece)
+        if not self._data_start and not self._check_header(data):
+            self._remainder = bytes(data)
+            return
+        base = self._data_start - self._offset
+        consumed_count = len(data)
+        while self._unread_entries:
+            name, entry = self._unread_entries[0]
+            start, stop = max(0, base + entry.data_offsets[0]), base + entry.data_offsets[1]
+            if start > len(data):
+                break
+            dtype = get_dtype(entry.dtype)
+            count = (min(stop, len(data)) - start) // dtype.itemsize
+            self._add_values(name, np.frombuffer(data, dtype, count, start))
+            if stop > len(data):
+                consumed_count = start + count * dtype.itemsize
+                break
+            self._unread_entries.popleft()
+        self._remainder = bytes(data[consumed_count:])
+        self._offset += consumed_count
+
+    def _check_header(self, data: memoryview) -> bool:
+        """Return whether `data` contains all of it."""
+        if len(data) < min(8, self._byte_count) or len(data) < read_header_length(data, self._byte_count):
+            return False
+        self._data_start, entries, self._buffer_names = parse_header(data, self._byte_count)
+        if unknown_names := self._buffer_names - entries.keys():
+            raise InputError(
+                f"the update marks {min(unknown_names)[:200]!r} as a buffer, but has no such tensor"
+            )
+        _check_entries(self._schema, entries)
+        self._unread_entries.extend(item for item in entries.items() if item[1].dtype in FLOAT_DTYPE_NAMES)
+        return True
+
+    def _add_values(self, name: str, values: NDArray[Any]) -> None:
+        # A finite sum of squares proves that every value is finite. einsum, unlike dot, starts no threads.
+        if values.itemsize == 2:
+            values = values.astype(np.float32)
+        with np.errstate(all="ignore"):
+            square_sum = float(np.einsum("i,i->", values, values))
+            if _MIN_F32_SQUARE_SUM <= square_sum < math.inf:
+                norm = math.sqrt(square_sum)
+            else:
+                scale = max(float(values.max(initial=0)), -float(values.min(initial=0)))
+                if not math.isfinite(scale):
+                    raise InputError(
+                        f"tensor {name!r} of the update has a value that is not finite (NaN or infinity)"
+                    )
+                norm = scale and scale * math.sqrt(np.square(values.astype(np.float64) / scale).sum())
+        if name in self._buffer_names:
+            self.buffer_norm = math.hypot(self.buffer_norm, norm)
+        else:
+            self.norm = math.hypot(self.norm, norm)
+
+
+def validate_update(schema: Mapping[str, TensorSpec], data: BlobData) -> tuple[float, float]:
+    """Return `norm` and `buffer_norm` of a whole update, or raise InputError."""
+    buffers = wrap_buffer(data)
+    validator = UpdateValidator(schema, len(buffers))
+    for offset in range(0, max(1, len(buffers)), _BLOCK_BYTES):
+        validator.check_bytes(buffers.read_range(offset, _BLOCK_BYTES))
+    return validator.norm, validator.buffer_norm
+
+
+def _check_entries(schema: Mapping[str, TensorSpec], entries: Mapping[str, HeaderEntry]) -> None:
+    if entries.keys() != schema.keys():
+        raise InputError(
+            f"the update's tensor names differ from the model's: missing {_list_extra_names(schema, entries)}"
+            f", unexpected {_list_extra_names(entries, schema)}"
+        )
+    for name, entry in entries.items():
+        spec = schema[name]
+        if entry.shape != spec.shape:
+            raise InputError(
+                f"tensor {name!r} of the update has shape {tuple(entry.shape)}, "
+                f"but the model's has shape {tuple(spec.shape)}"
+            )
+        if entry.dtype != spec.dtype and (entry.dtype, spec.dtype) != ("BF16", "F32"):
+            raise InputError(
+                f"tensor {name!r} of the update has dtype {entry.dtype}, "
+                f"but the model's has dtype {spec.dtype}"
+            )
+
+
+def _list_extra_names(tensors: Mapping[str, object], other_tensors: Mapping[str, object]) -> list[str]:
+    return [name[:200] for name in tensors if name not in other_tensors][:10]

@@ -10,7 +10,6 @@ from pathlib import Path
 import msgspec
 
 from bodega.aggregation.accepted_updates import compute_max_update_bytes
-from bodega.aggregation.folding import get_master_schema
 from bodega.aggregation.settings import StoreSettings
 from bodega.aggregation.store import blob_format
 from bodega.aggregation.store.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
@@ -21,7 +20,7 @@ from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedEr
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
-from bodega.protocol.tensors import read_schema, validate_update
+from bodega.protocol.tensors import UpdateValidator
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 
@@ -67,7 +66,10 @@ class BlobStorage:
             if info.byte_count > MAX_BLOB_CHUNK_BYTES:
                 return await self._write_large_chunk(info, offset, data, min_free_bytes)
             check_digest(info, hashlib.sha256(data).digest())
-            self._validate_blob(info, data)
+            if validator := self._create_validator(info):
+                validator.check_bytes(data)
+                self._check_header_size(info)
+                info = msgspec.structs.replace(info, norms=(validator.norm, validator.buffer_norm))
             self._reserve_space(info, min_free_bytes)
             await self.log.append_blob(info, data)
         except OSError as error:
@@ -186,7 +188,7 @@ class BlobStorage:
                 return 0
             self._reserve_space(info, min_free_bytes)
             path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
-            upload = PartialUpload(info, path, self._disk, self._settings.partial_sync_bytes)
+            upload = PartialUpload(info, path, self._disk, self._create_validator(info))
             self.partial_uploads[upload_key] = upload
             self.index.member_byte_counts[info.member_number] += info.byte_count
         loop = asyncio.get_running_loop()
@@ -196,9 +198,10 @@ class BlobStorage:
             try:
                 if offset == upload.next_offset:
                     await loop.run_in_executor(None, upload.append_chunk, data)
+                    self._check_header_size(info)
                 upload.last_activity_time = loop.time()
                 if upload.next_offset == info.byte_count:
-                    blob = await loop.run_in_executor(None, upload.finish_file, self._validate_blob)
+                    blob = await loop.run_in_executor(None, upload.finish_file)
                     self._forget_upload(upload)
                     self.index.add_file(blob.path)
                     self.index.add_blob(blob)
@@ -220,18 +223,17 @@ class BlobStorage:
         self._forget_upload(upload)
         await asyncio.to_thread(upload.path.unlink, missing_ok=True)
 
-    def _validate_blob(
-        self, info: BlobInfo, data: bytes | memoryview, on_read: Callable[[int], None] = lambda _: None
-    ) -> None:
-        if info.session_id is not None:
-            validate_update(self._schema, data, on_read)
-            if len(data) > self._max_update_bytes:
-                raise InputError(
-                    f"the update's header is too long: it has {len(data)} bytes in all, and the limit for "
-                    f"this model is {self._max_update_bytes}"
-                )
-        elif read_schema(data) not in (self._schema, get_master_schema(self._schema)):
-            raise InputError(f"the tensors of {info.name} differ from the store's model_schema")
+    def _create_validator(self, info: BlobInfo) -> UpdateValidator | None:
+        """Only aggregators write models, and the store does not look inside them."""
+        return None if info.session_id is None else UpdateValidator(self._schema, info.byte_count)
+
+    def _check_header_size(self, info: BlobInfo) -> None:
+        """Call it after the validator has seen the header, whose errors are more specific."""
+        if info.session_id is not None and info.byte_count > self._max_update_bytes:
+            raise InputError(
+                f"the update's header is too long: it has {info.byte_count} bytes in all, and the limit for "
+                f"this model is {self._max_update_bytes}"
+            )
 
     def _reserve_space(self, info: BlobInfo, min_free_bytes: int) -> None:
         if self.free_byte_count - info.byte_count < min_free_bytes:

@@ -9,7 +9,7 @@ from bodega.aggregation.store.blob_format import BlobInfo
 from bodega.aggregation.store.blob_storage import BlobStorage
 from bodega.aggregation.store.collector import Collector
 from bodega.aggregation.store.repair import Repairer
-from bodega.protocol.blobs import BlobReceipt, parse_blob_name
+from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
     InputError,
@@ -120,9 +120,13 @@ class StoreService:
             self._buffered_byte_count -= len(request.data)
         if next_offset < request.byte_count:
             return UploadProgress(next_offset)
+        key = (request.blob_name, request.digest)
+        if (blob := self._index.blobs.get(key)) is None:
+            raise RequestRefusedError(f"{self._name} has lost its copy of {request.blob_name}")
         self._receipt_count += 1
-        mac = sign_blob(self._receipt_key, self._name, request.blob_name, request.digest)
-        return UploadProgress(next_offset, BlobReceipt(self._name, mac, incarnation))
+        return UploadProgress(
+            next_offset, sign_blob(self._receipt_key, key, self._name, incarnation, blob.info.norms)
+        )
 
     async def _store_chunk(self, peer: Peer, session_id: int | None, request: UploadChunk) -> int:
         key = (request.blob_name, request.digest)
