@@ -9,7 +9,7 @@ import functools
 import importlib
 import math
 import mmap
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Annotated, Any, NamedTuple, TypeAlias
 
 import msgspec
@@ -311,3 +311,9 @@ def _check_entries(schema: Mapping[str, TensorSpec], entries: Mapping[str, Heade
 
 def _list_extra_names(tensors: Mapping[str, object], other_tensors: Mapping[str, object]) -> list[str]:
     return [name[:200] for name in tensors if name not in other_tensors][:10]
+
+
+def find_buffer_names(names: Iterable[str]) -> frozenset[str]:
+    """Return the running statistics of normalization layers, as PyTorch and Keras name them."""
+    suffixes = ("running_mean", "running_var", "moving_mean", "moving_variance")
+    return frozenset(name for name in names if name.endswith(suffixes))
