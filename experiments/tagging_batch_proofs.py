@@ -1,6 +1,6 @@
-"""Rejected: an RFC 9497 DLEQ proof per batch, in place of blinded test records. See journal/tag-key-check.md.
+"""Rejected: an RFC 9497 DLEQ proof per batch, in place of check elements. See journal/tag-key-check.md.
 
-Prints each check's cost per record, and how many faulty batches each one detects.
+Prints the proof's cost per element with libsodium (the libsodium extra), and which faults it detects.
 
     python experiments/tagging_batch_proofs.py
 """
@@ -13,12 +13,10 @@ import time
 import rbcl
 
 from bodega.tagging import ristretto255
-from bodega.tagging.oprf import LANE_COUNT, split_batch
-from bodega.tagging.tagger import TaggerSettings, _choose_test_indexes
+from bodega.tagging.oprf import split_batch
 
 CONTEXT = b"OPRFV1-\x01-ristretto255-SHA512"
-RECORD_COUNT = TaggerSettings().max_batch_records
-ELEMENT_COUNT = RECORD_COUNT + LANE_COUNT
+ELEMENT_COUNT = 1024
 
 multiply_element = rbcl.crypto_scalarmult_ristretto255
 multiply_base = rbcl.crypto_scalarmult_ristretto255_base
@@ -46,7 +44,7 @@ def compute_weights(public_key, elements, products):
 
 def sum_weighted_elements(weights, elements):
     total = bytes(32)
-    for term in split_batch(ristretto255.multiply_elements(weights, elements)):
+    for term in map(multiply_element, split_batch(weights), split_batch(elements)):
         total = add_elements(total, term)
     return total
 
@@ -99,23 +97,22 @@ def compare_checks():
     generator = random.Random(0)
     tag_key, nonce = ristretto255.generate_key(), ristretto255.generate_key()
     public_key = multiply_base(tag_key)
-    digests = generator.randbytes(32 * ELEMENT_COUNT)
-    elements, scalars = ristretto255.blind_digests(digests)
+    digests = generator.randbytes(32 * (ELEMENT_COUNT - 16))
+    elements, finalize_answer = ristretto255.blind_digests(public_key, digests)
     products = ristretto255.evaluate_elements(tag_key, elements)
     proof = generate_proof(tag_key, elements, products, nonce)
     assert verify_proof(public_key, elements, products, proof)
     for name, function in {
-        "blind": lambda: ristretto255.blind_digests(digests),
+        "blind": lambda: ristretto255.blind_digests(public_key, digests),
         "evaluate": lambda: ristretto255.evaluate_elements(tag_key, elements),
-        "finalize": lambda: ristretto255.finalize_elements(digests, scalars, products),
+        "finalize": lambda: finalize_answer(products),
         "generate proof": lambda: generate_proof(tag_key, elements, products, nonce),
         "verify proof": lambda: verify_proof(public_key, elements, products, proof),
     }.items():
         print(f"{name}: {measure_microseconds(function):.1f} us per element")
-    print(f"test records: {LANE_COUNT / RECORD_COUNT:.1%} more elements")
     for name, faulty_indexes in {
         "wrong key": set(range(ELEMENT_COUNT)),
-        "one lane": set(range(3, ELEMENT_COUNT, LANE_COUNT)),
+        "one lane": set(range(3, ELEMENT_COUNT, 8)),
         "1% of elements": set(generator.sample(range(ELEMENT_COUNT), ELEMENT_COUNT // 100)),
         "one element": {generator.randrange(ELEMENT_COUNT)},
     }.items():
@@ -125,11 +122,7 @@ def compare_checks():
         )
         faulty_proof = generate_proof(tag_key, elements, faulty_products, nonce)
         is_detected = not verify_proof(public_key, elements, faulty_products, faulty_proof)
-        # A test record detects a fault exactly when its element is faulty.
-        hit_count = sum(
-            not faulty_indexes.isdisjoint(_choose_test_indexes(RECORD_COUNT)) for _ in range(10_000)
-        )
-        print(f"{name}: detected by the proof: {is_detected}; by test records: {hit_count / 10_000:.1%}")
+        print(f"{name}: detected by the proof: {is_detected}")
 
 
 if __name__ == "__main__":

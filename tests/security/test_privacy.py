@@ -18,11 +18,11 @@ from bodega.protocol.manifest import TagScheme
 from bodega.protocol.tags import decode_tags
 from bodega.runtime.config_file import read_config_file
 from bodega.simulation.history.leaks import LeakScanner
-from bodega.tagging import ristretto255
-from bodega.tagging.keys import compute_digests, compute_local_record_keys
+from bodega.tagging.keys import compute_local_record_keys
 from bodega.tagging.tagger import Tagger
 from bodega.transport.tls import RUNTIME_HOOK_VARIABLE
 from tests.security.capture import CAPTURE_VARIABLE
+from tests.tagging.key_cluster import compute_unblinded_elements
 
 TEXTS = [f"Marked record {number}: the quick brown fox, café" for number in range(200)]
 
@@ -85,7 +85,7 @@ def test_servers_see_no_record_hash_or_foreign_secret(create_cluster, tmp_path):
         layout.get_config_path(cluster.get_node_directory("key-1")), NodeConfig
     ).tag_key
     sample = [text.encode() for text in TEXTS[:3]]
-    elements = [ristretto255.blind_inputs([compute_digests([text])], [1]).elements for text in sample]
+    elements = [compute_unblinded_elements([text]) for text in sample]
     record_keys = [compute_local_record_keys(TagScheme.RISTRETTO255, tag_key, [text]) for text in sample]
     assert find_sources(elements + record_keys) == []
 

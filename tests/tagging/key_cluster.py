@@ -3,13 +3,23 @@
 import asyncio
 import contextlib
 
+import numpy as np
+
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfig
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.manifest import Aggregation, Normalization, RunManifest, TagScheme
 from bodega.protocol.topology import ProcessRole, Topology
+from bodega.tagging import ristretto255
+from bodega.tagging.kernel.library import convert_to_bytes, load_kernel
+from bodega.tagging.kernel.targets import GROUP_SIZE
 from bodega.tagging.key_service import KeyService
-from bodega.tagging.keys import compute_local_record_keys, create_tag_manifest, generate_tag_key
+from bodega.tagging.keys import (
+    compute_digests,
+    compute_local_record_keys,
+    create_tag_manifest,
+    generate_tag_key,
+)
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import issue_identity
 from bodega.transport.router import Router
@@ -82,13 +92,20 @@ class KeyCluster:
             await router.close()
 
     @contextlib.asynccontextmanager
-    async def open_tagger(self, worker_count=0, settings=None):
+    async def open_tagger(self, worker_count=0):
         credentials = self.create_credentials()
         async with (
             self.open_router() as router,
-            Tagger(credentials, router, worker_count, settings) as tagger,
+            Tagger(credentials, router, worker_count) as tagger,
         ):
             yield tagger
+
+
+def compute_unblinded_elements(texts):
+    kernel = load_kernel()
+    digests = compute_digests(texts + texts[-1:] * (-len(texts) % GROUP_SIZE))
+    points = ristretto255.hash_to_points(kernel, np.frombuffer(digests, np.uint8).reshape(-1, 32))
+    return convert_to_bytes(kernel.encode_points(points))[: 32 * len(texts)]
 
 
 def create_texts(count):

@@ -2,6 +2,9 @@
 
 import asyncio
 import errno
+import os
+import sys
+import threading
 
 import msgspec
 import pytest
@@ -11,6 +14,7 @@ from bodega.protocol.errors import (
     CorruptionError,
     FormatVersionError,
     InputError,
+    InvariantError,
     QuotaExceededError,
     RequestRefusedError,
     TagKeyMismatchError,
@@ -18,17 +22,24 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.limits import MAX_BLINDED_ELEMENTS
+from bodega.protocol.manifest import TagScheme
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
-from bodega.tagging import ristretto255
+from bodega.tagging import libsodium, ristretto255
+from bodega.tagging.kernel.library import Kernel
 from bodega.tagging.key_service import QUOTA_FILE_NAME
 from bodega.tagging.quota import QUOTA_FORMAT_VERSION, EvaluationQuota
-from tests.tagging.key_cluster import KeyCluster
+from tests.tagging.key_cluster import KeyCluster, create_texts
 from tests.transport.loopback import MEMBER
 from tests.waiting import wait_until
 
 OTHER_MEMBER = Peer(Role.MEMBER, "archive", 2)
-ELEMENT = ristretto255.blind_digests(bytes(32)).elements
+ELEMENT = ristretto255.GENERATOR
+
+
+@pytest.fixture(autouse=True)
+def use_one_core(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0})
 
 
 def evaluate_elements(service, member, element_count):
@@ -106,6 +117,62 @@ def test_full_queue_admits_only_members_without_queued_work_up_to_its_bound(tmp_
         task.cancel()
 
     asyncio.run(run_scenario())
+
+
+def test_one_process_evaluates_on_every_core(tmp_path, monkeypatch):
+    barrier = threading.Barrier(3)
+
+    def wait_for_other_threads(tag_key, elements):
+        barrier.wait(60)
+        return elements
+
+    async def run_scenario():
+        async with KeyCluster(tmp_path).run_service() as service:
+            service._evaluate_elements = wait_for_other_threads
+            calls = [evaluate_elements(service, MEMBER, count) for count in (1, 2, 3)]
+            assert await asyncio.gather(*calls) == [ELEMENT, ELEMENT * 2, ELEMENT * 3]
+
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0, 1, 2})
+    asyncio.run(run_scenario())
+
+
+def test_arithmetic_fault_stops_the_service_without_an_answer(tmp_path, monkeypatch):
+    multiply_points = Kernel.multiply_points
+
+    def flip_one_bit(*arguments):
+        products = multiply_points(*arguments)
+        products[2, 5] ^= 1
+        return products
+
+    async def run_scenario():
+        service = KeyCluster(tmp_path).create_service()
+        monkeypatch.setattr(Kernel, "multiply_points", flip_one_bit)
+        call = evaluate_elements(service, MEMBER, 20)
+        with pytest.raises(InvariantError, match="not on the curve"):
+            await service.run()
+        assert not call.done()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("scheme", [TagScheme.RISTRETTO255, TagScheme.X25519])
+def test_operator_can_choose_libsodium(tmp_path, monkeypatch, scheme):
+    async def run_scenario():
+        cluster, texts = KeyCluster(tmp_path, scheme, process_count=1), create_texts(20)
+        expected_keys = cluster.compute_expected_keys(texts)
+        async with cluster.run_service(library="libsodium") as service, cluster.open_tagger() as tagger:
+            assert await tagger.compute_record_keys(texts) == expected_keys
+            monkeypatch.delattr(Kernel, "_run_stage")
+            assert len(await evaluate_elements(service, MEMBER, 2)) == 64
+
+    asyncio.run(run_scenario())
+
+
+def test_missing_libsodium_extra_is_named(tmp_path, monkeypatch):
+    libsodium._load_rbcl_library.cache_clear()
+    monkeypatch.setitem(sys.modules, "rbcl", None)
+    with pytest.raises(InputError, match=r"needs bodega-registry\[libsodium\]"):
+        KeyCluster(tmp_path).create_service(library="libsodium")
 
 
 def test_quota_is_per_member_and_survives_a_restart(tmp_path):

@@ -1,6 +1,5 @@
 """Normalization, manifests, record keys and tags."""
 
-import os
 import subprocess
 import sys
 
@@ -105,14 +104,11 @@ def test_tag_is_the_aes_block_xor_the_record_key():
 
 
 @pytest.mark.parametrize("scheme", TagScheme)
-def test_rbcl_is_imported_only_for_its_scheme_and_leaves_no_file(scheme, tmp_path):
+def test_default_settings_need_no_optional_library(scheme):
     program = (
-        "import sys, bodega.tagging.tagger, bodega.tagging.key_service, bodega.tagging.keys as keys\n"
+        "import sys; sys.modules['rbcl'] = None\n"
+        "import bodega.tagging.tagger, bodega.tagging.key_service, bodega.tagging.keys as keys\n"
         "scheme = keys.TagScheme(sys.argv[1])\n"
-        "keys.create_tag_manifest(scheme, keys.generate_tag_key(scheme), 'exact')\n"
-        "print('rbcl' in sys.modules)"
+        "print(len(keys.create_tag_manifest(scheme, keys.generate_tag_key(scheme), 'exact').test_tag))"
     )
-    environment = {**os.environ, "TMPDIR": str(tmp_path)}
-    output = subprocess.check_output([sys.executable, "-c", program, scheme], env=environment, text=True)
-    assert output.strip() == str(scheme == TagScheme.RISTRETTO255)
-    assert list(tmp_path.iterdir()) == []
+    assert subprocess.check_output([sys.executable, "-c", program, scheme], text=True) == "16\n"

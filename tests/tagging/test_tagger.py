@@ -9,21 +9,29 @@ import pytest
 
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, TagKeyMismatchError
 from bodega.protocol.manifest import Normalization, TagScheme
-from bodega.tagging import normalization, ristretto255
+from bodega.tagging import key_client, normalization, ristretto255
 from bodega.tagging.keys import compute_digests, generate_tag_key
-from bodega.tagging.oprf import split_batch
-from bodega.tagging.tagger import Tagger, TaggerSettings
-from tests.tagging.key_cluster import KeyCluster, create_texts
+from bodega.tagging.oprf import load_suite, split_batch
+from bodega.tagging.tagger import Tagger
+from tests.tagging.key_cluster import KeyCluster, compute_unblinded_elements, create_texts
 from tests.waiting import wait_until
 
-SMALL_BATCHES = TaggerSettings(min_batch_records=24, max_batch_records=24)
 TEXTS = create_texts(100)
+
+
+@pytest.fixture(autouse=True)
+def use_small_batches(monkeypatch):
+    """64 elements, or 47 records."""
+    for name in ("_MIN_BATCH_SIZE", "_INITIAL_BATCH_SIZE", "_MAX_BATCH_SIZE"):
+        monkeypatch.setattr(key_client, name, 64)
 
 
 def create_handler(tag_key, transform_products=lambda products: products):
     async def handle_request(peer, request):
         handle_request.requests.append(request.elements)
-        return transform_products(ristretto255.evaluate_elements(tag_key, request.elements))
+        return request.elements and transform_products(
+            ristretto255.evaluate_elements(tag_key, request.elements)
+        )
 
     handle_request.requests = []
     return handle_request
@@ -39,11 +47,11 @@ def test_concurrent_calls_return_the_record_keys_in_order(tmp_path, scheme):
     async def run_scenario():
         cluster = KeyCluster(tmp_path, scheme)
         special_texts = [b"", b"x" * 100_000, normalization.encode_test_record(Normalization.LINES), b""]
-        inputs = [TEXTS, special_texts, *(TEXTS[:count] for count in (0, 1, 7, 8, 9, 24, 25))]
+        inputs = [TEXTS, special_texts, *(TEXTS[:count] for count in (0, 1, 7, 8, 9, 46, 47, 48))]
         async with (
             cluster.run_service("key-1") as first_service,
             cluster.run_service("key-2") as second_service,
-            cluster.open_tagger(settings=SMALL_BATCHES) as tagger,
+            cluster.open_tagger() as tagger,
         ):
             results = await asyncio.gather(*map(tagger.compute_record_keys, inputs))
             assert results == [cluster.compute_expected_keys(texts) for texts in inputs]
@@ -105,8 +113,8 @@ def test_key_service_receives_only_fresh_blinded_elements(tmp_path):
             await tagger.compute_record_keys(TEXTS + TEXTS)
         elements = split_batch(b"".join(handler.requests))
         digests = split_batch(compute_digests(TEXTS))
-        unblinded_elements = split_batch(ristretto255.blind_inputs(digests, [1] * len(digests)).elements)
-        assert len(set(elements)) == len(elements) == 208
+        unblinded_elements = split_batch(compute_unblinded_elements(TEXTS))
+        assert len(set(elements)) == len(elements) == 4 * 64 + 32
         assert set(elements).isdisjoint(digests + unblinded_elements)
 
     asyncio.run(run_scenario())
@@ -115,6 +123,7 @@ def test_key_service_receives_only_fresh_blinded_elements(tmp_path):
 FAULTY_HANDLERS = {
     "another key": lambda tag_key: create_handler(ristretto255.generate_key()),
     "one lane": lambda tag_key: create_handler(tag_key, corrupt_one_lane),
+    "one element": lambda tag_key: create_handler(tag_key, lambda products: products[32:64] + products[32:]),
     "identity": lambda tag_key: create_handler(tag_key, lambda products: bytes(len(products))),
     "truncated": lambda tag_key: create_handler(tag_key, lambda products: products[:-32]),
 }
@@ -125,11 +134,11 @@ def test_faulty_replica_is_skipped_once_another_is_correct(tmp_path, fault):
     async def run_scenario():
         cluster = KeyCluster(tmp_path)
         handler = FAULTY_HANDLERS[fault](cluster.tag_key)
-        async with cluster.serve_handler("key-1", handler), cluster.open_tagger(0, SMALL_BATCHES) as tagger:
-            call = asyncio.create_task(tagger.compute_record_keys(TEXTS[:96]))
+        async with cluster.serve_handler("key-1", handler), cluster.open_tagger() as tagger:
+            call = asyncio.create_task(tagger.compute_record_keys(TEXTS))
             await wait_until(lambda: "key-1 does not match" in (tagger.wait_reason or ""))
             async with cluster.run_service("key-2"):
-                assert await call == cluster.compute_expected_keys(TEXTS[:96])
+                assert await call == cluster.compute_expected_keys(TEXTS)
 
     asyncio.run(run_scenario())
 
@@ -141,18 +150,56 @@ def test_error_is_raised_when_every_replica_is_faulty(tmp_path, fault):
         async with (
             cluster.serve_handler("key-1", FAULTY_HANDLERS[fault](cluster.tag_key)),
             cluster.serve_handler("key-2", FAULTY_HANDLERS[fault](cluster.tag_key)),
-            cluster.open_tagger(settings=SMALL_BATCHES) as tagger,
+            cluster.open_tagger() as tagger,
         ):
             with pytest.raises(TagKeyMismatchError, match="does not match the tag key"):
-                await tagger.compute_record_keys(TEXTS[:96])
+                await tagger.compute_record_keys(TEXTS)
 
     asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("scheme", [TagScheme.RISTRETTO255, TagScheme.X25519])
+def test_replica_that_corrupts_one_element_causes_no_wrong_key_and_is_never_used_again(
+    tmp_path, monkeypatch, scheme
+):
+    requests = []
+
+    async def corrupt_third_answer(peer, request):
+        requests.append(request.elements)
+        products = load_suite(scheme).evaluate_elements(cluster.tag_key, request.elements)
+        return request.elements[:32] + products[32:] if len(requests) == 3 else products
+
+    async def run_scenario():
+        async with (
+            cluster.serve_handler("key-1", corrupt_third_answer),
+            cluster.run_service("key-2"),
+            cluster.open_tagger() as tagger,
+        ):
+            while len(requests) < 3:
+                assert await tagger.compute_record_keys(TEXTS) == expected_keys
+            request_count = len(requests)
+            assert await tagger.compute_record_keys(TEXTS * 5) == expected_keys * 5
+            assert len(requests) == request_count
+
+    monkeypatch.setattr(key_client, "_EXCLUSION_SECONDS", 0.0)
+    cluster = KeyCluster(tmp_path, scheme)
+    expected_keys = cluster.compute_expected_keys(TEXTS)
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(("call_seconds", "expected_size"), [(0.1, 8192), (1.0, 1024), (3.0, 128)])
+def test_batch_size_follows_the_duration_of_calls(monkeypatch, call_seconds, expected_size):
+    monkeypatch.undo()
+    client = key_client.KeyClient(None)
+    for _ in range(10):
+        client._adjust_batch_size(client.batch_size, call_seconds)
+    assert client.batch_size == expected_size
 
 
 def test_outage_is_waited_out_with_a_reason(tmp_path):
     async def run_scenario():
         cluster = KeyCluster(tmp_path)
-        async with cluster.open_tagger(settings=SMALL_BATCHES) as tagger:
+        async with cluster.open_tagger() as tagger:
             for name in ("key-1", "key-2"):
                 call = asyncio.create_task(tagger.compute_record_keys(TEXTS))
                 await wait_until(lambda: "cannot reach key-1" in (tagger.wait_reason or ""))
@@ -175,7 +222,7 @@ def test_unresponsive_replica_gets_no_more_batches(tmp_path):
         async with (
             cluster.serve_handler("key-1", ignore_request),
             cluster.run_service("key-2"),
-            cluster.open_tagger(settings=SMALL_BATCHES) as tagger,
+            cluster.open_tagger() as tagger,
         ):
             while not requests:
                 assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
@@ -208,9 +255,9 @@ def test_slow_replica_that_answers_probes_gets_each_batch_once(tmp_path):
 def test_refusals_of_a_full_queue_are_retried(tmp_path):
     async def run_scenario():
         cluster = KeyCluster(tmp_path, process_count=1)
-        service = cluster.create_service(busy_queue_elements=32)
+        service = cluster.create_service(busy_queue_elements=1)
         [handler] = service.get_handlers().values()
-        async with cluster.serve_handler("key-1", handler), cluster.open_tagger(0, SMALL_BATCHES) as tagger:
+        async with cluster.serve_handler("key-1", handler), cluster.open_tagger() as tagger:
             call = asyncio.create_task(tagger.compute_record_keys(TEXTS))
             await wait_until(lambda: service.get_metrics()["queue_refusals_total"])
             task = asyncio.create_task(service.run())
@@ -221,17 +268,19 @@ def test_refusals_of_a_full_queue_are_retried(tmp_path):
 
 
 def test_quota_error_is_raised_only_when_every_replica_is_exhausted(tmp_path):
+    texts = TEXTS[:47]
+
     async def run_scenario():
         cluster = KeyCluster(tmp_path)
         async with (
-            cluster.run_service("key-1", max_evaluations_per_member=108),
-            cluster.run_service("key-2", max_evaluations_per_member=216),
+            cluster.run_service("key-1", max_evaluations_per_member=64),
+            cluster.run_service("key-2", max_evaluations_per_member=128),
             cluster.open_tagger() as tagger,
         ):
             for _ in range(3):
-                assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
+                assert await tagger.compute_record_keys(texts) == cluster.compute_expected_keys(texts)
             with pytest.raises(QuotaExceededError, match="max_evaluations_per_member"):
-                await tagger.compute_record_keys(TEXTS)
+                await tagger.compute_record_keys(texts)
 
     asyncio.run(run_scenario())
 

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from bodega.protocol.errors import BodegaError, InputError, QuotaExceededError, RetryableError
-from bodega.protocol.key_messages import EvaluateElements
+from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.router import Router
@@ -20,7 +20,11 @@ _EVALUATION_TIMEOUT_SECONDS = 120.0  # Above the wait in a full queue; probes de
 _PROBE_INTERVAL_SECONDS = 1.0
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
-_EXCLUSION_SECONDS = 60.0
+_EXCLUSION_SECONDS = 60.0  # After a quota error, since the operator may raise the quota.
+# In elements. The size doubles while calls are fast and halves while they are slow, so that the batches
+# in flight occupy a slow link for only about _SLOW_CALL_SECONDS.
+_MIN_BATCH_SIZE, _INITIAL_BATCH_SIZE, _MAX_BATCH_SIZE = 128, 1024, 8192
+_FAST_CALL_SECONDS, _SLOW_CALL_SECONDS = 0.5, 2.0
 _TOPOLOGY_REFRESH_SECONDS = 300.0
 _OUTAGE_TOPOLOGY_REFRESH_SECONDS = 5.0
 
@@ -37,6 +41,7 @@ class KeyClient:
     """Close it to cancel its background probes."""
 
     def __init__(self, router: Router) -> None:
+        self.batch_size = _INITIAL_BATCH_SIZE  # The elements that the next call should have.
         self._router = router
         self._replicas: dict[str, _Replica] = {}
         self._tasks: dict[asyncio.Task[None], None] = {}
@@ -60,20 +65,21 @@ class KeyClient:
             try:
                 return name, await self._call_process(name, elements)
             except QuotaExceededError as error:
-                self.exclude_process(name, error)
+                self.exclude_process(name, error, _EXCLUSION_SECONDS)
             except RetryableError as error:
                 self._schedule_retry(replica, error)
             finally:
                 replica.call_count -= 1
 
-    def exclude_process(self, name: str, error: BodegaError) -> None:
-        """Stop using a process for a while. Once every process is excluded, calls raise `error`."""
+    def exclude_process(self, name: str, error: BodegaError, duration_seconds: float = math.inf) -> None:
+        """Stop using a process, by default for good. Once every process is excluded, calls raise `error`."""
         replica = self._replicas[name]
         now = asyncio.get_running_loop().time()
         if replica.retry_time <= now:
             logger.warning("skipping key service process %s: %s", name, error)
-        replica.error = error
-        replica.retry_time = now + _EXCLUSION_SECONDS
+        if replica.retry_time < now + duration_seconds:
+            replica.error = error
+            replica.retry_time = now + duration_seconds
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
@@ -148,15 +154,26 @@ class KeyClient:
 
     async def _call_process(self, name: str, elements: bytes) -> bytes:
         """Wait in the process's queue for as long as it answers probes, so that load is not duplicated."""
-        request = EvaluateElements(elements)
+        request, start_time = EvaluateElements(elements), asyncio.get_running_loop().time()
         call = asyncio.ensure_future(self._router.call_process(name, request, _EVALUATION_TIMEOUT_SECONDS))
         try:
             while not (await asyncio.wait([call], timeout=_PROBE_INTERVAL_SECONDS))[0]:
                 await self._probe_process(name)
-            return call.result()
+            answer = call.result()
         finally:
             if not call.cancel() and not call.cancelled():
                 call.exception()  # Marks it as retrieved.
+        self._adjust_batch_size(
+            len(elements) // ELEMENT_BYTES, asyncio.get_running_loop().time() - start_time
+        )
+        return answer
+
+    def _adjust_batch_size(self, element_count: int, call_seconds: float) -> None:
+        """Only a call of about the current size says anything about that size."""
+        if call_seconds < _FAST_CALL_SECONDS and element_count > self.batch_size // 2:
+            self.batch_size = min(2 * self.batch_size, _MAX_BATCH_SIZE)
+        elif call_seconds > _SLOW_CALL_SECONDS and element_count <= self.batch_size:
+            self.batch_size = max(self.batch_size // 2, _MIN_BATCH_SIZE)
 
     async def _probe_process(self, name: str) -> None:
         await self._router.call_process(name, EvaluateElements(b""))

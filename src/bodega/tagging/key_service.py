@@ -1,13 +1,16 @@
 """The key service: multiplies members' blinded elements by the tag key, fairly and within quotas.
 
-Processes share nothing but the key. Each uses one core, so a key node runs one process per core.
+Processes share nothing but the key. The kernel runs without the GIL, so one process, with one address and
+one quota, uses every core of its node.
 """
 
 import asyncio
 import collections
 import dataclasses
 import logging
-from typing import Annotated, TypeAlias
+import os
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
@@ -16,7 +19,8 @@ from bodega.protocol.identity import Peer
 from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.topology import ProcessRole
-from bodega.runtime.waiting import ChangeSignal
+from bodega.runtime.tasks import unwrap_exception_group
+from bodega.tagging import libsodium
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.oprf import load_suite
 from bodega.tagging.quota import EvaluationQuota
@@ -38,18 +42,21 @@ class KeyServiceSettings(msgspec.Struct, frozen=True):
     # Per key node, in equal shares among its processes: with N key nodes, a member gets at most N times
     # this. One node alone lets a member tag 50 million records twice, test records and retries included.
     max_evaluations_per_member: _Positive = 120_000_000
-    quota_reservation_size: Annotated[int, msgspec.Meta(ge=0)] = 65_536  # Evaluations per fsync, per member.
-    slice_elements: _Positive = 128  # One member's turn: about 7 ms with ristretto255.
-    # Above this many queued elements, only a member that has none queued is admitted.
+    quota_reservation_size: Annotated[int, msgspec.Meta(ge=0)] = 524_288  # Evaluations per fsync, per member.
+    slice_elements: _Positive = 8192  # One member's turn on one thread: 25 ms with IFMA.
+    # Per thread. Above this many queued elements, only a member that has none queued is admitted.
     busy_queue_elements: _Positive = 32_768
-    max_queue_elements: _Positive = 262_144  # About 15 s with ristretto255.
+    max_queue_elements: _Positive = 262_144  # Per thread: 0.8 s with IFMA.
+    # "libsodium" evaluates with an audited library instead of Bodega's kernel. It is off because it takes
+    # 3 to 17 times the CPU; turn it on if policy requires it. See journal/oprf-kernel.md.
+    library: Literal["bodega", "libsodium"] = "bodega"
 
 
 @dataclasses.dataclass
 class _Evaluation:
     elements: bytes
     result: asyncio.Future[bytes]
-    products: bytearray = dataclasses.field(default_factory=bytearray)
+    products: bytes = b""
 
 
 class KeyService:
@@ -63,8 +70,13 @@ class KeyService:
             raise InputError(f"node {context.config.name} has no tag key; run `bodega key install` on it")
         check_tag_key(tag_manifest, context.config.tag_key)
         self._context = context
-        self._suite = load_suite(tag_manifest.scheme)
         self._settings = context.config.get_settings("key_service", KeyServiceSettings)
+        self._evaluate_elements = (
+            libsodium.load_evaluator(tag_manifest.scheme)
+            if self._settings.library == "libsodium"
+            else load_suite(tag_manifest.scheme).evaluate_elements
+        )
+        self._thread_count = max(1, len(os.sched_getaffinity(0)) // self._count_node_processes())
         self._quota = EvaluationQuota(
             context.runtime.disk,
             context.data_directory / QUOTA_FILE_NAME,
@@ -72,7 +84,7 @@ class KeyService:
         )
         # Member number -> its requests. The dictionary's order is the round-robin order.
         self._queues: dict[int, collections.deque[_Evaluation]] = {}
-        self._queue_changed = ChangeSignal()
+        self._queued_requests = asyncio.Semaphore(0)
         self._admitted_request_counts: collections.Counter[int] = collections.Counter()
         self._admitted_element_count = 0
         self._counters = dict.fromkeys(
@@ -90,31 +102,44 @@ class KeyService:
         }
 
     async def run(self) -> None:
+        """An arithmetic fault raises InvariantError, which ends the process without an answer."""
+        with (
+            ThreadPoolExecutor(self._thread_count, "bodega-evaluation") as executor,
+            unwrap_exception_group(),
+        ):
+            async with asyncio.TaskGroup() as tasks:
+                for _ in range(self._thread_count):
+                    tasks.create_task(self._serve_queues(executor))
+
+    async def _serve_queues(self, executor: ThreadPoolExecutor) -> None:
         while True:
-            await self._queue_changed.wait_until(lambda: self._queues)
+            await self._queued_requests.acquire()
             member_number = next(iter(self._queues))
             queue = self._queues.pop(member_number)
-            self._evaluate_slice(queue[0])
-            if queue[0].result.done():
-                queue.popleft()
+            evaluation = queue.popleft()
             if queue:
                 self._queues[member_number] = queue
-            await asyncio.sleep(0)
+            if not evaluation.result.cancelled():
+                await self._evaluate_slice(executor, evaluation)
+            if not evaluation.result.done():
+                self._queues.setdefault(member_number, collections.deque()).appendleft(evaluation)
+                self._queued_requests.release()
 
-    def _evaluate_slice(self, evaluation: _Evaluation) -> None:
-        if evaluation.result.cancelled():
-            return
+    async def _evaluate_slice(self, executor: ThreadPoolExecutor, evaluation: _Evaluation) -> None:
         start = len(evaluation.products)
         elements = evaluation.elements[start : start + self._settings.slice_elements * ELEMENT_BYTES]
         try:
-            evaluation.products += self._suite.evaluate_elements(self._context.config.tag_key, elements)
+            evaluation.products += await asyncio.get_running_loop().run_in_executor(
+                executor, self._evaluate_elements, self._context.config.tag_key, elements
+            )
         except InputError as error:
             self._counters["invalid_requests_total"] += 1
-            evaluation.result.set_exception(error)
+            if not evaluation.result.cancelled():
+                evaluation.result.set_exception(error)
             return
         self._counters["evaluations_total"] += len(elements) // ELEMENT_BYTES
-        if len(evaluation.products) == len(evaluation.elements):
-            evaluation.result.set_result(bytes(evaluation.products))
+        if len(evaluation.products) == len(evaluation.elements) and not evaluation.result.cancelled():
+            evaluation.result.set_result(evaluation.products)
 
     async def _handle_evaluation(self, member: Peer, request: EvaluateElements) -> bytes:
         element_count, excess_bytes = divmod(len(request.elements), ELEMENT_BYTES)
@@ -130,7 +155,7 @@ class KeyService:
             await self._charge_member(member, element_count)
             evaluation = _Evaluation(request.elements, asyncio.get_running_loop().create_future())
             self._queues.setdefault(member.member_number, collections.deque()).append(evaluation)
-            self._queue_changed.notify_waiters()
+            self._queued_requests.release()
             return await evaluation.result
         finally:
             self._admitted_request_counts[member.member_number] -= 1
@@ -139,10 +164,14 @@ class KeyService:
     def _check_queue_capacity(self, member: Peer, element_count: int) -> None:
         is_queued = self._admitted_request_counts[member.member_number] > 0
         limit = self._settings.busy_queue_elements if is_queued else self._settings.max_queue_elements
-        if self._admitted_element_count and self._admitted_element_count + element_count > limit:
+        if (
+            self._admitted_element_count
+            and self._admitted_element_count + element_count > limit * self._thread_count
+        ):
             self._counters["queue_refusals_total"] += 1
             # The longer the queue, the later a retry can succeed.
-            backlog_ratio = max(1.0, self._admitted_element_count / self._settings.busy_queue_elements)
+            busy_count = self._settings.busy_queue_elements * self._thread_count
+            backlog_ratio = max(1.0, self._admitted_element_count / busy_count)
             raise RequestRefusedError(
                 f"{self._context.process_name} has {self._admitted_element_count} elements queued",
                 retry_after_seconds=_QUEUE_RETRY_SECONDS * backlog_ratio**2,
@@ -160,10 +189,13 @@ class KeyService:
             raise RequestRefusedError(message, retry_after_seconds=_DISK_RETRY_SECONDS) from error
 
     def _compute_quota_share(self) -> int:
-        """Divide by the node's own configuration, which the registry's operator cannot change."""
+        return self._settings.max_evaluations_per_member // self._count_node_processes()
+
+    def _count_node_processes(self) -> int:
+        """Count in the node's own configuration, which the registry's operator cannot change."""
         config = self._context.config
         process_count = sum(
             process.node == config.name and process.role == ProcessRole.KEY_SERVICE
             for process in config.topology.processes.values()
         )
-        return self._settings.max_evaluations_per_member // max(1, process_count)
+        return max(1, process_count)

@@ -95,9 +95,10 @@ def compute_local_record_keys(scheme: TagScheme, tag_key: bytes, texts: Sequence
             record_keys.append(state.digest())
         return b"".join(record_keys)
     suite = load_suite(scheme)
-    digests = compute_digests(texts)
-    elements, unblinding_scalars = suite.blind_digests(digests)
-    return suite.finalize_elements(digests, unblinding_scalars, suite.evaluate_elements(tag_key, elements))
+    if not texts:
+        return b""
+    batch = suite.blind_digests(suite.compute_public_key(tag_key), compute_digests(texts))
+    return batch.finalize_answer(suite.evaluate_elements(tag_key, batch.elements))
 
 
 def _compute_public_key(scheme: TagScheme, tag_key: bytes) -> bytes:

@@ -1,74 +1,58 @@
 """What the oblivious pseudorandom function (OPRF) suites have in common.
 
-A batch is a concatenation of 32-byte values. Worker processes import this module, so it stays light.
+A batch is a concatenation of 32-byte values, and is not empty.
 """
 
+import functools
 import importlib
-from collections.abc import Sequence
+import threading
+from collections.abc import Callable
 from typing import NamedTuple, Protocol, cast
 
-from bodega.protocol.errors import InputError
 from bodega.protocol.key_messages import ELEMENT_BYTES
 from bodega.protocol.manifest import TagScheme
 
 RECORD_KEY_BYTES = 16
-LANE_COUNT = 8  # Elements per multi-buffer multiplication.
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493  # Of both suites' prime-order group.
+
+_LOAD_LOCK = threading.Lock()
 
 
 class BlindedBatch(NamedTuple):
     elements: bytes  # All that the key service sees.
-    unblinding_scalars: bytes
+    # Takes the key service's answer, and returns the record keys. Raises InputError for a wrong answer.
+    finalize_answer: Callable[[bytes], bytes]
 
 
 class OprfSuite(Protocol):
-    """Implemented by the modules `ristretto255` and `x25519`."""
+    """Implemented by the modules `ristretto255` and `x25519`. The functions are thread-safe."""
+
+    def run_self_test(self) -> None:
+        """Raise InvariantError unless every lane of the kernel computes the known answers."""
 
     def generate_key(self) -> bytes: ...
 
     def compute_public_key(self, tag_key: bytes) -> bytes: ...
 
-    def blind_digests(self, digests: bytes) -> BlindedBatch: ...
+    def blind_digests(self, public_key: bytes, digests: bytes) -> BlindedBatch:
+        """`public_key` must come from the member's own credentials, never from a server."""
 
     def evaluate_elements(self, tag_key: bytes, elements: bytes) -> bytes:
-        """Raise InputError for an invalid element."""
-
-    def finalize_elements(self, digests: bytes, unblinding_scalars: bytes, elements: bytes) -> bytes:
-        """Return the record keys. Raise InputError for an invalid element."""
+        """Raise InputError for an invalid element, and InvariantError for an arithmetic fault."""
 
 
 def load_suite(scheme: TagScheme) -> OprfSuite:
-    """Import a suite on first use: each loads native libraries that the other schemes do not need."""
-    return cast(OprfSuite, importlib.import_module(f"bodega.tagging.{scheme.value}"))
+    """Load and test a suite on first use. That takes a second if the kernel is not in its cache."""
+    with _LOAD_LOCK:
+        return _load_tested_suite(scheme)
 
 
-def check_batch_lengths(scalars: bytes, elements: bytes) -> None:
-    """Native code reads both batches through raw pointers."""
-    if len(scalars) != len(elements) or len(elements) % ELEMENT_BYTES:
-        raise InputError(f"{len(scalars)} bytes of scalars do not match {len(elements)} bytes of elements")
+@functools.cache
+def _load_tested_suite(scheme: TagScheme) -> OprfSuite:
+    suite = cast(OprfSuite, importlib.import_module(f"bodega.tagging.{scheme.value}"))
+    suite.run_self_test()
+    return suite
 
 
 def split_batch(batch: bytes, item_bytes: int = ELEMENT_BYTES) -> list[bytes]:
     return [batch[offset : offset + item_bytes] for offset in range(0, len(batch), item_bytes)]
-
-
-def encode_scalars(scalars: Sequence[int]) -> bytes:
-    return b"".join([scalar.to_bytes(ELEMENT_BYTES, "little") for scalar in scalars])
-
-
-def invert_scalars(scalars: Sequence[int]) -> list[int]:
-    """Invert modulo GROUP_ORDER with one inversion and three products per scalar (Montgomery's trick).
-
-    Python integers are not constant-time: use this for single-use blinds, never for the tag key.
-    """
-    prefix_products = []
-    product = 1
-    for scalar in scalars:
-        prefix_products.append(product)
-        product = product * scalar % GROUP_ORDER
-    inverse = pow(product, -1, GROUP_ORDER)
-    inverses = []
-    for scalar, prefix_product in zip(reversed(scalars), reversed(prefix_products), strict=True):
-        inverses.append(inverse * prefix_product % GROUP_ORDER)
-        inverse = inverse * scalar % GROUP_ORDER
-    return inverses[::-1]

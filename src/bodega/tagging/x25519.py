@@ -1,38 +1,24 @@
 """An x-only hashed Diffie-Hellman OPRF on X25519. It is not a standard; see journal/tag-x25519.md.
 
-Monocypher maps a digest to the curve. crypto_mb multiplies if it is installed and passes its self-test,
-and otherwise libsodium does. Both give the same record keys.
+x coordinates cannot be added, so an answer cannot be checked by a linear combination. Instead each input
+is sent twice, with independent blinds and in a secret order, and both results must agree.
 """
 
 import hashlib
-import importlib.metadata
-import logging
+import itertools
 import secrets
-from collections.abc import Callable
-from typing import TypeAlias
+from collections.abc import Sequence
 
-import monocypher
-import nacl.bindings
-from nacl._sodium import ffi, lib
+import numpy as np
+import numpy.typing as npt
 
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, InvariantError
 from bodega.protocol.key_messages import ELEMENT_BYTES
-from bodega.tagging.crypto_mb import MultiBufferLibrary
-from bodega.tagging.oprf import (
-    GROUP_ORDER,
-    LANE_COUNT,
-    RECORD_KEY_BYTES,
-    BlindedBatch,
-    check_batch_lengths,
-    encode_scalars,
-    invert_scalars,
-    split_batch,
-)
+from bodega.tagging.kernel.library import Words, convert_to_bytes, convert_to_columns, load_kernel
+from bodega.tagging.kernel.targets import GROUP_SIZE
+from bodega.tagging.oprf import GROUP_ORDER, RECORD_KEY_BYTES, BlindedBatch, split_batch
 
-logger = logging.getLogger(__name__)
-
-# Multiplies scalars and elements pairwise. Returns None if a product is zero.
-Multiplier: TypeAlias = Callable[[bytes, bytes], bytes | None]
+GENERATOR = (9).to_bytes(ELEMENT_BYTES, "little")
 
 _MAP_DOMAIN = b"bodega-x25519-v1-map"
 _FINALIZE_DOMAIN = b"bodega-x25519-v1-finalize"
@@ -40,43 +26,16 @@ _FINALIZE_DOMAIN = b"bodega-x25519-v1-finalize"
 _COFACTOR = 8
 _MIN_QUOTIENT = 2**251
 
-
-def multiply_with_libsodium(scalars: bytes, elements: bytes) -> bytes | None:
-    """Call PyNaCl's C function directly, so that no Python bytecode runs per element."""
-    products = bytearray(len(elements))
-    offsets = range(0, len(elements), ELEMENT_BYTES)
-    buffers = [ffi.from_buffer("unsigned char[]", batch) for batch in (products, scalars, elements)]
-    if any(map(lib.crypto_scalarmult, *(map(buffer.__add__, offsets) for buffer in buffers))):
-        return None
-    return bytes(products)
+# X25519(GENERATOR, map_digests(32 zero bytes)), as libsodium and Monocypher compute it.
+_TEST_PRODUCT = bytes.fromhex("2841bd292d7188005dfc75a06b4c4437fa9e891518ced129d88c91b8e65fe51b")
 
 
-def select_multiplier() -> Multiplier:
-    try:
-        multiplier = MultiBufferLibrary().multiply_elements
-    except importlib.metadata.PackageNotFoundError:
-        return multiply_with_libsodium
-    except OSError as error:
-        logger.warning("cannot load crypto_mb, so X25519 uses libsodium: %s", error)
-        return multiply_with_libsodium
-    if not _passes_self_test(multiplier):
-        logger.warning("crypto_mb failed its self-test (it needs AVX-512 IFMA), so X25519 uses libsodium")
-        return multiply_with_libsodium
-    return multiplier
-
-
-def _passes_self_test(multiplier: Multiplier) -> bool:
-    """Compare with libsodium in every lane and in a padded call, and for the zero element."""
-    byte_count = ELEMENT_BYTES * (2 * LANE_COUNT + 1)
-    scalars = hashlib.shake_128(b"scalars").digest(byte_count)
-    elements = hashlib.shake_128(b"elements").digest(byte_count)
-    return all(
-        multiplier(scalars, batch) == multiply_with_libsodium(scalars, batch)
-        for batch in (elements, elements[ELEMENT_BYTES:] + bytes(ELEMENT_BYTES))
-    )
-
-
-_multiply = select_multiplier()
+def run_self_test() -> None:
+    products = evaluate_elements(GENERATOR, map_digests(bytes(ELEMENT_BYTES * GROUP_SIZE)))
+    if products != _TEST_PRODUCT * GROUP_SIZE:
+        raise InvariantError(
+            f"the {load_kernel().target.name} kernel does not compute the X25519 test vector"
+        )
 
 
 def generate_key() -> bytes:
@@ -84,79 +43,87 @@ def generate_key() -> bytes:
 
 
 def compute_public_key(tag_key: bytes) -> bytes:
-    return nacl.bindings.crypto_scalarmult_base(tag_key)
+    return evaluate_elements(tag_key, GENERATOR)
+
+
+def evaluate_elements(tag_key: bytes, elements: bytes) -> bytes:
+    return multiply_elements(tag_key * (len(elements) // ELEMENT_BYTES), elements)
 
 
 def map_digests(digests: bytes) -> bytes:
     """Map to the curve with Elligator 2. A raw hash would be on the twist half of the time, and
     blinding does not hide that bit. The clamped blind clears the cofactor.
     """
-    hashes = [hashlib.sha256(_MAP_DOMAIN + digest).digest() for digest in split_batch(digests)]
-    return b"".join(map(monocypher.elligator_map, hashes))
+    hashes = b"".join([hashlib.sha256(_MAP_DOMAIN + digest).digest() for digest in split_batch(digests)])
+    return convert_to_bytes(load_kernel().map_to_coordinates(convert_to_columns(hashes)))[: len(hashes)]
 
 
-def blind_digests(digests: bytes) -> BlindedBatch:
-    while True:
-        blinds, inverses = _draw_blinds(len(digests) // ELEMENT_BYTES)
-        if (unblinding_scalars := _encode_quotients(inverses)) is not None:
-            elements = multiply_elements(encode_scalars(blinds), map_digests(digests))
-            return BlindedBatch(elements, unblinding_scalars)
+def blind_digests(public_key: bytes, digests: bytes) -> BlindedBatch:
+    element_count = 2 * len(digests) // ELEMENT_BYTES
+    order = np.argsort(np.frombuffer(secrets.token_bytes(8 * element_count), np.uint64))
+    blinds, unblinding_scalars = _draw_blinds(element_count)
+    elements = multiply_elements(blinds, _reorder_batch(2 * map_digests(digests), order))
 
+    def finalize_answer(answer: bytes) -> bytes:
+        if len(answer) != len(elements):
+            raise InputError(f"the answer has {len(answer)} bytes, expected {len(elements)}")
+        products = _reorder_batch(multiply_elements(unblinding_scalars, answer), np.argsort(order))
+        if products[: len(digests)] != products[len(digests) :]:
+            raise InputError("the answer has two different results for one input")
+        pairs = zip(split_batch(digests), split_batch(products[: len(digests)]), strict=True)
+        hashes = [hashlib.sha256(_FINALIZE_DOMAIN + digest + product).digest() for digest, product in pairs]
+        return b"".join([value[:RECORD_KEY_BYTES] for value in hashes])
 
-def evaluate_elements(tag_key: bytes, elements: bytes) -> bytes:
-    """crypto_mb miscomputes some structured elements, depending on the scalar's bits. So it gets two fresh
-    factors of the key: an error on a member's chosen element then says nothing about the key itself.
-    """
-    factors = (tag_key,) if _multiply is multiply_with_libsodium else split_key(tag_key)
-    for factor in factors:
-        elements = multiply_elements(factor * (len(elements) // ELEMENT_BYTES), elements)
-    return elements
-
-
-def finalize_elements(digests: bytes, unblinding_scalars: bytes, elements: bytes) -> bytes:
-    unblinded_elements = split_batch(multiply_elements(unblinding_scalars, elements))
-    return b"".join(
-        [
-            hashlib.sha256(_FINALIZE_DOMAIN + digest + element).digest()[:RECORD_KEY_BYTES]
-            for digest, element in zip(split_batch(digests), unblinded_elements, strict=True)
-        ]
-    )
+    return BlindedBatch(elements, finalize_answer)
 
 
 def multiply_elements(scalars: bytes, elements: bytes) -> bytes:
-    check_batch_lengths(scalars, elements)
-    products = _multiply(scalars, elements)
-    if products is None:  # A zero product would make the record key an unkeyed hash.
+    """X25519 of RFC 7748, pairwise."""
+    products = load_kernel().multiply_coordinates(convert_to_columns(elements), _clamp_scalars(scalars))
+    if not products.any(axis=0).all():  # A zero product would make the record key an unkeyed hash.
         raise InputError("elements has an X25519 element of low order")
-    return products
+    return convert_to_bytes(products)[: len(elements)]
 
 
-def split_key(tag_key: bytes) -> tuple[bytes, bytes]:
-    """Return two fresh clamped scalars whose product is the clamped key or its negative."""
-    clamped_key = bytes([tag_key[0] & 0xF8]) + tag_key[1:-1] + bytes([tag_key[-1] & 0x7F | 0x40])
-    reduced_key = nacl.bindings.crypto_core_ed25519_scalar_reduce(clamped_key + bytes(ELEMENT_BYTES))
-    while True:
-        blinds, inverses = _draw_blinds(1)
-        # The key meets only libsodium's constant-time arithmetic; the product is uniformly random.
-        product = nacl.bindings.crypto_core_ed25519_scalar_mul(reduced_key, encode_scalars(inverses))
-        if second_factor := _encode_quotients([int.from_bytes(product, "little")]):
-            return encode_scalars(blinds), second_factor
+def invert_scalars(scalars: Sequence[int]) -> list[int]:
+    """Invert modulo GROUP_ORDER with one inversion and three products per scalar (Montgomery's trick).
 
-
-def _draw_blinds(blind_count: int) -> tuple[list[int], list[int]]:
-    """Return random clamped scalars, and 1 / (_COFACTOR * scalar) modulo GROUP_ORDER for each."""
-    random_values = map(int.from_bytes, split_batch(secrets.token_bytes(ELEMENT_BYTES * blind_count)))
-    blinds = [(value >> 5 | _MIN_QUOTIENT) * _COFACTOR for value in random_values]
-    return blinds, invert_scalars([blind * _COFACTOR for blind in blinds])
-
-
-def _encode_quotients(quotients: list[int]) -> bytes | None:
-    """Encode _COFACTOR * quotient, or its negative modulo GROUP_ORDER, as a scalar that clamping preserves.
-
-    The sign does not change an x coordinate. Return None if neither sign is in the clamped range, which
-    has a probability of about 2^-126.
+    Python integers are not constant-time: use this for single-use blinds, never for the tag key.
     """
-    quotients = [value if value >= _MIN_QUOTIENT else GROUP_ORDER - value for value in quotients]
-    if max(quotients, default=0) >= 2 * _MIN_QUOTIENT:
-        return None
-    return encode_scalars([quotient * _COFACTOR for quotient in quotients])
+    *prefixes, product = itertools.accumulate(scalars, lambda a, b: a * b % GROUP_ORDER, initial=1)
+    inverse = pow(product, -1, GROUP_ORDER)
+    inverses = []
+    for scalar, prefix in zip(reversed(scalars), reversed(prefixes), strict=True):
+        inverses.append(inverse * prefix % GROUP_ORDER)
+        inverse = inverse * scalar % GROUP_ORDER
+    return inverses[::-1]
+
+
+def _clamp_scalars(scalars: bytes) -> Words:
+    """The kernel does not read bit 255."""
+    words = convert_to_columns(scalars)
+    words[0] &= np.uint64(2**64 - _COFACTOR)
+    words[-1] |= np.uint64(2**62)
+    return words
+
+
+def _reorder_batch(batch: bytes, order: npt.NDArray[np.intp]) -> bytes:
+    return np.frombuffer(batch, f"V{ELEMENT_BYTES}")[order].tobytes()
+
+
+def _draw_blinds(blind_count: int) -> tuple[bytes, bytes]:
+    """Return random clamped scalars, and for each a clamped scalar that is its inverse or minus its inverse.
+
+    The sign does not change an x coordinate. Neither sign is in range with a probability of about 2^-126.
+    """
+    while True:
+        random_values = map(int.from_bytes, split_batch(secrets.token_bytes(ELEMENT_BYTES * blind_count)))
+        quotients = [value >> 5 | _MIN_QUOTIENT for value in random_values]
+        inverses = invert_scalars([quotient * _COFACTOR**2 for quotient in quotients])
+        inverses = [value if value >= _MIN_QUOTIENT else GROUP_ORDER - value for value in inverses]
+        if max(inverses) < 2 * _MIN_QUOTIENT:
+            return _encode_quotients(quotients), _encode_quotients(inverses)
+
+
+def _encode_quotients(quotients: list[int]) -> bytes:
+    return b"".join([(quotient * _COFACTOR).to_bytes(ELEMENT_BYTES, "little") for quotient in quotients])

@@ -1,0 +1,180 @@
+"""The compiled stages, on NumPy arrays. Calls release the GIL, and may run in several threads at once.
+
+An array has one column per value and a multiple of GROUP_SIZE columns. 32 bytes take 4 rows, and a point
+takes one row per limb of its four extended coordinates.
+"""
+
+import ctypes
+import functools
+from collections.abc import Callable
+from typing import TypeAlias
+
+import llvmlite.binding as llvm
+import numpy as np
+import numpy.typing as npt
+
+from bodega.protocol.errors import InvariantError
+from bodega.tagging.kernel import sha512, stages
+from bodega.tagging.kernel.edwards import TABLE_SIZE, WINDOW_COUNT, D
+from bodega.tagging.kernel.field import ENCODING_WORD_COUNT, P
+from bodega.tagging.kernel.object_code import create_target_machine, load_object_code
+from bodega.tagging.kernel.targets import GROUP_SIZE, Target, choose_target
+
+Words: TypeAlias = npt.NDArray[np.uint64]
+ByteRows: TypeAlias = npt.NDArray[np.uint8]  # One row per value.
+
+_ROUND_CONSTANTS = np.array(sha512.ROUND_CONSTANTS, np.uint64)
+_SHA512_BLOCK_BYTES = 128
+
+
+def convert_to_columns(batch: bytes, word_count: int = ENCODING_WORD_COUNT) -> Words:
+    """Transpose a batch of little-endian values, and repeat the last one up to a multiple of GROUP_SIZE."""
+    rows = np.frombuffer(batch, "<u8").reshape(-1, word_count)
+    columns = np.empty((word_count, len(rows) + -len(rows) % GROUP_SIZE), np.uint64)
+    columns[:, : len(rows)] = rows.T
+    columns[:, len(rows) :] = rows[-1:].T
+    return columns
+
+
+def convert_to_bytes(columns: Words) -> bytes:
+    return columns.T.astype("<u8", order="C").tobytes()
+
+
+class Kernel:
+    def __init__(self, target: Target, object_code: bytes) -> None:
+        self.target = target
+        self._point_row_count = 4 * target.limb_count
+        empty_module = llvm.parse_assembly("", llvm.create_context())
+        self._engine = llvm.create_mcjit_compiler(empty_module, create_target_machine(target))
+        self._engine.add_object_file(llvm.ObjectFileRef.from_data(object_code))
+        self._engine.finalize_object()
+        self._functions = {
+            stage: ctypes.CFUNCTYPE(None)(self._engine.get_function_address(stage.__name__))
+            for stage in stages.STAGES
+        }
+
+    def decode_points(self, encodings: Words) -> tuple[Words, Words]:
+        """Return the points, and 1 for each valid encoding of an element other than the identity."""
+        count = _count_columns((encodings, ENCODING_WORD_COUNT))
+        points, validity = _allocate(self._point_row_count, count), _allocate(1, count)
+        self._run_stage(stages.decode_points, count, points, validity, encodings)
+        return points, validity[0]
+
+    def encode_points(self, points: Words) -> Words:
+        count = _count_columns((points, self._point_row_count))
+        return self._run_stage(stages.encode_points, count, _allocate(ENCODING_WORD_COUNT, count), points)
+
+    def encode_doubled_points(self, points: Words) -> Words:
+        count = _count_columns((points, self._point_row_count))
+        encodings, scratch = (
+            _allocate(ENCODING_WORD_COUNT, count),
+            _allocate(6 * self.target.limb_count, count),
+        )
+        return self._run_stage(stages.encode_doubled_points, count, encodings, scratch, points)
+
+    def map_to_points(self, uniform_words: Words) -> Words:
+        count = _count_columns((uniform_words, 2 * ENCODING_WORD_COUNT))
+        points = _allocate(self._point_row_count, count)
+        return self._run_stage(stages.map_to_points, count, points, uniform_words)
+
+    def multiply_points(self, points: Words, scalar_windows: bytes) -> Words:
+        count = _count_columns((points, self._point_row_count))
+        scalar = np.frombuffer(scalar_windows, "<u8").reshape(ENCODING_WORD_COUNT)
+        return self._run_stage(stages.multiply_points, count, _allocate(*points.shape), points, scalar)
+
+    def add_base_multiples(self, points: Words, scalar_windows: Words, tables: Words) -> Words:
+        count = _count_columns((points, self._point_row_count), (scalar_windows, ENCODING_WORD_COUNT))
+        tables = tables.reshape(WINDOW_COUNT, TABLE_SIZE, 3, self.target.limb_count)
+        sums = _allocate(*points.shape)
+        return self._run_stage(stages.add_base_multiples, count, sums, points, scalar_windows, tables)
+
+    def combine_points(self, points: Words, coefficient_windows: Words) -> Words:
+        count = _count_columns((points, self._point_row_count), (coefficient_windows, 1))
+        sums = _allocate(self._point_row_count, GROUP_SIZE)
+        return self._run_stage(stages.combine_points, count, sums, points, coefficient_windows)
+
+    def multiply_coordinates(self, coordinates: Words, scalars: Words) -> Words:
+        count = _count_columns((coordinates, ENCODING_WORD_COUNT), (scalars, ENCODING_WORD_COUNT))
+        products = _allocate(*coordinates.shape)
+        return self._run_stage(stages.multiply_coordinates, count, products, coordinates, scalars)
+
+    def map_to_coordinates(self, hashes: Words) -> Words:
+        count = _count_columns((hashes, ENCODING_WORD_COUNT))
+        return self._run_stage(stages.map_to_coordinates, count, _allocate(*hashes.shape), hashes)
+
+    def compute_sha512(self, count: int, *parts: ByteRows | bytes) -> ByteRows:
+        """Hash `count` messages, each a concatenation of `parts`. A `bytes` part is common to all."""
+        arrays = [np.frombuffer(part, np.uint8) if isinstance(part, bytes) else part for part in parts]
+        length = sum(array.shape[-1] for array in arrays)
+        padding = b"\x80" + bytes(-(length + 17) % _SHA512_BLOCK_BYTES) + (8 * length).to_bytes(16)
+        arrays.append(np.frombuffer(padding, np.uint8))
+        messages = np.empty((count, length + len(padding)), np.uint8)
+        np.concatenate([np.broadcast_to(array, (count, array.shape[-1])) for array in arrays], 1, messages)
+        states = np.repeat(np.array(sha512.INITIAL_STATE, np.uint64)[:, None], count, axis=1)
+        for start in range(0, messages.shape[1], _SHA512_BLOCK_BYTES):
+            blocks = (
+                messages[:, start : start + _SHA512_BLOCK_BYTES].view(">u8").T.astype(np.uint64, order="C")
+            )
+            _count_columns((blocks, sha512.BLOCK_WORD_COUNT))
+            self._run_stage(stages.compress_blocks, count, states, states, blocks, _ROUND_CONSTANTS)
+        return states.T.astype(">u8", order="C").view(np.uint8)
+
+    def tabulate_base(self, encoding: bytes, sign: int) -> Words | None:
+        """Return the tables of `add_base_multiples` for sign * B, or None if B's encoding is invalid.
+
+        B is public, so Python integers may hold it.
+        """
+        points, validity = self.decode_points(convert_to_columns(encoding))
+        if not validity.all():
+            return None
+        x, y, _, _ = (
+            sum(limb << offset for limb, offset in zip(limbs, self.target.limb_offsets, strict=True))
+            for limbs in points[:, 0].reshape(4, -1).tolist()
+        )
+        base, limbs = (sign * x, y), []
+        for _ in range(WINDOW_COUNT):
+            multiples, twice_the_base = [base], _add_affine_points(base, base)
+            while len(multiples) < TABLE_SIZE:
+                multiples.append(_add_affine_points(multiples[-1], twice_the_base))
+            for x, y in multiples:
+                limbs += [self.target.split_limbs(value % P) for value in (y + x, y - x, 2 * D * x * y)]
+            base = _add_affine_points(multiples[-1], base)
+        return np.array(limbs, np.uint64)
+
+    def _run_stage(self, stage: Callable[..., None], count: int, *arrays: Words) -> Words:
+        """Return the first array, which is an output."""
+        contiguous_arrays = [np.ascontiguousarray(array, np.uint64) for array in arrays]
+        pointers = [ctypes.c_void_p(array.ctypes.data) for array in contiguous_arrays]
+        self._functions[stage](ctypes.c_int64(count), *pointers)
+        return contiguous_arrays[0]
+
+
+def load_kernel() -> Kernel:
+    return _load_target_kernel(choose_target())
+
+
+@functools.cache
+def _load_target_kernel(target: Target) -> Kernel:
+    return Kernel(target, load_object_code(target))
+
+
+def _allocate(row_count: int, column_count: int) -> Words:
+    return np.empty((row_count, column_count), np.uint64)
+
+
+def _count_columns(*arrays_and_row_counts: tuple[Words, int]) -> int:
+    """The compiled code checks no bounds, so every input's shape is checked here."""
+    count: int = arrays_and_row_counts[0][0].shape[-1]
+    for array, row_count in arrays_and_row_counts:
+        if array.shape != (row_count, count) or not count or count % GROUP_SIZE:
+            raise InvariantError(f"shape={array.shape}, expected {row_count} rows of {GROUP_SIZE}n columns")
+    return count
+
+
+def _add_affine_points(first: tuple[int, int], second: tuple[int, int]) -> tuple[int, int]:
+    (x1, y1), (x2, y2) = first, second
+    product = D * x1 * x2 * y1 * y2 % P
+    inverse = pow(1 - product * product, -1, P)
+    return (x1 * y2 + y1 * x2) * (1 - product) * inverse % P, (y1 * y2 + x1 * x2) * (
+        1 + product
+    ) * inverse % P

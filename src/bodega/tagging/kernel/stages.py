@@ -1,0 +1,263 @@
+"""The exported functions. Each takes the column count, then its outputs, then its inputs.
+
+A column is one value of a batch. `library.Kernel` gives the shape of each array.
+"""
+
+import inspect
+from collections.abc import Callable, Sequence
+
+from bodega.tagging.kernel import edwards, field, montgomery, ristretto, sha512
+from bodega.tagging.kernel.edwards import (
+    TABLE_SIZE,
+    WINDOW_BITS,
+    WINDOW_COUNT,
+    Addend,
+    CompletedPoint,
+    Point,
+    double_point,
+    extend_point,
+    prepare_addend,
+    select_multiple,
+)
+from bodega.tagging.kernel.field import ENCODING_WORD_COUNT, Element, repeat
+from bodega.tagging.kernel.llvm_ir import Array, Function, Index, Module
+from bodega.tagging.kernel.targets import GROUP_SIZE, Target
+from bodega.tagging.kernel.words import Word
+
+COEFFICIENT_WINDOW_COUNT = 8
+
+
+def decode_points(count: Index, points: Array, validity: Array, encodings: Array) -> None:
+    def decode_column(points: Array, validity: Array, encodings: Array) -> None:
+        is_valid, point = ristretto.decode_point(encodings.load_words(ENCODING_WORD_COUNT))
+        validity.store_words([is_valid])
+        points.store_elements(point)
+
+    _map_columns(count, decode_column, points, validity, encodings)
+
+
+def encode_points(count: Index, encodings: Array, points: Array) -> None:
+    def encode_column(encodings: Array, points: Array) -> None:
+        encodings.store_words(ristretto.encode_point(_load_point(points)))
+
+    _map_columns(count, encode_column, encodings, points)
+
+
+def encode_doubled_points(count: Index, encodings: Array, scratch: Array, points: Array) -> None:
+    """Encode twice each point, with one inversion per lane (Montgomery's trick).
+
+    A result that is not on the curve is encoded as zero, and so is the identity, together with the other
+    results of its lane. The caller must refuse a batch that has a zero.
+    """
+    step = count.function.lane_count
+
+    def multiply_roots(index: Index, state: list[Element]) -> list[Element]:
+        doubled = double_point(_load_point(points.skip_columns(index * step)))
+        root = ristretto.compute_doubled_root(doubled)
+        scratch.skip_columns(index * step).store_elements([state[0], root, *doubled])
+        return [state[0] * root]
+
+    def encode_last_column(index: Index, state: list[Element]) -> list[Element]:
+        column = count - (index + 1) * step
+        earlier_roots, root, *doubled = scratch.skip_columns(column).load_elements(6)
+        point = extend_point(doubled)
+        words = ristretto.encode_point(point, invsqrt=state[0] * earlier_roots)
+        mask = edwards.is_on_curve(point).mask
+        encodings.skip_columns(column).store_words([word & mask for word in words])
+        return [state[0] * root]
+
+    [product] = repeat(count // step, multiply_roots, [field.make_constant(count.function, 1)])
+    repeat(count // step, encode_last_column, [field.invert(product) * ristretto.INVSQRT_A_MINUS_D])
+
+
+def map_to_points(count: Index, points: Array, uniform_words: Array) -> None:
+    """Element derivation of RFC 9496, section 4.3.4."""
+
+    def map_column(points: Array, uniform_words: Array) -> None:
+        def add_half(index: Index, total: list[Element]) -> CompletedPoint:
+            words = uniform_words.skip_rows(index * ENCODING_WORD_COUNT).load_words(ENCODING_WORD_COUNT)
+            return _add_to_completed(total, prepare_addend(ristretto.map_to_point(words)))
+
+        points.store_elements(extend_point(repeat(2, add_half, _make_identity(count.function))))
+
+    _map_columns(count, map_column, points, uniform_words)
+
+
+def multiply_points(count: Index, products: Array, points: Array, scalar: Array) -> None:
+    """Multiply every point by one scalar, from its most significant window down."""
+    table = count.function.allocate_array(4 * TABLE_SIZE)
+
+    def multiply_column(products: Array, points: Array) -> None:
+        _tabulate_multiples(table, _load_point(points))
+
+        def load_addend(window_index: Index) -> Addend:
+            window = scalar.view_as_uniform().load_bits(window_index * WINDOW_BITS, WINDOW_BITS)
+            return select_multiple(_load_table(table, 4), window)
+
+        products.store_elements(_sum_windows(count.function, WINDOW_COUNT, load_addend))
+
+    _map_columns(count, multiply_column, products, points)
+
+
+def add_base_multiples(count: Index, sums: Array, points: Array, scalars: Array, tables: Array) -> None:
+    """Add scalar * B to each point. Table i has the odd multiples of 16^i * B, as addends with z = 1."""
+
+    def add_column(sums: Array, points: Array, scalars: Array) -> None:
+        def add_window(index: Index, total: list[Element]) -> Point:
+            table = _load_table(tables.view_as_uniform().skip_elements(index * (3 * TABLE_SIZE)), 3)
+            addend = select_multiple(table, scalars.load_bits(index * WINDOW_BITS, WINDOW_BITS))
+            return extend_point(edwards.add_points(Point(*total), addend))
+
+        sums.store_elements(repeat(WINDOW_COUNT, add_window, _load_point(points), is_hot=True))
+
+    _map_columns(count, add_column, sums, points, scalars)
+
+
+def combine_points(count: Index, sums: Array, points: Array, coefficients: Array) -> None:
+    """Set sums[j] to the sum of coefficients[i] * points[i] over all i = j modulo GROUP_SIZE.
+
+    Each window of the coefficients has its own accumulator, so the doublings are paid once per lane.
+    """
+    function = count.function
+    table = function.allocate_array(4 * TABLE_SIZE)
+    accumulators = function.allocate_array(4 * COEFFICIENT_WINDOW_COUNT)
+
+    def combine_lanes(sums: Array, points: Array, coefficients: Array) -> None:
+        def clear_accumulator(index: Index) -> None:
+            accumulators.skip_elements(index * 4).store_elements(_make_identity(function))
+
+        def add_group(group_index: Index) -> None:
+            def add_window(index: Index) -> None:
+                accumulator = accumulators.skip_elements(index * 4)
+                addend = select_multiple(
+                    _load_table(table, 4), windows.load_bits(index * WINDOW_BITS, WINDOW_BITS)
+                )
+                accumulator.store_elements(_add_to_completed(accumulator.load_elements(4), addend))
+
+            windows = coefficients.skip_columns(group_index * GROUP_SIZE)
+            _tabulate_multiples(table, _load_point(points.skip_columns(group_index * GROUP_SIZE)))
+            _run_loop(function, COEFFICIENT_WINDOW_COUNT, add_window, is_hot=True)
+
+        def load_addend(index: Index) -> Addend:
+            return prepare_addend(extend_point(accumulators.skip_elements(index * 4).load_elements(4)))
+
+        _run_loop(function, COEFFICIENT_WINDOW_COUNT, clear_accumulator)
+        _run_loop(function, count // GROUP_SIZE, add_group)
+        sums.store_elements(_sum_windows(function, COEFFICIENT_WINDOW_COUNT, load_addend, is_hot=False))
+
+    _map_columns(GROUP_SIZE, combine_lanes, Array(function, sums.pointer, GROUP_SIZE), points, coefficients)
+
+
+def compress_blocks(count: Index, new_states: Array, states: Array, blocks: Array, constants: Array) -> None:
+    def compress_column(new_states: Array, states: Array, blocks: Array) -> None:
+        state, block = (
+            states.load_words(len(sha512.INITIAL_STATE)),
+            blocks.load_words(sha512.BLOCK_WORD_COUNT),
+        )
+        new_states.store_words(sha512.compress_block(state, block, constants.view_as_uniform().load_word))
+
+    _map_columns(count, compress_column, new_states, states, blocks)
+
+
+def multiply_coordinates(count: Index, products: Array, coordinates: Array, scalars: Array) -> None:
+    """X25519 of RFC 7748, for scalars that are already clamped."""
+
+    def multiply_column(products: Array, coordinates: Array, scalars: Array) -> None:
+        u = field.unpack_words(coordinates.load_words(ENCODING_WORD_COUNT))
+        x, z = montgomery.multiply_by_ladder(u, lambda offset: scalars.load_bits(offset, 1))
+        products.store_words(field.pack_limbs((x * field.invert(z)).canonical_limbs))
+
+    _map_columns(count, multiply_column, products, coordinates, scalars)
+
+
+def map_to_coordinates(count: Index, coordinates: Array, hashes: Array) -> None:
+    """Apply Elligator 2 to the low 254 bits of each hash."""
+
+    def map_column(coordinates: Array, hashes: Array) -> None:
+        *words, last_word = hashes.load_words(ENCODING_WORD_COUNT)
+        u = montgomery.map_to_coordinate(field.unpack_words([*words, last_word & 2**62 - 1]))
+        coordinates.store_words(field.pack_limbs(u.canonical_limbs))
+
+    _map_columns(count, map_column, coordinates, hashes)
+
+
+# Each stage, and the vectors that it interleaves with IFMA. A square root is one long dependency chain.
+STAGES: dict[Callable[..., None], int] = {
+    decode_points: 2,
+    encode_points: 2,
+    encode_doubled_points: 1,
+    map_to_points: 2,
+    multiply_points: 1,
+    add_base_multiples: 1,
+    combine_points: 1,
+    compress_blocks: 1,
+    multiply_coordinates: 1,
+    map_to_coordinates: 2,
+}
+
+
+def generate_module(target: Target) -> str:
+    module = Module(target)
+    for stage, vector_count in STAGES.items():
+        function = Function(module, vector_count if target.has_ifma else 1)
+        function.define_exported(stage.__name__, len(inspect.signature(stage).parameters) - 1, stage)
+    return module.format_text()
+
+
+def _run_loop(
+    function: Function, count: Index | int, body: Callable[[Index], None], is_hot: bool = False
+) -> None:
+    def run_body(index: Index, state: list[Word]) -> list[Word]:
+        body(index)
+        return state
+
+    function.repeat(count, run_body, is_hot=is_hot)
+
+
+def _map_columns(count: Index | int, body: Callable[..., None], *arrays: Array) -> None:
+    function = arrays[0].function
+    step = function.lane_count
+    _run_loop(function, count // step, lambda index: body(*(a.skip_columns(index * step) for a in arrays)))
+
+
+def _load_point(array: Array) -> Point:
+    return Point(*array.load_elements(4))
+
+
+def _load_table(array: Array, coordinate_count: int) -> list[list[Element]]:
+    starts = range(0, TABLE_SIZE * coordinate_count, coordinate_count)
+    return [array.skip_elements(start).load_elements(coordinate_count) for start in starts]
+
+
+def _make_identity(function: Function) -> CompletedPoint:
+    return CompletedPoint(*(field.make_constant(function, value) for value in (0, 1, 1, 1)))
+
+
+def _add_to_completed(point: Sequence[Element], addend: Addend) -> CompletedPoint:
+    return edwards.add_points(extend_point(point), addend)
+
+
+def _tabulate_multiples(table: Array, point: Point) -> None:
+    def store_multiple(index: Index | int, multiple: Point) -> None:
+        table.skip_elements(index * 4).store_elements(list(filter(None, prepare_addend(multiple))))
+
+    def add_twice_the_point(index: Index, previous: list[Element]) -> Point:
+        multiple = extend_point(edwards.add_points(Point(*previous), twice_the_point))
+        store_multiple(index + 1, multiple)
+        return multiple
+
+    store_multiple(0, point)
+    twice_the_point = prepare_addend(extend_point(double_point(point)))
+    repeat(TABLE_SIZE - 1, add_twice_the_point, point, is_hot=True)
+
+
+def _sum_windows(
+    function: Function, window_count: int, load_addend: Callable[[Index], Addend], is_hot: bool = True
+) -> Point:
+    """Return the sum of 16^i * load_addend(i), by Horner's rule."""
+
+    def add_window(index: Index, total: list[Element]) -> CompletedPoint:
+        total = repeat(WINDOW_BITS, lambda _, point: double_point(extend_point(point)), total, is_hot)
+        return _add_to_completed(total, load_addend(window_count - 1 - index))
+
+    return extend_point(repeat(window_count, add_window, _make_identity(function), is_hot))
