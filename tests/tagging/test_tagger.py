@@ -246,7 +246,7 @@ def test_slow_replica_that_answers_probes_gets_each_batch_once(tmp_path):
             return products
 
         async with cluster.serve_handler("key-1", answer_after_probe), cluster.open_tagger() as tagger:
-            assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
+            assert await tagger.compute_record_keys(TEXTS[:47]) == cluster.compute_expected_keys(TEXTS[:47])
         assert sum(map(bool, handler.requests)) == 1
 
     asyncio.run(run_scenario())

@@ -25,7 +25,7 @@ from bodega.runtime.config_file import read_config_file
     type=int,
     help="Per server node.  [default: 2, or 1 with under 4 cores]",
 )
-@click.option("--key-processes", "key_process_count", type=int, help="Per key node.  [default: cores / 6]")
+@click.option("--key-processes", "key_process_count", type=int, help="Per key node.  [default: 1]")
 @click.option(
     "--machines",
     "machines_path",

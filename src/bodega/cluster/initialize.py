@@ -59,7 +59,7 @@ class ClusterOptions:
     node_count: int = 3
     shard_count: int | None = None  # Default: one per registry process.
     registry_process_count: int | None = None  # Per node. Default: 2, or 1 with under 4 cores.
-    key_process_count: int | None = None  # Per key node. Default: scaled to the cores.
+    key_process_count: int | None = None  # Per key node. Default: 1, which uses every core.
     tag_scheme: TagScheme | None = None  # Default: that of the given key or manifest, else ristretto255.
     normalization: Normalization = Normalization.LINES
     lease_seconds: float = 30.0
@@ -201,7 +201,7 @@ def _plan_local_machines(options: ClusterOptions, is_key_shared: bool) -> list[M
     machines = machine_model.create_local_machines(
         options.node_count,
         options.registry_process_count or machine_model.choose_registry_process_count(),
-        0 if is_key_shared else options.key_process_count or machine_model.choose_key_process_count(),
+        0 if is_key_shared else options.key_process_count or 1,
     )
     first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
     return machine_model.assign_consecutive_ports(machines, first_port)

@@ -113,11 +113,6 @@ def choose_registry_process_count() -> int:
     return 2 if _count_cores() >= 4 else 1
 
 
-def choose_key_process_count() -> int:
-    """Per key node. A record costs the key service about a third of what it costs its client."""
-    return min(max(1, _count_cores() // 6), 16)
-
-
 def validate_machine(machine: Machine) -> None:
     try:
         msgspec.convert(msgspec.to_builtins(machine), Machine)
