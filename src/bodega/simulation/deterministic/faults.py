@@ -12,11 +12,15 @@ from bodega.client.settings import ClientSettings
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.network import NetworkConditions
+from bodega.simulation.deterministic.outages import record_outages
 from bodega.simulation.deterministic.processes import ClientProfile, SimulatedServer
 
 logger = logging.getLogger(__name__)
 
 _FAULT_PHASE_SECONDS = 30.0
+_LONG_FAULT_PHASE_SECONDS = 75.0  # Long enough that a takeover can exceed the limit of P4 within it.
+_CALLBACK_SECONDS_CHOICES = (0.0, 0.00002, 0.0002)  # The last is a core about 10 times slower than ours.
+_SLOWED_CALLBACK_SECONDS = 0.005
 
 
 def choose_shape(seed: int) -> ClusterShape:
@@ -36,18 +40,23 @@ def choose_shape(seed: int) -> ClusterShape:
 
 async def run_random_scenario(cluster: SimulatedCluster) -> None:
     generator = cluster.random
+    cluster.scheduler.callback_seconds = generator.choice(_CALLBACK_SECONDS_CHOICES)
+    is_long = generator.random() < 0.25
+    phase_seconds = _LONG_FAULT_PHASE_SECONDS if is_long else _FAULT_PHASE_SECONDS
+    client_count = generator.randint(6, 40) if generator.random() < 0.2 else generator.randint(2, 5)
+    max_text_count = min(150, 20 + 750 // client_count)
     cluster.clear_faults()
     shared_texts = [f"shared {number}" for number in range(generator.randint(10, 200))]
     cluster.start_prober(shared_texts[:40])
-    for number in range(generator.randint(2, 5)):
-        texts = [f"client {number} record {index}" for index in range(generator.randint(0, 150))]
-        texts += generator.choices(shared_texts, k=generator.randint(10, 150))
+    for number in range(client_count):
+        texts = [f"client {number} record {index}" for index in range(generator.randint(0, max_text_count))]
+        texts += generator.choices(shared_texts, k=generator.randint(10, max_text_count))
         generator.shuffle(texts)
         profile = ClientProfile(
             texts,
             records_per_update=generator.choice((3, 10, 40)),
             batch_size=generator.choice((1, 4, 16)),
-            delay_seconds_per_record=generator.uniform(0.3, 1.2) * _FAULT_PHASE_SECONDS / len(texts),
+            delay_seconds_per_record=generator.uniform(0.3, 1.2) * phase_seconds / len(texts),
             settings=ClientSettings(
                 claim_tag_count=generator.choice((5, 30, 1000)), unique_first=generator.random() < 0.5
             ),
@@ -59,15 +68,17 @@ async def run_random_scenario(cluster: SimulatedCluster) -> None:
     faults = RandomFaults(cluster)
     # Each seed draws from a subset, so that rare faults are not always crowded out by the others.
     chosen_faults = generator.sample(faults.kinds, generator.randint(2, len(faults.kinds)))
-    mean_gap_seconds = generator.choice((1.0, 2.0, 4.0))
+    mean_gap_seconds = generator.choice((4.0, 8.0) if is_long else (1.0, 2.0, 4.0))
+    outage_recorder = asyncio.create_task(record_outages(cluster))
     async with asyncio.TaskGroup() as tasks:
-        while cluster.scheduler.now < _FAULT_PHASE_SECONDS:
+        if is_long:
+            tasks.create_task(faults.lose_clients_and_node())
+        while cluster.scheduler.now < phase_seconds:
             await asyncio.sleep(generator.expovariate(1 / mean_gap_seconds))
             inject_fault = generator.choice(chosen_faults)
             logger.info(inject_fault.__name__)
             tasks.create_task(inject_fault())
-    cluster.clear_faults()
-    cluster.outages.append((0.0, cluster.scheduler.now))
+    outage_recorder.cancel()
 
 
 class RandomFaults:
@@ -86,6 +97,7 @@ class RandomFaults:
             self.cut_node_power,
             self.cut_all_power,
             self.pause_process,
+            self.slow_down_process,
             self.partition_nodes,
             self.block_random_links,
             self.degrade_network,
@@ -129,6 +141,22 @@ class RandomFaults:
         server.set_paused(True)
         await self._wait_fault_duration()
         server.set_paused(False)
+
+    async def slow_down_process(self) -> None:
+        if endpoint := self._choose_server().endpoint:
+            endpoint.loop.callback_seconds = _SLOWED_CALLBACK_SECONDS
+            await self._wait_fault_duration()
+            endpoint.loop.callback_seconds = self._cluster.scheduler.callback_seconds
+
+    async def lose_clients_and_node(self) -> None:
+        """A third of the clients vanish with their claims, perhaps while one node stays down for good."""
+        await asyncio.sleep(self._random.uniform(2, 15))
+        clients = self._cluster.clients
+        for client in self._random.sample(clients, (len(clients) + 2) // 3):
+            client.kill(loses_power=True)
+        if self._random.random() < 0.5:
+            for server in self._cluster.get_node_servers(self._unreliable_node):
+                server.kill(loses_power=True)
 
     async def partition_nodes(self) -> None:
         """The minority often has a leader. Clients reach both sides."""

@@ -1,6 +1,7 @@
 """Virtual time, and one asyncio event loop per simulated process."""
 
 import asyncio
+import collections
 import contextvars
 import heapq
 import itertools
@@ -24,10 +25,12 @@ class Scheduler:
         self.now = 0.0
         self.callback_count = 0
         self.failures: list[str] = []
-        self._queue: list[tuple[float, int, ProcessLoop, asyncio.Handle]] = []
+        self.callback_seconds = 0.0  # The CPU time of one callback, on loops that are created from now on.
+        # An entry without a handle runs the first callback of the loop's backlog.
+        self._queue: list[tuple[float, int, ProcessLoop, asyncio.Handle | None]] = []
         self._sequence_numbers = itertools.count()
 
-    def schedule_handle(self, time: float, loop: "ProcessLoop", handle: asyncio.Handle) -> None:
+    def schedule_handle(self, time: float, loop: "ProcessLoop", handle: asyncio.Handle | None) -> None:
         heapq.heappush(self._queue, (max(time, self.now), next(self._sequence_numbers), loop, handle))
 
     def run_until_done(self, future: asyncio.Future[Any]) -> None:
@@ -35,18 +38,16 @@ class Scheduler:
         try:
             while not future.done():
                 time, _, loop, handle = heapq.heappop(self._queue)
-                if handle.cancelled():
+                if handle is not None and handle.cancelled():
                     continue
                 if time > self.now:
                     self.now, instant_start_count = time, self.callback_count
                 elif self.callback_count - instant_start_count > _MAX_CALLBACKS_PER_INSTANT:
                     raise InvariantError(f"{loop.name} spins without waiting: {handle}")
-                if loop.deferred_handles is not None:
-                    loop.deferred_handles.append(handle)
-                    continue
-                self.callback_count += 1
-                asyncio._set_running_loop(loop)
-                handle._run()
+                if handle := loop.take_runnable_handle(handle):
+                    self.callback_count += 1
+                    asyncio._set_running_loop(loop)
+                    handle._run()
         finally:
             asyncio._set_running_loop(None)
 
@@ -67,18 +68,22 @@ class _Task(_Future, asyncio.Task[Any]):
 
 
 class ProcessLoop(asyncio.BaseEventLoop):
-    """A loop with its own skewed clock. Its worker threads are delayed calls, each one atomic."""
+    """A loop with its own skewed clock and one core. Worker threads are delayed calls, each one atomic."""
 
     def __init__(
         self, scheduler: Scheduler, name: str, clock_offset: float = 0.0, clock_rate: float = 1.0
     ) -> None:
         super().__init__()
         self.name = name
-        self.deferred_handles: list[asyncio.Handle] | None = None  # A list while paused.
+        self.callback_seconds = scheduler.callback_seconds
         self.thread_stall_end = 0.0  # No worker thread finishes before this scheduler time.
         self.is_dead = False  # It only releases its resources, so its errors do not count.
         self.tasks: dict[asyncio.Task[Any], None] = {}
         self.future_numbers = itertools.count()
+        self._is_paused = False
+        self._busy_end = 0.0  # In scheduler time.
+        self._backlog: collections.deque[asyncio.Handle] = collections.deque()  # Due while busy or paused.
+        self._is_backlog_scheduled = False
         self._scheduler = scheduler
         self._clock_offset = clock_offset
         self._clock_rate = clock_rate
@@ -86,14 +91,35 @@ class ProcessLoop(asyncio.BaseEventLoop):
     def __del__(self) -> None:
         """There is no selector to close."""
 
+    @property
+    def is_impaired(self) -> bool:
+        is_slowed = self.callback_seconds > self._scheduler.callback_seconds
+        return self._is_paused or is_slowed or self._scheduler.now < self.thread_stall_end
+
     def pause(self) -> None:
-        if self.deferred_handles is None:
-            self.deferred_handles = []
+        self._is_paused = True
 
     def resume(self) -> None:
-        handles, self.deferred_handles = self.deferred_handles or [], None
-        for handle in handles:
-            self._scheduler.schedule_handle(self._scheduler.now, self, handle)
+        self._is_paused = False
+        self._schedule_backlog()
+
+    def take_runnable_handle(self, due_handle: asyncio.Handle | None) -> asyncio.Handle | None:
+        """Return the callback to run now, if any, and charge its CPU time. Callbacks keep their order."""
+        now, handle = self._scheduler.now, None
+        if due_handle is None:
+            self._is_backlog_scheduled = False
+        else:
+            self._backlog.append(due_handle)
+        if not (self._is_paused or self._is_backlog_scheduled) and now >= self._busy_end:
+            handle = self._backlog.popleft()
+            self._busy_end = now + self.callback_seconds
+        self._schedule_backlog()
+        return None if handle is None or handle.cancelled() else handle
+
+    def _schedule_backlog(self) -> None:
+        if self._backlog and not (self._is_paused or self._is_backlog_scheduled):
+            self._is_backlog_scheduled = True
+            self._scheduler.schedule_handle(self._busy_end, self, None)
 
     def call_at_scheduler_time(self, time: float, callback: Callable[..., object], *args: Any) -> None:
         self._scheduler.schedule_handle(time, self, asyncio.Handle(callback, args, self))

@@ -74,6 +74,7 @@ class ScheduleRunner:
         await asyncio.to_thread(compile_kernels)
         self.servers.restore_all_nodes()
         await wait_until_serving(self.cluster)
+        self.servers.record_ready_nodes(await fetch_status(self.cluster))
         self._start_time = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             monitor = tasks.create_task(self._monitor_cluster())
@@ -166,6 +167,7 @@ class ScheduleRunner:
     async def _monitor_cluster(self) -> None:
         while True:
             self.status = await fetch_status(self.cluster)
+            self.servers.record_ready_nodes(self.status)
             self.failures += self.servers.collect_crashes()
             await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
 

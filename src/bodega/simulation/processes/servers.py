@@ -10,6 +10,7 @@ from pathlib import Path
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import start_process
+from bodega.cluster.status import ClusterStatus
 from bodega.node import layout, supervisor
 from bodega.simulation.processes.fault_table import FaultTable
 from bodega.simulation.processes.hook import Participant
@@ -29,7 +30,7 @@ class ServerProcesses:
         self._processes = cluster.read_topology().processes
         self._pids: dict[str, dict[str, int]] = {}  # Running or paused node -> process name -> pid.
         self._paused_nodes: set[str] = set()
-        self._restarted_nodes: set[str] = set()  # They may not vote until every peer is back.
+        self._restarted_nodes: set[str] = set()  # Not yet seen to vote again.
         self._partitioned_nodes: set[str] = set()
 
     @property
@@ -69,6 +70,14 @@ class ServerProcesses:
                 self._set_paused(node, False)
             else:
                 self._start_node(node)
+        self._update_outages()
+
+    def record_ready_nodes(self, status: ClusterStatus) -> None:
+        """A restarted node counts toward a majority only once its new processes have caught up."""
+        ready_pids = {process.pid for process in status.processes if process.is_ready}
+        self._restarted_nodes -= {
+            node for node, pids in self._pids.items() if ready_pids >= set(pids.values())
+        }
         self._update_outages()
 
     def kill_all_nodes(self) -> None:
@@ -126,8 +135,6 @@ class ServerProcesses:
     def _update_outages(self) -> None:
         servers = set(self._servers)
         unreachable = (servers - set(self._pids) | self._paused_nodes | self._partitioned_nodes) & servers
-        if not unreachable:
-            self._restarted_nodes.clear()
         tolerated_count = 1 if len(servers) >= 3 else 0  # A shard has three replicas.
         is_in_outage = len(unreachable | self._restarted_nodes & servers) > tolerated_count
         if is_in_outage and not self.is_in_outage:

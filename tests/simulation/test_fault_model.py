@@ -1,0 +1,73 @@
+"""The simulators' own accounting: CPU time, and which time P4 does not count."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from bodega.ledger.clock import LedgerClock
+from bodega.simulation.deterministic.cluster import ClusterShape
+from bodega.simulation.deterministic.outages import record_outages
+from bodega.simulation.deterministic.runner import run_scenario
+from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.simulation.processes import servers
+from bodega.simulation.workload import Event
+from tests.simulation.scripting import ScriptedMember, create_texts, start_client, start_servers
+
+
+def test_callbacks_of_one_loop_run_in_order_and_one_at_a_time():
+    scheduler = Scheduler(random.Random(0))
+    scheduler.callback_seconds = 1.0
+    first, second = ProcessLoop(scheduler, "first"), ProcessLoop(scheduler, "second")
+    calls, finished = [], first.create_future()
+    for name, loop in (("a", first), ("b", first), ("c", second), ("d", first)):
+        loop.call_soon(lambda name: calls.append((name, scheduler.now)), name)
+    first.call_soon(finished.set_result, None)
+    scheduler.run_until_done(finished)
+    assert calls == [("a", 0.0), ("c", 0.0), ("b", 1.0), ("d", 2.0)]
+
+
+@pytest.mark.parametrize(("failed_node_count", "is_violation"), [(1, True), (2, False)])
+def test_late_takeover_during_a_tolerable_fault_violates_p4(monkeypatch, failed_node_count, is_violation):
+    async def scenario(cluster):
+        await start_servers(cluster)
+        recorder = asyncio.create_task(record_outages(cluster))
+        texts = create_texts("record", 5)
+        await (await ScriptedMember(cluster).open_session()).claim_texts(texts)
+        start_client(cluster, texts)
+        await asyncio.sleep(1)
+        with monkeypatch.context() as patch:
+            take_elapsed_ms = LedgerClock.take_elapsed_ms
+            patch.setattr(LedgerClock, "take_elapsed_ms", lambda *arguments: 0 * take_elapsed_ms(*arguments))
+            for node in cluster.nodes[-failed_node_count:]:
+                for server in cluster.get_node_servers(node):
+                    server.kill()
+            await asyncio.sleep(40)
+        recorder.cancel()
+
+    result = run_scenario(scenario, 0, ClusterShape(shard_count=1))
+    assert [failure[:2] for failure in result.failures] == ["P4"] * is_violation
+
+
+def test_restarted_server_counts_as_failed_until_it_is_seen_ready(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(servers, "start_process", lambda cluster, name, environment: name)
+    monkeypatch.setattr(servers.os, "kill", lambda pid, signal_number: None)
+    cluster = create_cluster()
+    table = SimpleNamespace(set_blocked=lambda *_: None)
+    processes = servers.ServerProcesses(cluster, ["server-1", "server-2", "server-3"], table, tmp_path)
+
+    def report_ready(*nodes):
+        reports = [
+            SimpleNamespace(pid=name, is_ready=process.node in nodes)
+            for name, process in cluster.read_topology().processes.items()
+        ]
+        processes.record_ready_nodes(SimpleNamespace(processes=reports))
+
+    processes.restore_all_nodes()
+    report_ready("server-2", "server-3")
+    assert not processes.is_in_outage
+    processes.apply_event(Event(at_seconds=0, target="server", action="pause", name="server-3"), "server-3")
+    assert processes.is_in_outage
+    report_ready("server-1")
+    assert not processes.is_in_outage
