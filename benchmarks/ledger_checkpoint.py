@@ -19,7 +19,8 @@ import uvloop
 
 from bodega.ledger import commands
 from bodega.ledger.database import LedgerDatabase
-from bodega.ledger.state import Feed, LedgerState, LiveState
+from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.state import LedgerState
 from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
 
 UPDATES_PER_CHECKPOINT = 24_000
@@ -29,7 +30,7 @@ async def measure_checkpoints(arguments, database):
     await database.load_live_state()
     tags = TagManifest(TagScheme.SHARED_KEY, b"", "", b"", b"")
     manifest = RunManifest("run", arguments.shards, tags, Aggregation.SUM, 30.0, 3600.0)
-    state = LedgerState(manifest, LiveState([Feed() for _ in range(arguments.shards)]), database)
+    state = LedgerState(manifest, 0, LiveState([Feed() for _ in range(arguments.shards)]), database)
     openings = [commands.Opening(1, "member")] * arguments.sessions
     state.apply_command(0, commands.TickCommand(0, openings, {}))
     for session in state.live.sessions.values():

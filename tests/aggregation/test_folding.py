@@ -2,77 +2,121 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from bodega.aggregation.folding import UpdateAccumulator, UpdateWeight, compute_weights
+from bodega.aggregation.folding import Folder, list_weights
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
-from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, encode_update, get_dtype
+from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, get_dtype
+from bodega.protocol.weights import UpdateWeight
 
 float_dtypes = pytest.mark.parametrize("dtype", [get_dtype(name) for name in FLOAT_DTYPE_NAMES], ids=str)
+both_rules = pytest.mark.parametrize("is_mean", [False, True])
 
 
-def fold_deltas(aggregation, model, deltas, record_counts=None, staleness=0):
-    updates = [AcceptedUpdate(0, 1, "u", 1, 0, count, b"") for count in record_counts or [1] * len(deltas)]
-    accumulator = UpdateAccumulator({"t": model}, {}, aggregation)
-    contents = [encode_update({"t": np.full(model.shape, delta, model.dtype)}, b"") for delta in deltas]
-    accumulator.add_updates(contents, compute_weights(updates, staleness))
-    result = accumulator.compute_version()[0]["t"]
-    assert (result.dtype, result.shape) == (model.dtype, model.shape)
-    return result
+def create_rounds(shares, round_count=1, first_round=0, has_pending_tasks=False):
+    return [
+        UpdateWeight(share, round_index, progress, (1 - progress) * has_pending_tasks, 0)
+        for round_index in range(first_round, first_round + round_count)
+        for share, progress in zip(shares, np.cumsum(shares).tolist(), strict=True)
+    ]
 
 
-@float_dtypes
-@pytest.mark.parametrize("shape", [(), (0, 2), (3, 70_000)])
-def test_float_sum_and_mean(dtype, shape):
-    model = np.ones(shape, dtype)
-    assert (fold_deltas(Aggregation.SUM, model, [8, -4], [3, 1], staleness=3) == 5).all()
-    assert (fold_deltas(Aggregation.MEAN, model, [8, -4], [3, 1]) == 6).all()
-    assert (fold_deltas(Aggregation.MEAN, model, [8, -4], [3, 1], staleness=3) == 3.5).all()
-
-
-def test_staleness_never_removes_an_update_and_a_future_base_counts_as_fresh():
-    model = np.zeros(1, np.float32)
-    assert 0 < fold_deltas(Aggregation.MEAN, model, [1], staleness=10**9)[0] < 1
-    assert fold_deltas(Aggregation.MEAN, model, [1], staleness=-5)[0] == 1
+def fold_deltas(values, deltas, weights=None, version_length=1000, buffer_names=()):
+    model, state = {"t": values}, {}
+    pairs = list(zip(deltas, weights or [None] * len(deltas), strict=True))
+    for start in range(0, len(pairs), version_length):
+        folder = Folder(model, state)
+        for delta, weight in pairs[start : start + version_length]:
+            folder.add_update({"t": np.full(values.shape, delta, values.dtype)}, weight, buffer_names)
+        model, state = folder.compute_version()
+    assert (model["t"].dtype, model["t"].shape) == (values.dtype, values.shape)
+    return model["t"]
 
 
 @float_dtypes
-@pytest.mark.parametrize("aggregation", Aggregation)
+@pytest.mark.parametrize("size", [0, 1, 70_000])
+def test_float_sum_and_mean(dtype, size):
+    values = np.ones(size, dtype)
+    assert (fold_deltas(values, [8, -4]) == 5).all()
+    assert (fold_deltas(values, [8, -4], create_rounds([0.75, 0.25])) == 6).all()
+
+
+@pytest.mark.parametrize("dtype", [np.float32, ml_dtypes.bfloat16, np.int64])
+@pytest.mark.parametrize("version_length", [1, 3, 8])
+def test_result_does_not_depend_on_where_versions_end(dtype, version_length):
+    weights = create_rounds([0.125] * 8, 4, has_pending_tasks=True)[:-3]
+    deltas = np.random.default_rng(0).integers(-3, 9, len(weights)).tolist()
+    expected = fold_deltas(np.ones(2, dtype), deltas, weights).astype(float)
+    actual = fold_deltas(np.ones(2, dtype), deltas, weights, version_length).astype(float)
+    np.testing.assert_allclose(actual, expected, rtol=1e-5)
+
+
+def test_lookahead_predicts_the_end_of_the_round_and_is_taken_out_again():
+    weights = create_rounds([0.25] * 4, has_pending_tasks=True)
+    assert fold_deltas(np.zeros(1), [2, 6], weights[:2]) == 4
+    assert fold_deltas(np.zeros(1), [2, 6, 0, 0], weights, version_length=2) == 2
+
+
+def test_momentum_starts_in_the_second_round_and_a_member_alone_has_none():
+    weights = create_rounds([0.5, 0.5], 3)
+    first, second, third = (fold_deltas(np.zeros(1), [1] * count, weights[:count]) for count in (2, 4, 6))
+    assert 1 == first < second - first < third - second
+    weights += create_rounds([1.0], 2, first_round=3)
+    assert fold_deltas(np.zeros(1), [1] * 6 + [5, 7], weights) == pytest.approx(third + 12)
+
+
+def test_clip_factor_scales_deltas_and_buffer_values():
+    weights = create_rounds([0.5, 0.5])
+    weights[1].clip_factor, weights[1].buffer_clip_factor = 0.5, 0.25
+    assert fold_deltas(np.zeros(1), [2, 8], weights) == 3
+    assert fold_deltas(np.zeros(1), [2, 10], weights, buffer_names={"t"}) == 3
+
+
+def test_buffer_is_the_mean_of_the_first_round_and_stays_between_the_values():
+    weights = create_rounds([0.25] * 4, 5, has_pending_tasks=True)
+    variances = [0.01, 0.03, 0.02, 0.02] + [1e-30] * 16
+    values = np.ones(1, np.float32)
+    assert fold_deltas(values, variances[:4], weights[:4], 1, {"t"}) == pytest.approx(0.02)
+    for count in range(5, len(weights)):
+        assert 0 < fold_deltas(values, variances[:count], weights[:count], 1, {"t"}) < 0.02
+
+
+def test_updates_without_a_recorded_weight_are_averaged():
+    updates = [AcceptedUpdate(1, 1, "u", 1, 0, record_count, b"") for record_count in (3, 1)]
+    assert fold_deltas(np.ones(1), [8, -4], list_weights(updates, Aggregation.MEAN)) == 6
+    assert fold_deltas(np.ones(1), [8, -4], list_weights(updates, Aggregation.SUM)) == 5
+
+
+@float_dtypes
+@both_rules
 @pytest.mark.filterwarnings("error")
-def test_finite_updates_saturate(dtype, aggregation):
+def test_finite_updates_saturate(dtype, is_mean):
     limit = float(ml_dtypes.finfo(dtype).max)
-    model = np.array([limit, -np.inf], dtype)
-    assert fold_deltas(aggregation, model, [limit] * 3).astype(float).tolist() == [limit, -np.inf]
-    assert np.isfinite(fold_deltas(aggregation, model, [limit, limit, -limit, -limit, -limit])[0])
+    values = np.array([limit, -np.inf], dtype)
+    weights = create_rounds([0.25] * 4, 3, has_pending_tasks=True)[:-1] if is_mean else None
+    assert fold_deltas(values, [limit] * 11, weights).astype(float).tolist() == [limit, -np.inf]
+    for version_length in (1, 11):
+        assert np.isfinite(fold_deltas(values, [limit] * 6 + [-limit] * 5, weights, version_length)[0])
 
 
 @pytest.mark.parametrize("dtype", [get_dtype("F16"), get_dtype("BF16")], ids=str)
-@pytest.mark.parametrize("aggregation", Aggregation)
-def test_steps_below_the_rounding_of_half_precision_add_up(dtype, aggregation):
-    model, master_weights = {"half": np.ones(2, dtype), "single": np.ones(2, np.float32)}, {}
-    update = encode_update({name: np.full_like(tensor, 2**-13) for name, tensor in model.items()}, b"")
-    for step_count in range(1, 129):
-        accumulator = UpdateAccumulator(model, master_weights, aggregation)
-        accumulator.add_updates([update], [UpdateWeight(1.0, 1.0)])
-        model, master_weights = accumulator.compute_version()
-        assert list(master_weights) == ["half"]
-        assert (master_weights["half"] == 1 + step_count * 2**-13).all()
-        assert np.array_equal(model["half"], model["single"].astype(dtype))
-    assert (model["half"] == 1 + 2**-6).all()
+@both_rules
+def test_steps_below_the_rounding_of_half_precision_add_up(dtype, is_mean):
+    weights = create_rounds([1.0], 128) if is_mean else None
+    assert fold_deltas(np.ones(1, dtype), [2**-13] * 128, weights, version_length=1) == 1 + 2**-6
 
 
 def test_integer_sum_is_exact_and_wraps_around():
-    model = np.array([2**63 - 1], np.int64)
-    assert fold_deltas(Aggregation.SUM, model, [2**62 + 1, 2**62])[0] == 0
+    assert fold_deltas(np.array([2**63 - 1]), [2**62 + 1, 2**62]) == 0
 
 
-def test_integer_mean_is_rounded_and_ignores_staleness():
-    assert fold_deltas(Aggregation.MEAN, np.array(2**60 + 1), [10, 20], [2, 1], staleness=99) == 2**60 + 14
-    assert fold_deltas(Aggregation.MEAN, np.array([9], np.uint8), [254, 0])[0] == 8
-    assert fold_deltas(Aggregation.MEAN, np.array([0]), [2**63 - 1])[0] > 2**62
+def test_integer_mean_is_rounded():
+    assert fold_deltas(np.array([2**60 + 1]), [10, 20], create_rounds([2 / 3, 1 / 3])) == 2**60 + 14
+    assert fold_deltas(np.array([9], np.uint8), [254, 0], create_rounds([0.5, 0.5])) == 8
+    assert fold_deltas(np.array([0]), [2**63 - 1], create_rounds([1.0])) == 2**63 - 1
 
 
-@pytest.mark.parametrize("aggregation", Aggregation)
-def test_booleans_are_combined_by_or(aggregation):
-    model = np.array([True, False])
-    assert fold_deltas(aggregation, model, [False]).tolist() == [True, False]
-    assert fold_deltas(aggregation, model, [True, True]).tolist() == [True, True]
+@both_rules
+def test_booleans_are_combined_by_or(is_mean):
+    values, weights = np.array([True, False]), create_rounds([0.5, 0.5]) if is_mean else None
+    assert fold_deltas(values, [False, False], weights).tolist() == [True, False]
+    assert fold_deltas(values, [True, True], weights).tolist() == [True, True]

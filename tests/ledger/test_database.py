@@ -8,7 +8,8 @@ import sqlite3
 import pytest
 
 from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
-from bodega.ledger.state import Feed, LiveState, UpdateEntry
+from bodega.ledger.history import UpdateEntry
+from bodega.ledger.live_state import Feed, LiveState
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 

@@ -7,7 +7,7 @@ import sqlite3
 import pytest
 
 from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
-from bodega.ledger.state import Feed, LiveState
+from bodega.ledger.live_state import Feed, LiveState
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.errors import is_damage_error
 from tests.ledger.test_database import SESSION_ID, add_update

@@ -17,7 +17,7 @@ from bodega.aggregation.accepted_updates import (
     estimate_version_bytes,
     list_updates,
 )
-from bodega.aggregation.folding import UpdateAccumulator, compute_weights
+from bodega.aggregation.folding import Folder, list_weights
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.protocol.errors import (
     ConflictError,
@@ -28,8 +28,10 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion, PublishModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
+from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.store_messages import BlobKey
-from bodega.protocol.tensors import TensorBuffer, encode_tensors, view_tensors
+from bodega.protocol.tensors import TensorBuffer, Tensors, encode_tensors, view_tensors
+from bodega.protocol.weights import UpdateWeight
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import (
     RECEIPT_TIMEOUT_SECONDS,
@@ -58,6 +60,7 @@ class Aggregator:
         self._random = context.runtime.random
         self._initial_model_path = context.node_directory / INITIAL_MODEL_FILE_NAME
         self._aggregation = context.config.manifest.aggregation
+        self._schema = context.config.model_schema
         self._settings = settings = context.config.get_settings("aggregator", AggregatorSettings)
         self._reader = BlobReader(context.router)
         self._update_byte_count = estimate_update_bytes(context.config.model_schema)
@@ -111,7 +114,11 @@ class Aggregator:
         """Return whether updates are pending after `version` and no other aggregator has published them."""
         settings = self._settings
         pending_updates = await list_updates(
-            self._router, version.last_update_number, self._version_capacity, settings.poll_seconds
+            self._router,
+            version.last_update_number,
+            self._version_capacity,
+            settings.poll_seconds,
+            omit_deferred=True,
         )
         if not pending_updates:
             return False
@@ -132,7 +139,11 @@ class Aggregator:
         while self._model is not None:
             version = self._model.version
             updates = await list_updates(
-                self._router, version.last_update_number, self._version_capacity, settings.poll_seconds
+                self._router,
+                version.last_update_number,
+                self._version_capacity,
+                settings.poll_seconds,
+                omit_deferred=True,
             )
             if not updates:
                 self._is_blocked = False
@@ -141,7 +152,7 @@ class Aggregator:
             start_time = loop.time()
             accumulator = await self._accumulate_updates(self._model, updates)
             publication_time = loop.time()
-            blobs = await asyncio.to_thread(_encode_version, accumulator)
+            blobs = await asyncio.to_thread(_encode_version, accumulator, self._schema)
             if await self._publish_model(version.version + 1, blobs, updates[-1].update_number):
                 self._folded_update_count += len(updates)
             # Publishing costs three copies of the model, so let updates gather in proportion.
@@ -156,10 +167,10 @@ class Aggregator:
                 last_fitting_number = updates[-1].update_number + self._version_capacity
                 await list_updates(self._router, last_fitting_number - 1, 1, wait_seconds)
 
-    async def _accumulate_updates(self, model: _Model, updates: list[AcceptedUpdate]) -> UpdateAccumulator:
-        master_weights = view_tensors(model.blobs[1]) if model.version.master_digest else {}
-        accumulator = UpdateAccumulator(view_tensors(model.blobs[0]), master_weights, self._aggregation)
-        weights = compute_weights(updates, model.version.version)
+    async def _accumulate_updates(self, model: _Model, updates: list[AcceptedUpdate]) -> Folder:
+        state = _view_flat_tensors(model.blobs[1]) if model.version.master_digest else {}
+        accumulator = await asyncio.to_thread(Folder, _view_flat_tensors(model.blobs[0]), state)
+        weights = list_weights(updates, self._aggregation)
         batch_size = compute_batch_size(self._update_byte_count)
         batch_limit = self._settings.max_buffered_bytes // (batch_size * self._update_byte_count)
         download_limit = max(1, min(self._settings.download_concurrency, batch_limit - 1))
@@ -179,7 +190,7 @@ class Aggregator:
                 contents = await downloads.popleft()
                 start_downloads()
                 await asyncio.to_thread(
-                    accumulator.add_updates, contents, weights[start : start + batch_size]
+                    _add_updates, accumulator, contents, weights[start : start + batch_size]
                 )
                 if batch_size == 1 and len(self._spare_buffers) < batch_limit:
                     self._spare_buffers += contents
@@ -237,6 +248,16 @@ class Aggregator:
             raise InputError(f"cannot read {self._initial_model_path}: {error.strerror}") from error
 
 
-def _encode_version(accumulator: UpdateAccumulator) -> list[bytes]:
-    model, master_weights = accumulator.compute_version()
-    return [encode_tensors(model), *([encode_tensors(master_weights)] if master_weights else [])]
+def _view_flat_tensors(data: TensorBuffer) -> Tensors:
+    return {name: tensor.reshape(-1) for name, tensor in view_tensors(data).items()}
+
+
+def _add_updates(folder: Folder, contents: list[TensorBuffer], weights: list[UpdateWeight | None]) -> None:
+    for data, weight in zip(contents, weights, strict=True):
+        folder.add_update(_view_flat_tensors(data), weight)
+
+
+def _encode_version(folder: Folder, schema: dict[str, TensorSpec]) -> list[bytes]:
+    model, state = folder.compute_version()
+    model = {name: values.reshape(schema[name].shape) for name, values in model.items()}
+    return [encode_tensors(model), *([encode_tensors(state)] if state else [])]

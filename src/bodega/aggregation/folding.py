@@ -1,45 +1,39 @@
-"""The arithmetic of one model version: the previous version plus a weighted sum of updates.
+"""The arithmetic of one slice of a model version: the previous version plus weighted updates.
 
-| Tensor  | `sum`                    | `mean`                                                        |
-| float   | sum of deltas            | sum of delta * record share / sqrt(1 + staleness)             |
-| integer | sum of deltas, exact     | rounded sum of delta * record share (counters do not go stale) |
-| boolean | logical or               | logical or                                                    |
+| Tensor        | `sum`                | `mean`                                                   |
+| float         | sum of deltas        | outer_step.py's step, of share * clip factor * delta     |
+| float buffer  | sum of deltas        | a weighted mean of the members' values                   |
+| integer       | sum of deltas, exact | sum of share * clip factor * delta, rounded              |
+| boolean       | logical or           | logical or                                               |
 
 Integers wrap around. Floats saturate at the largest finite value, so finite updates never produce
 an infinity or NaN.
 
-F16 and BF16 tensors have F32 master weights, which are published with each version and rounded to
-give its model. So steps that are too small for 16 bits add up instead of being lost.
+Each version has a private *state*, so that the result does not depend on where versions begin and end.
+It holds F32 master weights of the F16 and BF16 tensors, the rounding remainders of integers, and the
+round's sum and momentum. A tensor of zeros is left out.
 """
 
-import math
-from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from bodega.aggregation import outer_step
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation, TensorSpec
-from bodega.protocol.tensors import TensorBuffer, Tensors, view_tensors
+from bodega.protocol.tensors import Tensors
+from bodega.protocol.weights import UpdateWeight
 
-_BLOCK_ELEMENTS = 2**16  # Keeps temporary arrays in the L2 cache.
+Array: TypeAlias = NDArray[Any]
 
-
-class UpdateWeight(NamedTuple):
-    record_share: float  # Of the version's records.
-    staleness_factor: float
-
-
-def compute_weights(updates: Sequence[AcceptedUpdate], current_version: int) -> list[UpdateWeight]:
-    record_count = sum(update.record_count for update in updates)
-    return [
-        UpdateWeight(
-            update.record_count / record_count,
-            1 / math.sqrt(1 + max(0, current_version - update.base_version)),
-        )
-        for update in updates
-    ]
+_BLOCK_ELEMENTS = 2**15  # Keeps temporary arrays in the L2 cache.
+# Names in the state. Master weights have their tensor's own name.
+_LOOKAHEAD_FACTORS_NAME = "bodega.lookahead_factors"
+_ROUND_SUM_PREFIX = "bodega.round_sum."
+_MOMENTUM_PREFIX = "bodega.momentum."
+_REMAINDER_PREFIX = "bodega.remainder."
 
 
 def get_master_schema(schema: Mapping[str, TensorSpec]) -> dict[str, TensorSpec]:
@@ -48,77 +42,188 @@ def get_master_schema(schema: Mapping[str, TensorSpec]) -> dict[str, TensorSpec]
     }
 
 
-class UpdateAccumulator:
-    """The methods block in proportion to the size of the model."""
+def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) -> list[UpdateWeight | None]:
+    """Updates that a ledger of format 1 accepted have no weight, and are averaged with each other."""
+    if aggregation == Aggregation.SUM:
+        return [None] * len(updates)
+    record_count = sum(update.record_count for update in updates if update.weight is None)
+    return [
+        update.weight or UpdateWeight(update.record_count / record_count, 0, 1.0, 0.0, 0)
+        for update in updates
+    ]
 
-    def __init__(self, model: Tensors, master_weights: Tensors, aggregation: Aggregation) -> None:
-        """`master_weights` is empty for the initial model."""
-        self._model = model
-        self._master_weights = master_weights
-        self._is_mean = aggregation == Aggregation.MEAN
-        self._totals = {
-            name: np.zeros(tensor.size, self._choose_total_dtype(tensor.dtype))
-            for name, tensor in model.items()
+
+class Folder:
+    """Computes one version. Arrays are flat, and the methods block in proportion to their size."""
+
+    def __init__(self, model: Tensors, state: Tensors) -> None:
+        """`state` is empty for the initial model. Neither argument is modified."""
+        factors = state.get(_LOOKAHEAD_FACTORS_NAME, (0.0, 0.0))
+        self._floats = {
+            name: _FloatTensor(name, values, state, (float(factors[0]), float(factors[1])))
+            for name, values in model.items()
+            if values.dtype.kind not in "biu"
         }
+        self._integers = {
+            name: _IntegerTensor(name, values, state)
+            for name, values in model.items()
+            if name not in self._floats
+        }
+        self._last_weight: UpdateWeight | None = None
+        self._unapplied_share = 0.0  # Of the updates in the float tensors' totals.
 
-    def add_updates(self, updates: Sequence[TensorBuffer], weights: Sequence[UpdateWeight]) -> None:
-        # A total that overflows stays at one infinity, because each term is finite.
-        with np.errstate(over="ignore", under="ignore"):
-            for data, weight in zip(updates, weights, strict=True):
-                deltas = view_tensors(data)
-                for name, total in self._totals.items():
-                    self._add_delta(total, deltas[name].reshape(-1), weight)
+    def add_update(
+        self, tensors: Tensors, weight: UpdateWeight | None, buffer_names: Collection[str] = ()
+    ) -> None:
+        """`weight` is None in a `sum` run. The tensors in `buffer_names` hold values instead of deltas."""
+        with np.errstate(over="ignore", under="ignore", invalid="ignore"):
+            if weight is None:
+                self._add_deltas(tensors, None, ())
+                return
+            last_weight = self._last_weight
+            if last_weight and outer_step.get_momentum(last_weight) != outer_step.get_momentum(weight):
+                self._apply_totals(last_weight)
+            self._add_deltas(tensors, weight.share * weight.clip_factor, buffer_names)
+            for name in buffer_names:
+                if name in self._floats and name in tensors:
+                    self._floats[name].mix_values(tensors[name], outer_step.compute_buffer_fraction(weight))
+            self._last_weight = weight
+            self._unapplied_share += weight.share
+            if weight.ends_round:
+                self._apply_totals(weight)
 
     def compute_version(self) -> tuple[Tensors, Tensors]:
-        """Return the next model and its master weights. This uses up the accumulator."""
-        model, master_weights = {}, {}
+        """Return the next model and its state. This uses up the folder."""
+        state: Tensors = {}
+        factors = (0.0, 0.0)
         with np.errstate(over="ignore", under="ignore", invalid="ignore"):
-            for name, tensor in self._model.items():
-                total = self._totals.pop(name)
-                has_master = _is_half_precision(tensor.dtype)
-                previous = self._master_weights.get(name, tensor)
-                values = previous.astype(np.float32 if has_master else tensor.dtype, order="C").reshape(-1)
-                for start in range(0, values.size, _BLOCK_ELEMENTS):
-                    block = slice(start, start + _BLOCK_ELEMENTS)
-                    _apply_total(values[block], total[block], tensor.dtype)
-                model[name] = values.astype(tensor.dtype, copy=False).reshape(tensor.shape)
-                if has_master:
-                    master_weights[name] = values.reshape(tensor.shape)
-        return model, master_weights
+            if self._last_weight is not None:
+                self._apply_totals(self._last_weight)
+                factors = outer_step.compute_lookahead_factors(self._last_weight)
+            if any(factors):
+                state[_LOOKAHEAD_FACTORS_NAME] = np.array(factors)
+            model = {name: tensor.compute_values(state, factors) for name, tensor in self._floats.items()}
+            model |= {name: tensor.compute_values(state) for name, tensor in self._integers.items()}
+        return model, state
 
-    def _choose_total_dtype(self, dtype: np.dtype[Any]) -> np.dtype[Any]:
-        if dtype.kind == "b" or (dtype.kind in "iu" and not self._is_mean):
-            return dtype
-        return np.dtype(np.float32 if _is_half_precision(dtype) else np.float64)
+    def _add_deltas(self, tensors: Tensors, factor: float | None, buffer_names: Collection[str]) -> None:
+        for name, delta in tensors.items():
+            if name in self._integers:
+                self._integers[name].add_delta(delta, factor)
+            elif name not in buffer_names:
+                self._floats[name].add_delta(delta, factor)
 
-    def _add_delta(self, total: NDArray[Any], delta: NDArray[Any], weight: UpdateWeight) -> None:
-        if not self._is_mean or delta.dtype.kind == "b":
-            np.add(total, delta, out=total, dtype=total.dtype)
+    def _apply_totals(self, weight: UpdateWeight) -> None:
+        if self._unapplied_share:
+            for tensor in self._floats.values():
+                tensor.apply_total(outer_step.get_momentum(weight), self._unapplied_share, weight.ends_round)
+            self._unapplied_share = 0.0
+
+
+class _FloatTensor:
+    def __init__(self, name: str, values: Array, state: Tensors, factors: tuple[float, float]) -> None:
+        self._name = name
+        self._dtype = values.dtype
+        self._state_dtype = np.dtype(np.float64 if values.itemsize == 8 else np.float32)
+        self._limit = float(np.nextafter(self._dtype.type(np.inf), self._dtype.type(0)))
+        self._previous = state.get(name, values)
+        total_dtype = np.float32 if values.itemsize == 2 else np.float64
+        self._weights: Array = self._previous.astype(total_dtype)
+        self._total = np.zeros(values.size, total_dtype)
+        self._round_sum = state.get(_ROUND_SUM_PREFIX + name)
+        self._momentum = state.get(_MOMENTUM_PREFIX + name)
+        self._add_lookahead(-factors[0], -factors[1])
+
+    def add_delta(self, delta: Array, factor: float | None) -> None:
+        _add_product(self._total, delta, factor)
+
+    def mix_values(self, values: Array, fraction: float) -> None:
+        """The result lies between the two values, so a variance stays positive."""
+        self._weights *= 1 - fraction
+        _add_product(self._weights, values, fraction)
+
+    def apply_total(self, beta: float, share: float, ends_round: bool) -> None:
+        total = self._saturate(self._total)
+        self._total = np.zeros_like(total)
+        _add_product(self._weights, total, 1 + beta)
+        if self._momentum is not None:
+            _add_product(self._weights, self._momentum, beta * share)
+        if self._round_sum is not None:
+            total += self._round_sum
+        self._round_sum = self._saturate(total)
+        if ends_round:
+            if self._momentum is not None:
+                total += self._momentum
+            total *= beta
+            self._round_sum, self._momentum = None, self._saturate(total) if beta else None
+
+    def compute_values(self, state: Tensors, factors: tuple[float, float]) -> Array:
+        """Add this tensor's part to `state`."""
+        self._round_sum = self._store(state, _ROUND_SUM_PREFIX, self._round_sum)
+        self._momentum = self._store(state, _MOMENTUM_PREFIX, self._momentum)
+        self._add_lookahead(*factors)
+        values = np.empty(self._weights.size, self._state_dtype)
+        for block in _iter_blocks(values):
+            weights = self._weights[block]
+            weights += self._total[block]
+            # Saturation must not turn an infinity of the previous version into a finite value.
+            if not -self._limit <= weights.min() <= weights.max() <= self._limit:
+                previous = self._previous[block].astype(weights.dtype)
+                weights = np.where(np.isfinite(previous), self._saturate(weights), previous)
+            values[block] = weights
+        if self._state_dtype != self._dtype:
+            state[self._name] = values
+        return values.astype(self._dtype, copy=False)
+
+    def _store(self, state: Tensors, prefix: str, values: Array | None) -> Array | None:
+        if values is None or not values.any():
+            return None
+        stored_values = state[prefix + self._name] = values.astype(self._state_dtype, copy=False)
+        return stored_values
+
+    def _add_lookahead(self, round_sum_factor: float, momentum_factor: float) -> None:
+        for values, factor in ((self._round_sum, round_sum_factor), (self._momentum, momentum_factor)):
+            if values is not None and factor:
+                _add_product(self._weights, values, factor)
+
+    def _saturate(self, values: Array) -> Array:
+        """In place. A NaN, which only opposite overflows produce, becomes the lower limit."""
+        np.fmin(np.fmax(values, -self._limit, out=values), self._limit, out=values)
+        return values
+
+
+class _IntegerTensor:
+    def __init__(self, name: str, values: Array, state: Tensors) -> None:
+        self._remainder_name = _REMAINDER_PREFIX + name
+        self._values = values.copy()
+        remainder = state.get(self._remainder_name)
+        self._remainder = None if remainder is None else remainder.copy()
+
+    def add_delta(self, delta: Array, factor: float | None) -> None:
+        if factor in (None, 1) or delta.dtype.kind == "b":
+            self._values += delta
             return
-        factor = weight.record_share
-        if delta.dtype.kind in "iu":
-            delta = delta.view(f"<i{delta.itemsize}")  # An unsigned difference has wrapped around.
-        else:
-            factor *= weight.staleness_factor
-        for start in range(0, total.size, _BLOCK_ELEMENTS):
-            block = slice(start, start + _BLOCK_ELEMENTS)
-            term = delta[block].astype(total.dtype)
-            term *= factor
-            total[block] += term
+        if self._remainder is None:
+            self._remainder = np.zeros(delta.size)
+        # An unsigned difference has wrapped around.
+        _add_product(self._remainder, delta.view(f"<i{delta.itemsize}"), factor)
+
+    def compute_values(self, state: Tensors) -> Array:
+        if self._remainder is not None:
+            limit = np.nextafter(2.0**63, 0)
+            rounded = np.rint(self._remainder)
+            self._values += np.clip(rounded, -limit, limit).astype(np.int64).astype(self._values.dtype)
+            state[self._remainder_name] = self._remainder - rounded
+        return self._values
 
 
-def _is_half_precision(dtype: np.dtype[Any]) -> bool:
-    return dtype.kind not in "iu" and dtype.itemsize == 2
+def _iter_blocks(values: Array) -> Iterator[slice]:
+    return (slice(start, start + _BLOCK_ELEMENTS) for start in range(0, values.size, _BLOCK_ELEMENTS))
 
 
-def _apply_total(values: NDArray[Any], total: NDArray[Any], model_dtype: np.dtype[Any]) -> None:
-    if values.dtype.kind not in "biu":
-        limit = float(np.nextafter(model_dtype.type(np.inf), model_dtype.type(0)))
-        previous = values.astype(total.dtype)
-        # Saturation must not turn an infinity of the previous version into a finite value.
-        values[:] = np.where(np.isfinite(previous), np.clip(previous + total, -limit, limit), previous)
-    elif total.dtype == values.dtype:
-        values += total
-    else:
-        limit = np.nextafter(2.0**63, 0)
-        values += np.clip(np.rint(total), -limit, limit).astype(np.int64).astype(values.dtype)
+def _add_product(total: Array, values: Array, factor: float | None) -> None:
+    if factor is None:
+        np.add(total, values, out=total, dtype=total.dtype)
+        return
+    for block in _iter_blocks(total):
+        total[block] += np.multiply(values[block], factor, dtype=total.dtype)

@@ -6,7 +6,7 @@ from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.topology import Topology
 
-COMMAND_FORMAT_VERSION = 1
+COMMAND_FORMAT_VERSION = 2  # An entry of version 1 lacks the fields that have defaults.
 
 
 class Opening(msgspec.Struct, array_like=True, tag=0):
@@ -29,6 +29,7 @@ class TickCommand(msgspec.Struct, array_like=True, tag=0):
     elapsed_ms: int
     lease_requests: list[Opening | Renewal]
     feed_cursors: dict[int, int]  # Shard -> the position that it has committed.
+    unix_time: int = 0
 
 
 class CloseCommand(msgspec.Struct, array_like=True, tag=1):
@@ -44,6 +45,8 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     record_count: int
     digest: bytes
     shard_ranges: dict[int, bytes]
+    norm: float = 0.0
+    buffer_norm: float = 0.0
 
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):
@@ -58,6 +61,13 @@ class RevokeCommand(msgspec.Struct, array_like=True, tag=5):
     member_number: int
 
 
+class TaskCommand(msgspec.Struct, array_like=True, tag=6):
+    session_id: int
+    member_number: int
+    update_id: str
+    record_count: int
+
+
 class TimelineCommand(msgspec.Struct, array_like=True, tag=16):
     timeline_id: int  # See protocol/history.py.
 
@@ -69,6 +79,7 @@ Command = (
     | PublishCommand
     | TopologyCommand
     | RevokeCommand
+    | TaskCommand
     | TimelineCommand
 )
 
@@ -79,10 +90,6 @@ def encode_command(command: Command) -> bytes:
     return bytes([COMMAND_FORMAT_VERSION]) + msgspec.msgpack.encode(command)
 
 
-def check_command_version(data: bytes) -> None:
-    check_format_version("a ledger log entry", data[0], COMMAND_FORMAT_VERSION)
-
-
 def decode_command(data: bytes) -> Command:
-    check_command_version(data)
+    check_format_version("a ledger log entry", data[0], COMMAND_FORMAT_VERSION, oldest_version=1)
     return _decoder.decode(memoryview(data)[1:])

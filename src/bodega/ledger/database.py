@@ -16,13 +16,14 @@ import msgspec
 
 from bodega.ledger.database_errors import translate_errors
 from bodega.ledger.encoding import encode_parts, iter_slices
-from bodega.ledger.state import LiveState, UpdateEntry
+from bodega.ledger.history import UpdateEntry
+from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
 from bodega.runtime.tasks import run_blocking
 
-DATABASE_FORMAT_VERSION = 1
+DATABASE_FORMAT_VERSION = 2  # A value of version 1 lacks fields that have defaults, and the members' totals.
 DATABASE_FILE_NAME = "ledger.sqlite"
 
 _SCHEMA = """
@@ -69,7 +70,7 @@ class LedgerDatabase:
             live = None if row is None else self._decode_value(row[0], LiveState)
             # A damaged WAL can mix transactions. Replay would then skip the updates that it finds saved.
             expected_numbers = (
-                live.update_count if live and live.update_count else None,
+                live.final_update_count if live and live.final_update_count else None,
                 live.model.version if live and live.model else None,
             )
             if (last_numbers := connection.execute(_LAST_NUMBERS_QUERY).fetchone()) != expected_numbers:
@@ -77,6 +78,9 @@ class LedgerDatabase:
                     f"the last update and model version in {self._path} are {last_numbers}, "
                     f"but its live state expects {expected_numbers}"
                 )
+            if live is not None and not live.members:
+                for (value,) in connection.execute("SELECT value FROM updates ORDER BY number"):
+                    live.count_update(self._decode_value(value, UpdateEntry).update)
             return live
 
         return await self._run_in_thread(load_state)
@@ -166,7 +170,7 @@ class LedgerDatabase:
 
     async def compute_digest(self, live: LiveState) -> bytes:
         """Hash `live` as it is at the call, and the history up to it. Verifies every row on the way."""
-        update_numbers = range(1, live.update_count + 1)
+        update_numbers = range(1, live.final_update_count + 1)
         versions = range(0 if live.model is None else live.model.version + 1)
         digest = hashlib.sha256(msgspec.msgpack.encode(await encode_parts(live)))
         for read_rows, numbers in ((self._read_stored_updates, update_numbers), (self.read_models, versions)):
@@ -201,7 +205,9 @@ class LedgerDatabase:
 
     def _decode_value(self, value: object, value_type: type[ValueT]) -> ValueT:
         data = value if isinstance(value, bytes) else b""
-        return decode_checked_value(data, value_type, DATABASE_FORMAT_VERSION, self._row_description)
+        return decode_checked_value(
+            data, value_type, DATABASE_FORMAT_VERSION, self._row_description, oldest_version=1
+        )
 
     async def _run_in_thread(self, function: Callable[[sqlite3.Connection], ValueT]) -> ValueT:
         """Call `function` with a connection of its own."""

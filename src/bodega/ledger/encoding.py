@@ -7,7 +7,7 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 
-from bodega.ledger.state import Feed, LiveState
+from bodega.ledger.live_state import Feed, LiveState
 
 SequenceT = TypeVar("SequenceT", bound=Sequence[Any])
 
@@ -24,6 +24,8 @@ async def iter_slices(values: SequenceT, slice_length: int) -> AsyncIterator[Seq
 async def encode_parts(live: LiveState) -> object:
     """Return a value that encodes as `live` does at the call, with its sessions and feeds already encoded."""
     state: Any = copy.copy(live)
+    for name in ("members", "weighting", "deferred_updates"):
+        setattr(state, name, msgspec.Raw(msgspec.msgpack.encode(getattr(live, name))))
     session_ids = list(live.sessions)
     sessions = list(map(msgspec.structs.replace, live.sessions.values()))
     feeds = [Feed(feed.cursor, feed.events.copy()) for feed in live.feeds]

@@ -26,6 +26,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
@@ -48,6 +49,7 @@ class LedgerLeader:
         leadership: Leadership,
     ) -> None:
         self._config = context.config
+        self._get_unix_time = context.runtime.get_unix_time
         self._submissions = Submissions(context, state, leadership)
         self._settings = settings
         self._state = state
@@ -65,6 +67,7 @@ class LedgerLeader:
         self._model_signal = ChangeSignal()
         self._control_signal = ChangeSignal()
         self._notified_position = self._live.position
+        self._notified_final_count = self._live.final_update_count
 
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
@@ -89,8 +92,11 @@ class LedgerLeader:
                 signal.notify_waiters()
 
     def notify_applied(self, command: commands.Command) -> None:
-        if isinstance(command, commands.AcceptCommand):
+        final_count = self._live.final_update_count
+        if isinstance(command, commands.AcceptCommand) or final_count != self._notified_final_count:
+            self._notified_final_count = final_count
             self._update_signal.notify_waiters()
+        if isinstance(command, commands.AcceptCommand):
             for shard in command.shard_ranges:
                 self._feed_signals[shard].notify_waiters()
         elif isinstance(command, commands.PublishCommand):
@@ -148,19 +154,28 @@ class LedgerLeader:
 
     # Updates and model versions
 
+    async def report_task(self, peer: Peer, request: messages.ReportTask) -> None:
+        record_count = min(request.record_count, MAX_UPDATE_RECORDS)
+        await self._commit_command(
+            commands.TaskCommand(request.session_id, peer.member_number, request.update_id, record_count)
+        )
+
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
         await self._check_marks(request.marks)  # Receipts from a lost history are still validly signed.
         return _raise_if_error(await self._submissions.accept_update(peer.member_number, request))
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
+        def get_last_number() -> int:
+            return self._live.final_update_count if request.omit_deferred else self._live.update_count
+
         first_number = request.after_update_number + 1
         await self._wait_until(
-            self._update_signal, lambda: self._live.update_count >= first_number, request.wait_seconds
+            self._update_signal, lambda: get_last_number() >= first_number, request.wait_seconds
         )
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()
-        numbers = range(first_number, self._live.update_count + 1)
-        return self._database.read_updates(numbers[: min(request.max_count, _MAX_LISTED_ROWS)])
+        numbers = range(first_number, get_last_number() + 1)
+        return self._state.updates.read_updates(numbers[: min(request.max_count, _MAX_LISTED_ROWS)])
 
     async def get_model_version(
         self, peer: Peer, request: messages.GetModelVersion
@@ -261,6 +276,8 @@ class LedgerLeader:
             timed_out_session_count=live.timed_out_session_count,
             model=live.model,
             sessions=sessions,
+            members=self._state.get_member_totals(),
+            lost_leases=live.lost_leases,
         )
 
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
@@ -283,7 +300,10 @@ class LedgerLeader:
 
     async def _commit_tick(self, elapsed_ms: int) -> None:
         tick = commands.TickCommand(
-            elapsed_ms, [request for request, _ in self._lease_requests], self._feed_cursors
+            elapsed_ms,
+            [request for request, _ in self._lease_requests],
+            self._feed_cursors,
+            int(self._get_unix_time()),
         )
         self._feed_cursors = {}
         try:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, Self
@@ -11,9 +12,10 @@ import msgspec
 from bodega.ledger.commands import TimelineCommand, TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
+from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.relay import RenewalRelay
 from bodega.ledger.settings import LedgerSettings
-from bodega.ledger.state import Feed, LedgerState, LiveState
+from bodega.ledger.state import LedgerState
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
@@ -28,6 +30,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.CloseSession: LedgerLeader.close_session,
     messages.VerifyHistory: LedgerLeader.verify_history,
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
+    messages.ReportTask: LedgerLeader.report_task,
     messages.AcceptUpdate: LedgerLeader.accept_update,
     messages.ListUpdates: LedgerLeader.list_updates,
     messages.GetModelVersion: LedgerLeader.get_model_version,
@@ -50,7 +53,8 @@ class LedgerService:
         self._context = context
         self._settings = context.config.get_settings("ledger", LedgerSettings)
         self._database = database
-        self._state = LedgerState(context.config.manifest, live, database)
+        element_count = sum(math.prod(spec.shape) for spec in context.config.model_schema.values())
+        self._state = LedgerState(context.config.manifest, element_count, live, database)
         self._renewal_relay = RenewalRelay(context.router, self._settings)
         self._leader: LedgerLeader | None = None
 

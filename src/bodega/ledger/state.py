@@ -8,7 +8,6 @@ import bisect
 import collections
 import itertools
 import operator
-from typing import Protocol
 
 import msgspec
 
@@ -20,11 +19,17 @@ from bodega.ledger.commands import (
     PublishCommand,
     Renewal,
     RevokeCommand,
+    TaskCommand,
     TickCommand,
     TimelineCommand,
     TopologyCommand,
 )
+from bodega.ledger.history import History, UpdateEntry
+from bodega.ledger.live_state import LiveState, Session
 from bodega.ledger.ranges import merge_ranges
+from bodega.ledger.update_recorder import UpdateRecorder
+from bodega.ledger.weighting import Task
+from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -33,7 +38,6 @@ from bodega.protocol.errors import (
     NoProgressError,
     SessionExpiredError,
 )
-from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.ledger_messages import (
     AcceptedUpdate,
     EventBatch,
@@ -46,80 +50,24 @@ from bodega.protocol.ledger_messages import (
     UpdateAccepted,
     Verdict,
 )
-from bodega.protocol.manifest import RunManifest
+from bodega.protocol.manifest import Aggregation, RunManifest
 from bodega.protocol.topology import ControlState, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
 _MAX_CLOCK_DRIFT = 0.005  # How much faster than a client's clock the leader's may run.
+_MAX_LOST_LEASE_COUNT = 256
 _MAX_BATCH_EVENTS = 4096
 _MAX_BATCH_RANGE_BYTES = 2**19
 
 _get_position = operator.itemgetter(0)
 
 
-class Session(msgspec.Struct, array_like=True, gc=False):
-    member_number: int
-    member_name: str
-    deadline_ms: int
-    progress_time_ms: int  # When `progress` last changed.
-    progress: int = 0
-    accepted_record_count: int = 0
-    accepted_ranges: dict[int, bytes] = {}  # By shard. Never mutated, so that a checkpoint can share it.
-
-
-class Feed(msgspec.Struct, array_like=True):
-    cursor: int = 0  # The shard has committed every event up to this position.
-    events: list[tuple[int, LedgerEvent]] = []  # Those after `cursor`, with their positions.
-
-
-class LiveState(msgspec.Struct):
-    """The part of the state that stays in memory. Its size does not grow with the run's length."""
-
-    feeds: list[Feed]
-    applied_index: int = 0
-    time_ms: int = 0
-    position: int = 0  # Of the last event.
-    sessions: dict[int, Session] = {}  # Unexpired ones. Any other id up to `position` has ended.
-    update_count: int = 0
-    record_count: int = 0
-    timed_out_session_count: int = 0
-    model: ModelVersion | None = None
-    control: ControlState | None = None
-    timeline_id: int = 0
-    # Earlier timeline id -> its last log index; one per election. Never mutated, like `accepted_ranges`.
-    timeline_ends: dict[int, int] = {}
-
-    def get_mark(self) -> HistoryMark:
-        return HistoryMark(self.timeline_id, self.applied_index)
-
-    def contains_mark(self, mark: HistoryMark) -> bool:
-        if mark.timeline_id == self.timeline_id:
-            return mark.log_index <= self.applied_index
-        return mark.log_index <= self.timeline_ends.get(mark.timeline_id, -1)
-
-    def get_topology(self, default: Topology) -> Topology:
-        return default if self.control is None else self.control.topology
-
-
-class UpdateEntry(msgspec.Struct, array_like=True, gc=False):
-    update: AcceptedUpdate
-    ledger_position: int
-    mark: HistoryMark = START_MARK
-
-
-class History(Protocol):
-    """The part of the state that only grows."""
-
-    def add_update(self, entry: UpdateEntry) -> None: ...
-
-    def add_model(self, model: ModelVersion) -> None: ...
-
-    def find_update(self, session_id: int, update_id: str) -> UpdateEntry | None: ...
-
-
 class LedgerState:
-    def __init__(self, manifest: RunManifest, live: LiveState, history: History) -> None:
+    def __init__(self, manifest: RunManifest, element_count: int, live: LiveState, history: History) -> None:
+        """`element_count` is the size of the model."""
         self.live = live
+        self.updates = UpdateRecorder(live, history, element_count)
+        self._is_mean = manifest.aggregation == Aggregation.MEAN
         self.member_session_counts = collections.Counter(s.member_number for s in live.sessions.values())
         self._history = history
         self._earliest_deadline_ms = 0  # A lower bound: renewals and openings only set later ones.
@@ -137,6 +85,8 @@ class LedgerState:
                 return self._accept_update(command)
             case TickCommand():
                 return self._apply_tick(command)
+            case TaskCommand():
+                return self._report_task(command)
             case CloseCommand():
                 return self._close_session(command)
             case PublishCommand():
@@ -171,16 +121,24 @@ class LedgerState:
         """Return the final answer about an update, or None if it can still be accepted."""
         bound = self._update_id_bounds.get(session_id)
         may_be_accepted = bound is None or (len(update_id), update_id) <= bound
-        if may_be_accepted and (entry := self._history.find_update(session_id, update_id)):
+        if may_be_accepted and (entry := self.updates.find_update(session_id, update_id)):
             if entry.update.member_number != member_number:
                 return _create_ownership_error(session_id)
-            return Verdict(True, entry.update.update_number, entry.ledger_position, mark=entry.mark)
+            return self._create_verdict(entry)
         if self.has_expired(session_id):
             return Verdict(False, rejection=Rejection.SESSION_EXPIRED)
         session = self.live.sessions.get(session_id)
         if session is not None and session.member_number != member_number:
             return _create_ownership_error(session_id)
         return None
+
+    def get_member_totals(self) -> dict[int, MemberTotals]:
+        """Return copies, in which `last_seen_time` takes the open sessions into account."""
+        members = {number: msgspec.structs.replace(totals) for number, totals in self.live.members.items()}
+        for session in self.live.sessions.values():
+            totals = members.setdefault(session.member_number, MemberTotals())
+            totals.last_seen_time = max(totals.last_seen_time, self._get_renewal_time(session))
+        return members
 
     def has_events(self, shard: int, after_position: int) -> bool:
         events = self.live.feeds[shard].events
@@ -204,12 +162,14 @@ class LedgerState:
     def _apply_tick(self, tick: TickCommand) -> list[Lease | BodegaError]:
         live = self.live
         live.time_ms += tick.elapsed_ms
+        live.unix_time = tick.unix_time
         results = [
             self._open_session(request) if isinstance(request, Opening) else self._renew_session(request)
             for request in tick.lease_requests
         ]
         if self._earliest_deadline_ms < live.time_ms:
             self._expire_overdue_sessions()
+        self.updates.finalize_updates()
         for shard, cursor in tick.feed_cursors.items():
             feed = live.feeds[shard]
             feed.cursor = max(feed.cursor, cursor)
@@ -222,7 +182,7 @@ class LedgerState:
             key for key, session in live.sessions.items() if session.deadline_ms < live.time_ms
         ]:
             live.timed_out_session_count += 1
-            self._expire_session(session_id)
+            self._expire_session(session_id, is_lost=True)
         deadlines = [session.deadline_ms for session in live.sessions.values()]
         self._earliest_deadline_ms = min(deadlines, default=live.time_ms)
 
@@ -266,10 +226,37 @@ class LedgerState:
         self._expire_session(command.session_id)
         return None
 
-    def _expire_session(self, session_id: int) -> None:
-        self.member_session_counts[self.live.sessions.pop(session_id).member_number] -= 1
+    def _report_task(self, command: TaskCommand) -> BodegaError | None:
+        session = self.live.sessions.get(command.session_id)
+        if session is not None and session.member_number != command.member_number:
+            return _create_ownership_error(command.session_id)
+        if not command.record_count:
+            self.live.weighting.end_task(command.session_id, command.update_id)
+        # A report that its update has overtaken must not make an idle session count as training.
+        elif not self.find_verdict(command.session_id, command.member_number, command.update_id) and session:
+            task = Task(command.update_id, command.member_number, command.record_count)
+            self.live.weighting.start_task(command.session_id, task)
+        return None
+
+    def _expire_session(self, session_id: int, is_lost: bool = False) -> None:
+        live = self.live
+        session = live.sessions.pop(session_id)
+        self.member_session_counts[session.member_number] -= 1
         self._update_id_bounds.pop(session_id, None)
         self._broadcast_event(SessionExpired(session_id))
+        live.weighting.end_task(session_id)
+        self.updates.finalize_updates()
+        if live.has_left_format_1:
+            totals = live.get_totals(session.member_number)
+            seen_time = self._get_renewal_time(session) if is_lost else live.unix_time
+            totals.last_seen_time = max(totals.last_seen_time, seen_time)
+            if is_lost:
+                totals.lost_lease_count += 1
+                lost_lease = LostLease(session_id, session.member_number, live.unix_time, live.position)
+                live.lost_leases = [*live.lost_leases[1 - _MAX_LOST_LEASE_COUNT :], lost_lease]
+
+    def _get_renewal_time(self, session: Session) -> int:
+        return self.live.unix_time - (self.live.time_ms + self._lease_ms - session.deadline_ms) // 1000
 
     def _broadcast_event(self, event: LedgerEvent) -> None:
         self.live.position += 1
@@ -312,9 +299,25 @@ class LedgerState:
             base_version=command.base_version,
             record_count=command.record_count,
             digest=command.digest,
+            norm=command.norm,
         )
-        self._history.add_update(UpdateEntry(update, live.position, live.get_mark()))
-        return Verdict(True, live.update_count, live.position, mark=live.get_mark())
+        entry = UpdateEntry(update, live.position, live.get_mark())
+        if self._is_mean and live.has_left_format_1:
+            self.updates.add_weighted_update(entry, command.buffer_norm)
+        else:
+            self.updates.add_unweighted_update(entry)
+        return self._create_verdict(entry)
+
+    def _create_verdict(self, entry: UpdateEntry) -> Verdict:
+        update = entry.update
+        return Verdict(
+            accepted=True,
+            update_number=update.update_number,
+            ledger_position=entry.ledger_position,
+            mark=entry.mark,
+            share=update.weight.share if update.weight else 0.0,
+            is_deferred=update.update_number > self.live.final_update_count,
+        )
 
     def _publish_model(self, model: ModelVersion) -> ModelVersion | BodegaError:
         newest = self.live.model
@@ -323,7 +326,7 @@ class LedgerState:
         if newest is None:
             is_valid = model.version == 0 and model.last_update_number == 0
         else:
-            is_valid = newest.last_update_number < model.last_update_number <= self.live.update_count
+            is_valid = newest.last_update_number < model.last_update_number <= self.live.final_update_count
         if not is_valid:
             return InputError(
                 f"{model} cannot follow {newest} with {self.live.update_count} accepted updates"

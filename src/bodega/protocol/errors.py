@@ -119,8 +119,10 @@ class InvariantError(BodegaError):
     code = "invariant"
 
 
-def check_format_version(description: str, found_version: int, supported_version: int) -> None:
-    if found_version != supported_version:
+def check_format_version(
+    description: str, found_version: int, supported_version: int, oldest_version: int | None = None
+) -> None:
+    if not (oldest_version or supported_version) <= found_version <= supported_version:
         raise FormatVersionError(
             f"{description} has format version {found_version}, but this release reads version "
             f"{supported_version}; upgrade bodega"

@@ -6,6 +6,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
+from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import ErrorBody
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
@@ -24,6 +25,7 @@ from bodega.protocol.request import (
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
+from bodega.protocol.weights import UpdateWeight
 
 HistoryMarks: TypeAlias = Annotated[list[HistoryMark], msgspec.Meta(max_length=1024)]
 
@@ -86,6 +88,18 @@ class VerifyHistory(LedgerRequest[HistoryMark]):
 # Updates
 
 
+class ReportTask(LedgerRequest[None]):
+    """In a `mean` run, state that the session is training at most `record_count` records for this update.
+
+    Acceptance of the update, expiry, the session's next report and a `record_count` of 0 end the task.
+    """
+
+    roles = MEMBERS
+    session_id: Count
+    update_id: UpdateId
+    record_count: Count
+
+
 class ShardClaims(msgspec.Struct):
     shard: Count
     ranges: bytes  # Ascending, disjoint, non-empty [start, stop) offset ranges as uint32 pairs.
@@ -103,6 +117,8 @@ class Verdict(msgspec.Struct):
     ledger_position: int = 0  # The update is saved on a shard that has reached this position.
     rejection: Rejection | None = None
     mark: HistoryMark = START_MARK
+    share: float = 0.0  # In a `mean` run, the update's weight: 1 if no other session was training.
+    is_deferred: bool = False  # Its aggregation waits for other members' first updates.
 
 
 class AcceptUpdate(LedgerRequest[Verdict]):
@@ -138,6 +154,8 @@ class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
     base_version: int
     record_count: int
     digest: bytes
+    norm: float = 0.0
+    weight: UpdateWeight | None = None  # None in a `sum` run, and if the update was accepted under format 1.
 
     @property
     def blob_key(self) -> BlobKey:
@@ -151,6 +169,7 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     after_update_number: Count
     max_count: Count = 4096
     wait_seconds: WaitSeconds = 0.0
+    omit_deferred: bool = False  # List only updates whose weights are final.
 
 
 # Model versions
@@ -313,6 +332,8 @@ class LedgerSummary(msgspec.Struct):
     timed_out_session_count: int  # Expired without being closed.
     model: ModelVersion | None
     sessions: list[SessionSummary]
+    members: dict[int, MemberTotals] = {}  # By member number.
+    lost_leases: list[LostLease] = []  # The most recent ones, oldest first.
 
 
 class GetLedgerSummary(LedgerRequest[LedgerSummary]):

@@ -29,12 +29,16 @@ def encode_checked_value(value: object, format_version: int) -> bytes:
 
 
 def decode_checked_value(
-    data: bytes, value_type: type[ValueT], format_version: int, description: str
+    data: bytes,
+    value_type: type[ValueT],
+    format_version: int,
+    description: str,
+    oldest_version: int | None = None,
 ) -> ValueT:
     body = memoryview(data)[_CHECKSUM.size :]
     if len(body) < _VERSION.size or _CHECKSUM.unpack_from(data)[0] != xxhash.xxh3_64_intdigest(body):
         raise CorruptionError(f"{description} does not match its checksum")
-    check_format_version(description, _VERSION.unpack_from(body)[0], format_version)
+    check_format_version(description, _VERSION.unpack_from(body)[0], format_version, oldest_version)
     return msgspec.msgpack.decode(body[_VERSION.size :], type=value_type)
 
 

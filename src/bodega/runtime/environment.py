@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+import time
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
@@ -19,3 +20,4 @@ class Runtime:
     disk: Disk
     random: random.Random  # Not for secrets.
     observe_call: CallObserver | None = None
+    get_unix_time: Callable[[], float] = time.time  # Only for times that people read.

@@ -1,0 +1,88 @@
+"""The part of the ledger's state that stays in memory. Its size does not grow with the run's length."""
+
+import msgspec
+
+from bodega.ledger.history import UpdateEntry
+from bodega.ledger.weighting import Sample, Weighting
+from bodega.protocol.contributions import LostLease, MemberTotals
+from bodega.protocol.history import HistoryMark
+from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
+from bodega.protocol.topology import ControlState, Topology
+from bodega.protocol.weights import UpdateWeight
+
+
+class Session(msgspec.Struct, array_like=True, gc=False):
+    member_number: int
+    member_name: str
+    deadline_ms: int
+    progress_time_ms: int  # When `progress` last changed.
+    progress: int = 0
+    accepted_record_count: int = 0
+    accepted_ranges: dict[int, bytes] = {}  # By shard. Never mutated, so that a checkpoint can share it.
+
+
+class Feed(msgspec.Struct, array_like=True):
+    cursor: int = 0  # The shard has committed every event up to this position.
+    events: list[tuple[int, LedgerEvent]] = []  # Those after `cursor`, with their positions.
+
+
+class DeferredUpdate(msgspec.Struct, array_like=True, frozen=True):
+    entry: UpdateEntry
+    weight: UpdateWeight  # Without its clip factors.
+    sample: Sample
+    time_ms: int
+
+
+class LiveState(msgspec.Struct):
+    feeds: list[Feed]
+    applied_index: int = 0
+    time_ms: int = 0
+    position: int = 0  # Of the last event.
+    sessions: dict[int, Session] = {}  # Unexpired ones. Any other id up to `position` has ended.
+    update_count: int = 0
+    record_count: int = 0
+    timed_out_session_count: int = 0
+    model: ModelVersion | None = None
+    control: ControlState | None = None
+    timeline_id: int = 0
+    # Earlier timeline id -> its last log index; one per election. Never mutated, like `accepted_ranges`.
+    timeline_ends: dict[int, int] = {}
+    unix_time: int = 0  # Of the last tick. It is only reported, and decides nothing.
+    members: dict[int, MemberTotals] = {}  # By member number.
+    lost_leases: list[LostLease] = []  # The most recent ones, oldest first.
+    weighting: Weighting = msgspec.field(default_factory=Weighting)
+    deferred_updates: list[DeferredUpdate] = []  # The last accepted updates, which the history lacks so far.
+
+    @property
+    def final_update_count(self) -> int:
+        return self.update_count - len(self.deferred_updates)
+
+    @property
+    def has_left_format_1(self) -> bool:
+        """False while entries of format 1 are replayed; a later release starts its term with a timeline.
+
+        A replica that saved its state after those entries has no weights or lost leases for them, so a
+        replica that replays them must compute none.
+        """
+        return self.timeline_id != 0
+
+    def get_totals(self, member_number: int) -> MemberTotals:
+        if member_number not in self.members:
+            self.members[member_number] = MemberTotals()
+        return self.members[member_number]
+
+    def count_update(self, update: AcceptedUpdate) -> None:
+        totals = self.get_totals(update.member_number)
+        totals.record_count += update.record_count
+        totals.update_count += 1
+
+    def get_mark(self) -> HistoryMark:
+        return HistoryMark(self.timeline_id, self.applied_index)
+
+    def contains_mark(self, mark: HistoryMark) -> bool:
+        if mark.timeline_id == self.timeline_id:
+            return mark.log_index <= self.applied_index
+        return mark.log_index <= self.timeline_ends.get(mark.timeline_id, -1)
+
+    def get_topology(self, default: Topology) -> Topology:
+        return default if self.control is None else self.control.topology

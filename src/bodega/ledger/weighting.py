@@ -1,0 +1,166 @@
+"""Shares and clip factors of the updates of a `mean` run (journal/aggregation-rule.md).
+
+A share depends on how much work ran concurrently, never on when a version was published. All inputs
+come from log entries, and the arithmetic is IEEE 754 addition, multiplication and division in a fixed
+order, so every replica computes the same weights.
+"""
+
+import bisect
+import operator
+import statistics
+from collections.abc import Callable
+
+import msgspec
+
+from bodega.protocol.weights import UpdateWeight
+
+CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of the median.
+MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
+
+# An update whose base version lacks a whole earlier round partly repeats that round's step.
+_LATE_UPDATE_DIVISOR = 6.0
+_MAX_SAMPLE_COUNT = 31
+_SAMPLE_LIFETIME_ROUNDS = 8  # Members that have left stop setting the median.
+_MAX_PEAK_COUNT = 4096
+# Other tasks count as at most this multiple of the largest recent update, whatever size they report.
+_MAX_TASK_SIZE_RATIO = 4
+
+
+class Task(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    update_id: str
+    member_number: int
+    reported_count: int  # Of records. An upper bound: a trainer may stop early.
+
+
+class Peak(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """The tasks that were running when an update was accepted, that update's included."""
+
+    update_number: int
+    reported_count: int
+    task_count: int
+
+
+class Sample(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """The size of an update."""
+
+    record_count: int
+    norm: float
+    buffer_norm: float
+    reported_count: int = 0
+    round_index: int = 0
+
+
+class Weighting(msgspec.Struct):
+    """Part of the ledger's replicated state."""
+
+    tasks: dict[int, Task] = {}  # By session id; a session runs one task at a time.
+    reported_count: int = 0  # The sum over `tasks`.
+    # Update numbers ascend and reported counts descend, so the first peak after an update is the largest.
+    peaks: list[Peak] = []
+    samples: dict[int, Sample] = {}  # Each recent member's last update, by member number, oldest first.
+    round_index: int = 0
+    round_progress: float = 0.0
+    record_count: int = 0
+
+    def start_task(self, session_id: int, task: Task) -> None:
+        self.end_task(session_id)
+        self.tasks[session_id] = task
+        self.reported_count += task.reported_count
+
+    def end_task(self, session_id: int, update_id: str | None = None) -> None:
+        """With `update_id`, leave a later task of the session running."""
+        task = self.tasks.get(session_id)
+        if task is not None and update_id in (None, task.update_id):
+            self.reported_count -= self.tasks.pop(session_id).reported_count
+
+    def add_update(
+        self,
+        *,
+        update_number: int,
+        session_id: int,
+        update_id: str,
+        member_number: int,
+        sample: Sample,
+        base_update_number: int,
+        base_weight: UpdateWeight | None,
+    ) -> UpdateWeight:
+        """Return the update's weight, without its clip factors.
+
+        The update's base version ends with update `base_update_number`, whose weight is `base_weight`.
+        """
+        record_count = sample.record_count
+        if session_id not in self.tasks:
+            self.start_task(session_id, Task(update_id, member_number, record_count))
+        own_count = self.tasks[session_id].reported_count
+        self._add_peak(Peak(update_number, self.reported_count, len(self.tasks)))
+        self._add_sample(member_number, sample, max(own_count, record_count))
+        peak_index = bisect.bisect_right(
+            self.peaks, min(base_update_number, update_number - 1), key=operator.attrgetter("update_number")
+        )
+        peak = self.peaks[peak_index]
+        concurrent_count = self._estimate_records(peak.reported_count - own_count, peak.task_count - 1)
+        running_count = self._estimate_records(self.reported_count - own_count, len(self.tasks) - 1)
+        self.end_task(session_id, update_id)
+
+        stale_record_count = self.record_count - (base_weight.total_record_count if base_weight else 0)
+        self.record_count += record_count
+        round_record_count = record_count + max(concurrent_count, stale_record_count)
+        lag = self.round_index - (base_weight.predicted_round_count if base_weight else 0.0)
+        divisor = 1 + (_LATE_UPDATE_DIVISOR - 1) * min(lag, 1.0) if lag > 0 and stale_record_count else 1.0
+        share = record_count / max(round_record_count, divisor * (record_count + concurrent_count))
+        weight = UpdateWeight(share, self.round_index, self.round_progress + share, 0.0, self.record_count)
+        if weight.ends_round:
+            self.round_index += 1
+            self.round_progress = 0.0
+        else:
+            self.round_progress = weight.round_progress
+            weight.pending_share = min(1 - weight.round_progress, running_count / round_record_count)
+        return weight
+
+    def compute_clip_factors(self, sample: Sample) -> tuple[float, float]:
+        """Return the factors of the deltas and of the buffer values."""
+        return (
+            # A norm grows at most in proportion to the records, so a larger task is not an outlier.
+            self._compute_clip_factor(
+                sample.norm, lambda other: other.norm * max(1, sample.record_count / other.record_count)
+            ),
+            self._compute_clip_factor(sample.buffer_norm, lambda other: other.buffer_norm),
+        )
+
+    def expects_more_samples(self) -> bool:
+        """Whether the median rests on too few members, and another member is training."""
+        return len(self.samples) < MIN_SAMPLE_COUNT and any(
+            task.member_number not in self.samples for task in self.tasks.values()
+        )
+
+    def _compute_clip_factor(self, norm: float, get_norm: Callable[[Sample], float]) -> float:
+        norms = list(filter(None, map(get_norm, self.samples.values())))  # Zero says nothing about the scale.
+        if not norms or norm <= (max_norm := CLIP_RATIO * statistics.median_low(norms)):
+            return 1.0
+        # Squared, so that the further an update is from the others, the less it moves the model.
+        return (max_norm / norm) * (max_norm / norm)
+
+    def _estimate_records(self, reported_count: int, task_count: int) -> float:
+        """Scale what `task_count` tasks have reported by the fraction that recent tasks really trained."""
+        record_counts = [sample.record_count for sample in self.samples.values()]
+        fraction = sum(record_counts) / sum(sample.reported_count for sample in self.samples.values())
+        return min(fraction * reported_count, _MAX_TASK_SIZE_RATIO * task_count * max(record_counts))
+
+    def _add_peak(self, peak: Peak) -> None:
+        while self.peaks and self.peaks[-1].reported_count <= peak.reported_count:
+            self.peaks.pop()
+        self.peaks.append(peak)
+        if len(self.peaks) > _MAX_PEAK_COUNT:
+            del self.peaks[0]
+
+    def _add_sample(self, member_number: int, sample: Sample, reported_count: int) -> None:
+        samples = self.samples
+        samples.pop(member_number, None)
+        samples[member_number] = msgspec.structs.replace(
+            sample, reported_count=reported_count, round_index=self.round_index
+        )
+        while (
+            len(samples) > _MAX_SAMPLE_COUNT
+            or next(iter(samples.values())).round_index < self.round_index - _SAMPLE_LIFETIME_ROUNDS
+        ):
+            del samples[next(iter(samples))]
