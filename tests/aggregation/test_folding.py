@@ -2,7 +2,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from bodega.aggregation.folding import Folder, list_weights
+from bodega.aggregation.folding import UpdateAccumulator, list_weights
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, get_dtype
@@ -24,10 +24,10 @@ def fold_deltas(values, deltas, weights=None, version_length=1000, buffer_names=
     model, state = {"t": values}, {}
     pairs = list(zip(deltas, weights or [None] * len(deltas), strict=True))
     for start in range(0, len(pairs), version_length):
-        folder = Folder(model, state)
+        accumulator = UpdateAccumulator(model, state)
         for delta, weight in pairs[start : start + version_length]:
-            folder.add_update({"t": np.full(values.shape, delta, values.dtype)}, weight, buffer_names)
-        model, state = folder.compute_version()
+            accumulator.add_update({"t": np.full(values.shape, delta, values.dtype)}, weight, buffer_names)
+        model, state = accumulator.compute_version()
     assert (model["t"].dtype, model["t"].shape) == (values.dtype, values.shape)
     return model["t"]
 

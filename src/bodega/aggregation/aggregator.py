@@ -17,7 +17,7 @@ from bodega.aggregation.accepted_updates import (
     estimate_version_bytes,
     list_updates,
 )
-from bodega.aggregation.folding import Folder, list_weights
+from bodega.aggregation.folding import UpdateAccumulator, list_weights, view_flat_tensors
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.protocol.errors import (
     ConflictError,
@@ -30,8 +30,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, Mod
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.store_messages import BlobKey
-from bodega.protocol.tensors import TensorBuffer, Tensors, encode_tensors, view_tensors
-from bodega.protocol.weights import UpdateWeight
+from bodega.protocol.tensors import TensorBuffer, encode_tensors
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import (
     RECEIPT_TIMEOUT_SECONDS,
@@ -167,9 +166,9 @@ class Aggregator:
                 last_fitting_number = updates[-1].update_number + self._version_capacity
                 await list_updates(self._router, last_fitting_number - 1, 1, wait_seconds)
 
-    async def _accumulate_updates(self, model: _Model, updates: list[AcceptedUpdate]) -> Folder:
-        state = _view_flat_tensors(model.blobs[1]) if model.version.master_digest else {}
-        accumulator = await asyncio.to_thread(Folder, _view_flat_tensors(model.blobs[0]), state)
+    async def _accumulate_updates(self, model: _Model, updates: list[AcceptedUpdate]) -> UpdateAccumulator:
+        state = view_flat_tensors(model.blobs[1]) if model.version.master_digest else {}
+        accumulator = await asyncio.to_thread(UpdateAccumulator, view_flat_tensors(model.blobs[0]), state)
         weights = list_weights(updates, self._aggregation)
         batch_size = compute_batch_size(self._update_byte_count)
         batch_limit = self._settings.max_buffered_bytes // (batch_size * self._update_byte_count)
@@ -190,7 +189,7 @@ class Aggregator:
                 contents = await downloads.popleft()
                 start_downloads()
                 await asyncio.to_thread(
-                    _add_updates, accumulator, contents, weights[start : start + batch_size]
+                    accumulator.add_updates, contents, weights[start : start + batch_size]
                 )
                 if batch_size == 1 and len(self._spare_buffers) < batch_limit:
                     self._spare_buffers += contents
@@ -248,16 +247,7 @@ class Aggregator:
             raise InputError(f"cannot read {self._initial_model_path}: {error.strerror}") from error
 
 
-def _view_flat_tensors(data: TensorBuffer) -> Tensors:
-    return {name: tensor.reshape(-1) for name, tensor in view_tensors(data).items()}
-
-
-def _add_updates(folder: Folder, contents: list[TensorBuffer], weights: list[UpdateWeight | None]) -> None:
-    for data, weight in zip(contents, weights, strict=True):
-        folder.add_update(_view_flat_tensors(data), weight)
-
-
-def _encode_version(folder: Folder, schema: dict[str, TensorSpec]) -> list[bytes]:
-    model, state = folder.compute_version()
+def _encode_version(accumulator: UpdateAccumulator, schema: dict[str, TensorSpec]) -> list[bytes]:
+    model, state = accumulator.compute_version()
     model = {name: values.reshape(schema[name].shape) for name, values in model.items()}
     return [encode_tensors(model), *([encode_tensors(state)] if state else [])]

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from bodega.aggregation import outer_step
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation, TensorSpec
-from bodega.protocol.tensors import Tensors
+from bodega.protocol.tensors import TensorBuffer, Tensors, view_tensors
 from bodega.protocol.weights import UpdateWeight
 
 Array: TypeAlias = NDArray[Any]
@@ -42,6 +42,10 @@ def get_master_schema(schema: Mapping[str, TensorSpec]) -> dict[str, TensorSpec]
     }
 
 
+def view_flat_tensors(data: TensorBuffer) -> Tensors:
+    return {name: tensor.reshape(-1) for name, tensor in view_tensors(data).items()}
+
+
 def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) -> list[UpdateWeight | None]:
     """Updates that a ledger of format 1 accepted have no weight, and are averaged with each other."""
     if aggregation == Aggregation.SUM:
@@ -53,7 +57,7 @@ def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) ->
     ]
 
 
-class Folder:
+class UpdateAccumulator:
     """Computes one version. Arrays are flat, and the methods block in proportion to their size."""
 
     def __init__(self, model: Tensors, state: Tensors) -> None:
@@ -71,6 +75,10 @@ class Folder:
         }
         self._last_weight: UpdateWeight | None = None
         self._unapplied_share = 0.0  # Of the updates in the float tensors' totals.
+
+    def add_updates(self, updates: Sequence[TensorBuffer], weights: Sequence[UpdateWeight | None]) -> None:
+        for data, weight in zip(updates, weights, strict=True):
+            self.add_update(view_flat_tensors(data), weight)
 
     def add_update(
         self, tensors: Tensors, weight: UpdateWeight | None, buffer_names: Collection[str] = ()
@@ -93,7 +101,7 @@ class Folder:
                 self._apply_totals(weight)
 
     def compute_version(self) -> tuple[Tensors, Tensors]:
-        """Return the next model and its state. This uses up the folder."""
+        """Return the next model and its state. This uses up the accumulator."""
         state: Tensors = {}
         factors = (0.0, 0.0)
         with np.errstate(over="ignore", under="ignore", invalid="ignore"):
