@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from bodega.client.async_client import AsyncClient
-    from bodega.client.batch import Batch, UnfinishedBatchWarning
+    from bodega.client.batch import Batch
     from bodega.client.blocking_client import Client
     from bodega.client.settings import ClientSettings
     from bodega.client.sources.sequence_source import Texts
@@ -42,7 +42,6 @@ _EXPORT_MODULES = {
     "TagKeyMismatchError": "bodega.protocol.errors",
     "Task": "bodega.client.task",
     "Texts": "bodega.client.sources.sequence_source",
-    "UnfinishedBatchWarning": "bodega.client.batch",
 }
 
 __all__ = [
@@ -62,7 +61,6 @@ __all__ = [
     "TagKeyMismatchError",
     "Task",
     "Texts",
-    "UnfinishedBatchWarning",
 ]
 
 

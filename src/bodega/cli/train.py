@@ -48,6 +48,12 @@ _STOP_OUTAGE_SECONDS = 5
     help="Called as function(weights, batches) per update; returns the delta.  [default: the fake trainer]",
 )
 @click.option(
+    "--record-filter",
+    "filter_name",
+    metavar="MODULE:FUNCTION",
+    help="Called as function(row) per record; false leaves the record to other members.",
+)
+@click.option(
     "--records-per-update",
     type=click.IntRange(1, MAX_UPDATE_RECORDS),
     default=DEFAULT_MAX_RECORDS,
@@ -65,6 +71,7 @@ _STOP_OUTAGE_SECONDS = 5
 def train_records(
     data: tuple[str, ...],
     trainer_name: str | None,
+    filter_name: str | None,
     records_per_update: int,
     batch_size: int,
     delay_seconds_per_record: float,
@@ -78,9 +85,10 @@ def train_records(
     """
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
-    client = AsyncClient(source=list(data), **client_options)
     with _redirect_stdout_to_stderr():
-        trainer = _load_trainer(trainer_name) if trainer_name else None
+        record_filter = _load_function("--record-filter", filter_name, "row") if filter_name else None
+        client = AsyncClient(source=list(data), record_filter=record_filter, **client_options)
+        trainer = _load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
 
         async def train() -> None:
             if trainer is not None:
@@ -114,30 +122,36 @@ def _redirect_stdout_to_stderr() -> Iterator[None]:
         os.close(saved_descriptor)
 
 
-def _load_trainer(name: str) -> Trainer:
+def _load_function(option: str, name: str, *parameters: str) -> Callable[..., Any]:
     sys.path.append(os.getcwd())
     try:
-        trainer = pkgutil.resolve_name(name)
+        function = pkgutil.resolve_name(name)
     except (ImportError, AttributeError, ValueError, SyntaxError) as error:
-        raise InputError(f"cannot load --trainer {name!r}, expected module:function: {error}") from error
-    if not callable(trainer):
-        raise InputError(f"--trainer {name!r} is not a function; expected module:function")
+        raise InputError(f"cannot load {option} {name!r}, expected module:function: {error}") from error
+    if not callable(function):
+        raise InputError(f"{option} {name!r} is not a function; expected module:function")
     try:
         with contextlib.suppress(ValueError):  # An extension function may have no signature.
-            inspect.signature(trainer).bind("weights", "batches")
+            inspect.signature(function).bind(*parameters)
     except TypeError as error:
-        raise InputError(f"--trainer {name!r} must accept (weights, batches): {error}") from error
-    if inspect.iscoroutinefunction(trainer):
-        raise InputError(f"--trainer {name!r} is async; expected a plain function, or use bodega.AsyncClient")
-    return cast(Trainer, trainer)
+        raise InputError(f"{option} {name!r} must accept ({', '.join(parameters)}): {error}") from error
+    if inspect.iscoroutinefunction(function):
+        raise InputError(f"{option} {name!r} is async; expected a plain function, or use bodega.AsyncClient")
+    return cast(Callable[..., Any], function)
 
 
 async def _run_trainer(
     client: AsyncClient, trainer: Trainer, records_per_update: int, batch_size: int
 ) -> None:
     def train_task(task: Task) -> Future[SubmitResult]:
-        delta = trainer(task.load_model(), task.iter_batches(batch_size))
-        if not task.record_count and task.is_lease_valid and not client.is_stopping:
+        weights, batches = task.load_model(), task.iter_batches(batch_size)
+        try:
+            delta = trainer(weights, batches)
+        except StopIteration as error:  # A future cannot carry it, so its caller would wait for ever.
+            raise RuntimeError(
+                "the trainer raised StopIteration, as next(batches) does at the end"
+            ) from error
+        if inspect.getgeneratorstate(batches) == inspect.GEN_CREATED:
             raise InputError("the trainer returned without finishing a batch; it must loop over its batches")
         return task.submit_in_background(delta)
 
@@ -193,10 +207,11 @@ async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, An
 
 def _format_summary(summary: dict[str, Any]) -> str:
     distinct = f" ({summary['distinct_record_count']:,} distinct)" if summary["is_complete"] else ""
-    invalid_count = summary["invalid_record_count"]
+    invalid_count, declined_count = summary["invalid_record_count"], summary["declined_record_count"]
     return (
         f"{summary['record_count']:,} records{distinct}: trained {summary['trained_record_count']:,} in "
         f"{summary['accepted_update_count']:,} updates, skipped {summary['skipped_record_count']:,} that "
         "were done already or duplicates"
+        + (f"; declined {declined_count:,}" if declined_count else "")
         + (f"; left out {invalid_count:,} invalid records" if invalid_count else "")
     )

@@ -13,7 +13,9 @@ import msgspec
 
 from bodega.client.corpus import Corpus
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
+from bodega.client.optimizer_steps import count_optimizer_steps
 from bodega.client.pipeline.engine import Engine
+from bodega.client.record_filter import RecordFilter
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
@@ -29,6 +31,9 @@ from bodega.transport.router import Router
 
 DEFAULT_MAX_RECORDS = 4096
 
+# Well above the 16 steps that a gradient scaler skips to get from its initial scale to 1.
+_MAX_UNPRODUCTIVE_TASK_COUNT = 100
+
 
 class AsyncClient:
     """Trains one member's records so that each distinct record of the run enters the model once.
@@ -36,7 +41,8 @@ class AsyncClient:
     Use it with `async with`, which returns once a session is open. `source` is a list of files,
     directories or globs, a sequence of mappings such as a Hugging Face dataset, or `Texts`.
     `state_directory` caches tags, and is by default under the user's cache directory. Losing it
-    costs only time.
+    costs only time. `record_filter` gets each record's fields, on a worker thread, and returns whether to
+    train it; the others are never registered or claimed.
     """
 
     def __init__(
@@ -49,6 +55,7 @@ class AsyncClient:
         encoding: str = "utf-8",
         format: str | None = None,
         skip_invalid: bool = False,
+        record_filter: RecordFilter | None = None,
         tagging_worker_count: int | None = None,
         settings: ClientSettings | None = None,
     ) -> None:
@@ -56,6 +63,8 @@ class AsyncClient:
         check_argument_type("state_directory", state_directory, str, os.PathLike, NoneType)
         check_argument_type("tagging_worker_count", tagging_worker_count, numbers.Integral, NoneType)
         check_argument_type("settings", settings, ClientSettings, NoneType)
+        if record_filter is not None and not callable(record_filter):
+            raise InputError(f"{record_filter=} must be a function of a record's fields")
         self.credentials = load_credentials(credentials)
         self._cached_corpus: CachedCorpus | None = None
         options = SourceOptions(
@@ -75,6 +84,7 @@ class AsyncClient:
                 member.tagger,
                 member.state_directory,
                 use_renewal_process=True,
+                record_filter=record_filter,
             )
 
         self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine
@@ -85,6 +95,7 @@ class AsyncClient:
         self.is_stopping = False
         self._task: TaskState | None = None
         self._task_count = 0
+        self._initial_step_count = 0
 
     @classmethod
     def from_parts(
@@ -96,6 +107,7 @@ class AsyncClient:
         settings: ClientSettings | None = None,
         spill_directory: Path | None = None,
         use_renewal_process: bool = False,
+        record_filter: RecordFilter | None = None,
     ) -> Self:
         """Build a client for records that are already tagged, on any Runtime. The caller closes `corpus`.
 
@@ -114,6 +126,7 @@ class AsyncClient:
                 None,
                 spill_directory,
                 use_renewal_process,
+                record_filter,
             )
 
         client = cls(credentials, source=[])
@@ -151,7 +164,7 @@ class AsyncClient:
             await self._resources.aclose()
 
     async def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> AsyncIterator[AsyncTask]:
-        """Yield a task whenever there is work, until every record of this member is done.
+        """Yield a task whenever there is work, until every record of this member is done or declined.
 
         A client has one open task: asking for the next abandons one whose `submit` has not been called.
         """
@@ -162,15 +175,29 @@ class AsyncClient:
         engine = self._get_engine()
         while True:
             await asyncio.sleep(0)  # Lets a submission that was passed to create_task seal its task.
+            expected_count = max_records = int(max_records)
             if self._task is not None:
                 self._task.abandon()
+                expected_count = self._task.predict_next_count(max_records)
                 self._task = None
-            claimer = await engine.wait_for_work(int(max_records))
+            if engine.unproductive_task_count >= _MAX_UNPRODUCTIVE_TASK_COUNT:
+                engine.record_failure(
+                    InputError(
+                        f"the last {engine.unproductive_task_count} tasks trained and declined no record, so "
+                        "the run would never end; leave out records with the client's record_filter, or "
+                        "decline them with mark_declined"
+                    )
+                )
+            claimer = await engine.wait_for_work(expected_count)
             if claimer is None:
                 return
+            if not self._task_count:
+                self._initial_step_count = count_optimizer_steps()
             self._task_count += 1
             update_id = f"{claimer.session.session_id}-{self._task_count}"
-            self._task = TaskState(engine, claimer, update_id, int(max_records))
+            self._task = TaskState(
+                engine, claimer, update_id, max_records, expected_count, self._initial_step_count
+            )
             yield AsyncTask(self._task)
 
     def stop(self) -> None:

@@ -1,28 +1,75 @@
-"""The records of one task: which have been taken, read, handed to the trainer and trained."""
+"""The records of one task: which have been taken, read, handed to the trainer, and trained or declined."""
 
-from collections.abc import Iterable, Sequence
-from typing import Any
+import enum
+import os
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
+from bodega.client.optimizer_steps import count_optimizer_steps
 from bodega.client.pipeline.record_queue import ENTRY_BYTES, Entries, decode_entries
 from bodega.protocol.errors import InputError
 
 
-class UnfinishedBatchWarning(UserWarning):
-    """An update was submitted after the loop was left in the middle of a batch that it had read."""
+class Mark(enum.IntEnum):
+    """What is known of a record that the trainer has been handed."""
+
+    UNTRAINED = 0
+    TRAINED = 1
+    DECLINED = 2
+    UNFINISHED = 3  # Its batch was yielded with `auto_mark`, and the loop body has not finished.
+    FINISHED = 4  # The body finished with no optimizer step. It is trained unless the trainer has one.
+
+
+def _create_mark_table(old_marks: Iterable[Mark], new_mark: Mark) -> bytes:
+    return bytes.maketrans(old_bytes := bytes(old_marks), bytes([new_mark]) * len(old_bytes))
+
+
+_FINISH_TABLE = _create_mark_table([Mark.UNFINISHED], Mark.FINISHED)
+_FINISH_AFTER_STEP_TABLE = _create_mark_table([Mark.UNFINISHED], Mark.TRAINED)
+_UNFINISHED_BYTE = bytes([Mark.UNFINISHED])
+
+_UNFINISHED_MESSAGE = """\
+update {update_id} was not sent: the loop over iter_batches was left during a batch, so it is unknown \
+whether the delta contains its {record_count} records. Say which, before you leave the loop or now, and \
+submit again:
+    batch.mark_trained()    # The delta contains the batch. task.stop() instead of break does the same.
+    batch.mark_untrained()  # It does not; a later task gets the records."""
+
+_WITHOUT_STEP_MESSAGE = """\
+update {update_id} was not sent: the trainer has a PyTorch optimizer, but no step with a learning rate \
+above 0 ran during the batches of {record_count} records, so it is unknown whether the delta contains \
+them. Call batch.mark_untrained() for a batch that you skip. To accumulate gradients, prefetch or shuffle, \
+use iter_steps from bodega.integrations.pytorch, or mark the records at their step:
+    for batch in task.iter_batches(batch_size, auto_mark=False):
+        ...
+        optimizer.step()
+        task.mark_trained(task_indexes)  # batch.task_indexes of every batch in this step."""
+
+
+def check_owner_process(owner_pid: int) -> None:
+    """A forked process has a copy of the client, but not the thread that runs its event loop."""
+    if os.getpid() != owner_pid:
+        raise create_process_error()
+
+
+def create_process_error() -> InputError:
+    return InputError(
+        "a client and its tasks work only in the process that created the client, not in a DataLoader "
+        "worker or another subprocess; give workers a bodega.integrations.pytorch.TaskDataset instead"
+    )
 
 
 class Batch:
     """Records for one training step. `task_indexes` numbers them within their task, from 0."""
 
-    __slots__ = ("_chunk", "_chunk_slice", "_records", "is_marked", "task_indexes", "was_read")
+    __slots__ = ("_chunk", "_chunk_slice", "_records", "task_indexes", "was_read")
 
     def __init__(self, records: "TaskRecords", task_indexes: range, chunk: RecordBatch, chunk_start: int):
         self.task_indexes = task_indexes
-        self.is_marked = False
         self.was_read = False
         self._records = records
         self._chunk = chunk
@@ -50,27 +97,40 @@ class Batch:
         return self._records.get_record_indexes(self.task_indexes).tolist()  # type: ignore[no-any-return]
 
     def mark_trained(self) -> None:
-        """State that the delta contains this batch, even if the loop body does not finish."""
-        self._records.mark_range(self.task_indexes, is_trained=True)
-        self.is_marked = True
+        """State that the delta contains this batch, declined records apart, however the loop body ends."""
+        self._records.mark_batch(self, Mark.TRAINED)
 
     def mark_untrained(self) -> None:
-        """State that the delta does not contain this batch. A later task gets its records."""
-        self._records.mark_range(self.task_indexes, is_trained=False)
-        self.is_marked = True
+        """State that the delta does not contain this batch. A later task gets its records, unless declined."""
+        self._records.mark_batch(self, Mark.UNTRAINED)
+
+    def mark_declined(self, task_indexes: Iterable[int] | None = None) -> None:
+        """Decline this batch, or the given values of its `task_indexes`. See `Task.mark_declined`."""
+        self._records.mark_records(self.task_indexes if task_indexes is None else task_indexes, Mark.DECLINED)
+
+
+class EntryGroups(NamedTuple):
+    trained: Entries
+    declined: Entries
+    untrained: Entries
 
 
 class TaskRecords:
-    """Does no I/O. Only the trainer's calls touch it, so the synchronous client uses it without the loop."""
+    """Does no I/O. Only the trainer's calls touch it, so the synchronous client uses it without the loop.
 
-    def __init__(self, update_id: str) -> None:
+    `report_progress` is called when records become trained or declined.
+    """
+
+    def __init__(self, update_id: str, report_progress: Callable[[], None]) -> None:
         self.is_sealed = False  # While a submission runs, and once the task is over.
+        self.owner_pid = os.getpid()
         self._update_id = update_id
+        self._report_progress = report_progress
         self._entries = bytearray()
-        self._is_trained = bytearray()  # One byte per record that has been handed out.
+        self._marks = bytearray()  # One Mark per record that has been handed out.
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
-        self._unfinished_batches: list[Batch] = []
+        self._unfinished_batches: dict[Batch, int] = {}  # With the optimizer step count when each was cut.
 
     @property
     def taken_count(self) -> int:
@@ -78,15 +138,19 @@ class TaskRecords:
 
     @property
     def handed_count(self) -> int:
-        return len(self._is_trained)
+        return len(self._marks)
 
     @property
     def buffered_count(self) -> int:
-        return self._chunk_indexes.stop - len(self._is_trained)
+        return self._chunk_indexes.stop - len(self._marks)
 
     @property
     def trained_count(self) -> int:
-        return self._is_trained.count(1)
+        return self._marks.count(Mark.TRAINED) + self._marks.count(Mark.FINISHED)
+
+    @property
+    def declined_count(self) -> int:
+        return self._marks.count(Mark.DECLINED)
 
     def append_entries(self, entries: Entries) -> None:
         self._entries += entries.tobytes()
@@ -99,50 +163,70 @@ class TaskRecords:
         self._chunk, self._chunk_indexes = chunk, task_indexes
 
     def cut_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
-        start = len(self._is_trained)
+        start = len(self._marks)
         stop = min(start + batch_size, self._chunk_indexes.stop)
         if self._chunk is None or stop <= start:
             return None
-        self._is_trained += bytes(stop - start)
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         if auto_mark:
-            self._unfinished_batches.append(batch)
+            self._marks += _UNFINISHED_BYTE * (stop - start)
+            self._unfinished_batches[batch] = count_optimizer_steps()
+        else:
+            self._marks += bytes(stop - start)
         return batch
 
     def finish_batch(self, batch: Batch) -> None:
         """Record that the loop body of a batch that was cut with `auto_mark` has finished."""
         if not self.is_sealed:
-            if not batch.is_marked:
-                batch.mark_trained()
-            self._unfinished_batches.remove(batch)
+            has_step = self._unfinished_batches.pop(batch) != count_optimizer_steps()
+            if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if has_step else _FINISH_TABLE):
+                self._report_progress()
 
-    def count_ambiguous_records(self) -> int:
-        """Count the records that the trainer has read, in batches that it neither finished nor marked."""
-        return sum(
-            self._is_trained.count(0, batch.task_indexes.start, batch.task_indexes.stop)
+    def check_unambiguous(self, has_optimizer: Callable[[], bool]) -> None:
+        """Raise InputError unless it is known, for each record, whether the delta contains it."""
+        if record_count := sum(
+            self._marks.count(Mark.UNFINISHED, batch.task_indexes.start, batch.task_indexes.stop)
             for batch in self._unfinished_batches
-            if batch.was_read and not batch.is_marked
-        )
+            if batch.was_read
+        ):
+            raise InputError(_UNFINISHED_MESSAGE.format(update_id=self._update_id, record_count=record_count))
+        if (record_count := self._marks.count(Mark.FINISHED)) and has_optimizer():
+            raise InputError(
+                _WITHOUT_STEP_MESSAGE.format(update_id=self._update_id, record_count=record_count)
+            )
 
-    def mark_range(self, task_indexes: range, is_trained: bool) -> None:
-        self._check_unsealed()
-        self._is_trained[task_indexes.start : task_indexes.stop] = bytes([is_trained]) * len(task_indexes)
+    def mark_batch(self, batch: Batch, mark: Mark) -> None:
+        self._check_markable()
+        table = _create_mark_table(set(Mark) - {Mark.DECLINED}, mark)
+        if self._translate_marks(batch, table) and mark != Mark.UNTRAINED:
+            self._report_progress()
 
-    def mark_trained(self, task_indexes: Iterable[int]) -> None:
-        self._check_unsealed()
+    def mark_records(self, task_indexes: Iterable[int], mark: Mark) -> None:
+        self._check_markable()
         indexes = list(task_indexes)
         for index in indexes:
             if not 0 <= index < self.handed_count:
                 raise InputError(f"task index {index} is not among the {self.handed_count} records yielded")
+        if any(self._marks[index] != mark for index in indexes):
+            self._report_progress()
         for index in indexes:
-            self._is_trained[index] = 1
+            self._marks[index] = mark
 
-    def split_entries(self) -> tuple[Entries, Entries]:
-        """Return the trained entries and all others."""
+    def split_entries(self) -> EntryGroups:
         entries = decode_entries(self._entries[:])
-        is_trained = np.frombuffer(self._is_trained.ljust(len(entries), b"\0"), np.bool_)
-        return entries.compress(is_trained), entries.compress(~is_trained)
+        marks = np.frombuffer(self._marks.ljust(len(entries), b"\0"), np.uint8)
+        is_trained = (marks == Mark.TRAINED.value) | (marks == Mark.FINISHED.value)
+        is_declined = marks == Mark.DECLINED.value
+        return EntryGroups(*map(entries.compress, (is_trained, is_declined, ~(is_trained | is_declined))))
 
-    def _check_unsealed(self) -> None:
+    def _translate_marks(self, batch: Batch, table: bytes) -> bool:
+        """Return whether a mark has changed."""
+        start, stop = batch.task_indexes.start, batch.task_indexes.stop
+        old_marks = self._marks[start:stop]
+        self._marks[start:stop] = new_marks = old_marks.translate(table)
+        return new_marks != old_marks
+
+    def _check_markable(self) -> None:
+        check_owner_process(self.owner_pid)
         if self.is_sealed:
             raise InputError(f"cannot mark records of task {self._update_id}: it was submitted or abandoned")

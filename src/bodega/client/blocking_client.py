@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import os
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any, Concatenate, ParamSpec, Self
@@ -35,13 +36,14 @@ class Client:
         self._client = AsyncClient(*arguments, **options)
         self.credentials = self._client.credentials
         self._loop = uvloop.new_event_loop()
+        self._pid = os.getpid()
         self._closing = asyncio.Event()
         self._thread = threading.Thread(target=self._run_loop, name="bodega-client", daemon=True)
         self._thread.start()
 
     def __enter__(self) -> Self:
         try:
-            call_on_loop(self._loop, self._client.open())
+            call_on_loop(self._loop, self._pid, self._client.open())
         except BaseException:
             self.close()
             raise
@@ -64,7 +66,7 @@ class Client:
             task = await anext(tasks, None)
             return task.create_blocking_task() if task else None
 
-        while task := call_on_loop(self._loop, get_next_task()):
+        while task := call_on_loop(self._loop, self._pid, get_next_task()):
             yield task
 
     def stop(self) -> None:
@@ -78,7 +80,7 @@ class Client:
 
     def count_distinct_records(self) -> int:
         """Wait until every record is tagged, and count the distinct ones."""
-        return call_on_loop(self._loop, self._client.count_distinct_records())
+        return call_on_loop(self._loop, self._pid, self._client.count_distinct_records())
 
     def _run_loop(self) -> None:
         async def close_when_asked() -> None:

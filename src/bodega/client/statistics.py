@@ -4,9 +4,11 @@ import msgspec
 
 
 class Statistics(msgspec.Struct, frozen=True, kw_only=True):
-    """Counts include local duplicates. At the end, record_count is trained plus skipped."""
+    """Counts include local duplicates. At the end, record_count is trained, skipped and declined."""
 
-    is_complete: bool = False  # Every record is in an accepted update, this client's or another's.
+    is_complete: bool = (
+        False  # Every record is declined or in an accepted update, this client's or another's.
+    )
     is_tagging: bool = True
     record_count: int = 0  # Tagged so far.
     fraction_read: float = 0.0  # Of the source.
@@ -19,6 +21,7 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     hot_record_count: int = 0  # Won, and not yet given to a task.
     trained_record_count: int = 0  # In this client's accepted updates.
     skipped_record_count: int = 0  # Done already, or a duplicate of another local record.
+    declined_record_count: int = 0  # By `record_filter` or `mark_declined`; left to other members.
     taken_over_record_count: int = 0  # Won after the session that held them expired.
     discarded_record_count: int = 0  # Trained for an update that was rejected or abandoned.
     accepted_update_count: int = 0
@@ -28,4 +31,5 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def remaining_record_count(self) -> int:
-        return self.record_count - self.trained_record_count - self.skipped_record_count
+        settled_count = self.trained_record_count + self.skipped_record_count + self.declined_record_count
+        return self.record_count - settled_count

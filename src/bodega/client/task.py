@@ -2,17 +2,15 @@
 
 import asyncio
 import concurrent.futures
-import logging
-import warnings
-from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator
-from typing import Any, TypeVar
+import os
+from collections.abc import AsyncIterator, Coroutine, Generator, Iterable
+from typing import Any, NoReturn, TypeVar
 
-from bodega.client.batch import Batch, UnfinishedBatchWarning
+from bodega.client.batch import Batch, Mark, check_owner_process, create_process_error
+from bodega.client.optimizer_steps import check_caller_keeps_records
 from bodega.client.task_state import Delta, SubmitResult, TaskState
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
-
-logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -23,10 +21,13 @@ _SLOW_STEP_SECONDS = 0.1
 _SLOW_STEP_PAUSE_SECONDS = 0.001
 
 
-def call_on_loop(loop: asyncio.AbstractEventLoop, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+def call_on_loop(
+    loop: asyncio.AbstractEventLoop, owner_pid: int, coroutine: Coroutine[Any, Any, ResultT]
+) -> ResultT:
     """Run `coroutine` on another thread's event loop. KeyboardInterrupt cancels it."""
-    if loop.is_closed():
+    if loop.is_closed() or os.getpid() != owner_pid:
         coroutine.close()
+        check_owner_process(owner_pid)
         raise InputError("the client is closed")
     future = asyncio.run_coroutine_threadsafe(coroutine, loop)
     try:
@@ -43,6 +44,9 @@ def check_positive_integer(name: str, value: int) -> None:
 class _BaseTask:
     def __init__(self, state: TaskState) -> None:
         self._state = state
+
+    def __reduce__(self) -> NoReturn:
+        raise create_process_error()
 
     @property
     def update_id(self) -> str:
@@ -75,25 +79,18 @@ class _BaseTask:
 
     def mark_trained(self, task_indexes: Iterable[int]) -> None:
         """State that the delta contains these records, named by values from `batch.task_indexes`."""
-        self._state.records.mark_trained(task_indexes)
-        self._state.session.report_progress()
+        self._state.records.mark_records(task_indexes, Mark.TRAINED)
+
+    def mark_declined(self, task_indexes: Iterable[int]) -> None:
+        """State that this client will never train these records. They stay available to other members.
+
+        That ends the session after this task's verdict, so prefer the client's `record_filter`.
+        """
+        self._state.records.mark_records(task_indexes, Mark.DECLINED)
 
     def stop(self) -> None:
         """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
         self._state.is_stopped = True
-
-    def _warn_of_unfinished_batches(self) -> None:
-        records = self._state.records
-        if not records.is_sealed and (record_count := records.count_ambiguous_records()):
-            message = (
-                f"the loop over iter_batches was left during a batch, so the update does not cover its "
-                f"{record_count} records and they will be trained again. If the delta contains them, call "
-                f"batch.mark_trained() first, or task.stop() instead of break; if it does not, call "
-                f"batch.mark_untrained()"
-            )
-            warnings.warn(message, UnfinishedBatchWarning, stacklevel=3)
-            # Python shows a warning only once, and training scripts often ignore all of them.
-            logger.warning("update %s: %s", self.update_id, message)
 
 
 class Task(_BaseTask):
@@ -103,39 +100,48 @@ class Task(_BaseTask):
         super().__init__(state)
         self._loop = loop
 
+    def _call_on_loop(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+        return call_on_loop(self._loop, self._state.records.owner_pid, coroutine)
+
     def load_model(self) -> Tensors:
         """Return new writable arrays of the version that was the newest at about this task's first call."""
-        return call_on_loop(self._loop, self._state.load_model())
+        return self._call_on_loop(self._state.load_model())
 
     def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
-    ) -> Iterator[Batch]:
+    ) -> Generator[Batch, None, None]:
         """Yield batches until the task is full, no more records are imminent or the lease is lost.
 
-        A batch counts as trained when the loop asks for the next one. A trainer that prefetches passes
+        A batch counts as trained when the loop asks for the next one; if the trainer has a PyTorch optimizer,
+        a step must have run in between. A trainer that accumulates gradients or prefetches passes
         `auto_mark=False`, and calls `mark_trained` after each optimizer step.
         """
         check_positive_integer("batch_size", batch_size)
         state = self._state
-        while batch := state.take_buffered_batch(batch_size, auto_mark) or call_on_loop(
-            self._loop, state.wait_for_batch(batch_size, auto_mark)
+        check_owner_process(state.records.owner_pid)
+        if auto_mark:
+            check_caller_keeps_records()
+        while batch := state.take_buffered_batch(batch_size, auto_mark) or self._call_on_loop(
+            state.wait_for_batch(batch_size, auto_mark)
         ):
             yield batch
-            state.finish_batch(batch, auto_mark)
+            if auto_mark:
+                state.records.finish_batch(batch)
 
     def submit(self, delta: Delta) -> SubmitResult:
         """Submit the weight change of the trained records, and retry until there is a verdict.
 
-        A delta that does not match the model raises InputError, and may be corrected and submitted
-        again. After a verdict, another call returns that verdict and ignores its delta.
+        InputError means that nothing was sent: the delta does not match the model, or it is ambiguous which
+        batches it contains. Correct that and submit again. After a verdict, another call returns that
+        verdict and ignores its delta.
         """
-        self._warn_of_unfinished_batches()
-        return call_on_loop(self._loop, self._state.submit(delta))
+        self._state.check_unambiguous(delta)
+        return self._call_on_loop(self._state.submit(delta))
 
     def submit_in_background(self, delta: Delta) -> concurrent.futures.Future[SubmitResult]:
         """Like `submit`, but return once `delta` is copied and validated, so the next task can start."""
-        self._warn_of_unfinished_batches()
-        submission = call_on_loop(self._loop, self._state.start_submission(delta))
+        self._state.check_unambiguous(delta)
+        submission = self._call_on_loop(self._state.start_submission(delta))
         return asyncio.run_coroutine_threadsafe(self._state.wait_for_result(submission), self._loop)
 
 
@@ -157,14 +163,15 @@ class AsyncTask(_BaseTask):
         ):
             start_time = loop.time()
             yield batch
-            state.finish_batch(batch, auto_mark)
+            if auto_mark:
+                state.records.finish_batch(batch)
             await asyncio.sleep(0)
             if loop.time() - start_time > _SLOW_STEP_SECONDS:
                 await asyncio.sleep(_SLOW_STEP_PAUSE_SECONDS)
 
     async def submit(self, delta: Delta) -> SubmitResult:
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
-        self._warn_of_unfinished_batches()
+        self._state.check_unambiguous(delta)
         return await self._state.submit(delta)
 
     def create_blocking_task(self) -> Task:

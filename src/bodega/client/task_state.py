@@ -7,10 +7,12 @@ from collections.abc import Mapping
 from typing import Any, TypeAlias
 
 import msgspec
+import numpy as np
 import numpy.typing as npt
 
 from bodega.client.batch import Batch, TaskRecords
 from bodega.client.model_cache import Model
+from bodega.client.optimizer_steps import count_optimizer_steps, has_created_optimizer
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
@@ -25,6 +27,7 @@ Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
 
 _SALT_BYTES = 16
 _READ_GROWTH_FACTOR = 32
+_DEMAND_GROWTH_FACTOR = 2
 
 
 class SubmitResult(msgspec.Struct, frozen=True):
@@ -36,16 +39,32 @@ class SubmitResult(msgspec.Struct, frozen=True):
 
 
 class TaskState:
-    def __init__(self, engine: Engine, claimer: Claimer, update_id: str, max_records: int) -> None:
+    """`expected_count` is how many records the trainer will probably ask for, up to `max_records`.
+
+    `initial_step_count` is the process's count of optimizer steps when the client's first task began.
+    """
+
+    def __init__(
+        self,
+        engine: Engine,
+        claimer: Claimer,
+        update_id: str,
+        max_records: int,
+        expected_count: int,
+        initial_step_count: int,
+    ) -> None:
         self.update_id = update_id
-        self.records = TaskRecords(update_id)
         self.session = claimer.session
+        self.records = TaskRecords(update_id, self.session.report_progress)
         self.model: Model | None = None
         self.is_stopped = False
         self._engine = engine
         self._claimer = claimer
         self._max_records = max_records
+        self._expected_count = expected_count
+        self._initial_step_count = initial_step_count
         self._is_exhausted = False
+        self._has_ended_batches = False  # The trainer has asked for a batch and got none.
         self._is_abandoned = False
         self._submission: asyncio.Task[SubmitResult] | None = None
         self._is_encoded = False
@@ -68,18 +87,38 @@ class TaskState:
         if await self._wait_for_lease() and self.records.buffered_count < batch_size:
             await self._take_records(batch_size)
             await self._read_records(batch_size)
-        return self.records.cut_batch(batch_size, auto_mark) if await self._wait_for_lease() else None
+        batch = self.records.cut_batch(batch_size, auto_mark) if await self._wait_for_lease() else None
+        self._has_ended_batches = batch is None
+        return batch
 
-    def finish_batch(self, batch: Batch, auto_mark: bool) -> None:
-        if auto_mark:
-            self.records.finish_batch(batch)
-        self.session.report_progress()
+    def predict_next_count(self, max_records: int) -> int:
+        """A trainer that ended this task early will probably end the next, so few records are claimed."""
+        handed_count = self.records.handed_count
+        is_ended_early = self.is_stopped or not self._has_ended_batches
+        if is_ended_early and 0 < handed_count < self._max_records:
+            return min(max_records, _DEMAND_GROWTH_FACTOR * handed_count)
+        return max_records
+
+    def check_unambiguous(self, delta: Delta) -> None:
+        """Raise InputError unless it is known which records `delta` contains."""
+
+        def has_optimizer() -> bool:
+            # If the client's only steps were all skipped, the delta shows it.
+            return count_optimizer_steps() != self._initial_step_count or (
+                has_created_optimizer()
+                and isinstance(delta, Mapping)
+                and not any(map(np.any, delta.values()))
+            )
+
+        if not self.records.is_sealed:
+            self.records.check_unambiguous(has_optimizer)
 
     def abandon(self) -> None:
         """Return the records for a later task, unless a submission covers them."""
         if not self._is_abandoned:
             self._is_abandoned = True
             if self._submission is None:
+                self._seal_records()
                 self._return_all_records()
 
     async def start_submission(self, delta: Delta) -> asyncio.Task[SubmitResult]:
@@ -91,7 +130,8 @@ class TaskState:
                     f"task {self.update_id} was abandoned, so its records went to a later task; "
                     "call submit before asking for the next task"
                 )
-            self.records.is_sealed, self._is_encoded = True, False
+            self._seal_records()
+            self._is_encoded = False
             self._submission = self._engine.start_submission(self._submit_delta(delta))
         submission = self._submission
         await self._engine.changed.wait_until(lambda: self._is_encoded or submission.done())
@@ -114,6 +154,16 @@ class TaskState:
         engine = self._engine
         return self.is_stopped or self.records.is_sealed or engine.is_stopping or not engine.is_running
 
+    def _seal_records(self) -> None:
+        engine, records = self._engine, self.records
+        records.is_sealed = True
+        if records.trained_count or records.declined_count:
+            engine.unproductive_task_count = 0
+        elif not self.session.has_ended:
+            engine.unproductive_task_count += 1
+        if records.declined_count and not self.session.has_ended:
+            engine.declining_update_ids.add(self.update_id)
+
     async def _wait_for_lease(self) -> bool:
         """Return whether the task may go on, waiting while the state of the lease is unknown."""
         session = self.session
@@ -123,7 +173,11 @@ class TaskState:
     async def _take_records(self, batch_size: int) -> None:
         """Take a chunk from the hot queue, waiting for a full batch only while more is imminent."""
         engine, records, hot_queue = self._engine, self.records, self._claimer.hot_queue
-        chunk_count = max(engine.read_record_count // batch_size, 1) * batch_size
+        if self._expected_count < min(records.handed_count + batch_size, self._max_records):
+            required_count = records.handed_count + batch_size
+            self._expected_count = min(self._max_records, _DEMAND_GROWTH_FACTOR * required_count)
+            engine.set_demand(self._expected_count)
+        chunk_count = max(min(engine.read_record_count, self._expected_count) // batch_size, 1) * batch_size
         chunk_stop = min(records.handed_count + chunk_count, self._max_records)
         batch_stop = min(records.handed_count + batch_size, self._max_records)
 
@@ -169,7 +223,7 @@ class TaskState:
         )
 
     async def _submit_delta(self, delta: Delta) -> SubmitResult:
-        trained, untrained = self.records.split_entries()
+        trained, declined, untrained = self.records.split_entries()
         if not len(trained):
             self._return_all_records()
             return SubmitResult(False, self.update_id, 0, rejection="no_records")
@@ -177,14 +231,17 @@ class TaskState:
             verdict = await self._send_update(delta, trained)
         except Exception as error:
             self._submission = None  # Nothing was accepted, or the client has failed.
-            self.records.is_sealed = False
             if self._is_abandoned:
                 logger.warning("update %s failed; its records are queued again: %s", self.update_id, error)
                 self._return_all_records()
+            else:
+                self.records.is_sealed = False
+                self._engine.declining_update_ids.discard(self.update_id)
             raise
         if verdict.accepted:
             self._claimer.held_record_count -= len(trained)
             self._claimer.return_entries(untrained)
+            self._engine.record_declined(len(declined))
         else:
             self._engine.rejected_update_count += 1
             await self.session.close()  # Only a new session can tell which of these records are done.
@@ -214,11 +271,13 @@ class TaskState:
         return verdict
 
     def _return_all_records(self) -> None:
-        self.records.is_sealed = True
+        """Queue the records again, declined ones apart."""
         if self._engine.is_running:
-            self._engine.discarded_record_count += self.records.trained_count
-            for entries in reversed(self.records.split_entries()):
-                self._claimer.return_entries(entries)
+            trained, declined, untrained = self.records.split_entries()
+            self._engine.discarded_record_count += len(trained)
+            self._engine.record_declined(len(declined))
+            self._claimer.return_entries(untrained)
+            self._claimer.return_entries(trained)
 
 
 def _encode_delta(delta: Delta, model: Model) -> bytes:

@@ -63,6 +63,7 @@ class Backlog:
         self.record_count = 0
         self.registered_record_count = 0
         self.skipped_record_count = 0  # Done already, or a duplicate of another local record.
+        self.declined_record_count = 0  # Not done, but this client will not train them.
         self.taken_over_record_count = 0
         self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
         self.search_counts = [0] * shard_count  # Completed searches of UNIQUE for freed tags.
@@ -74,9 +75,13 @@ class Backlog:
             for stage in Stage
         ]
 
-    def add_tags(self, tags: TagArray) -> None:
-        self.distribute_entries(Stage.UNREGISTERED, create_entries(tags, self.record_count))
+    def add_tags(self, tags: TagArray, is_kept: npt.NDArray[np.bool_] | None = None) -> None:
+        entries = create_entries(tags, self.record_count)
+        if is_kept is not None:
+            entries = entries.compress(is_kept)
+        self.distribute_entries(Stage.UNREGISTERED, entries)
         self.record_count += len(tags)
+        self.declined_record_count += len(tags) - len(entries)
 
     def distribute_entries(self, stage: Stage, entries: Entries) -> None:
         for shard, shard_entries in split_by_shard(entries, self.shard_count):

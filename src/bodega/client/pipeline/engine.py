@@ -17,6 +17,7 @@ from bodega.client.pipeline.freed_tags import FreedTagPoller
 from bodega.client.pipeline.record_queue import BlockStore
 from bodega.client.pipeline.registrar import Registrar
 from bodega.client.pipeline.watcher import ClaimWatcher
+from bodega.client.record_filter import RecordFilter, match_records
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
@@ -45,12 +46,14 @@ class Engine:
         tagger: Tagger | None,
         spill_directory: Path | None,
         use_renewal_process: bool,
+        record_filter: RecordFilter | None = None,
     ) -> None:
         self.corpus = corpus
         self.settings = settings
         self.models = ModelCache(router)
         self.history = HistoryVerifier(router)
         self._router = router
+        self._record_filter = record_filter
         self._outage_monitor = OutageMonitor(router, tagger, self._describe_outage)
         # The tagger checks every batch against this tag, and the ledger checks it against the run's. So a
         # client whose tags are all cached needs no key service.
@@ -74,6 +77,10 @@ class Engine:
         self._unblocked_time = asyncio.get_running_loop().time()
 
         self.is_stopping = False
+        self.unproductive_task_count = 0  # The latest tasks in a row that trained and declined nothing.
+        # The session's tasks that declined records. A claim ends only with its session (P5), so the session
+        # starts no other task, and is closed once its updates have their verdicts.
+        self.declining_update_ids: set[str] = set()
         self.read_record_count = 1  # The size of the next read, adapted to the length of the texts.
         self._pipeline: asyncio.Task[None] | None = None
         self._shutdown: asyncio.Task[None] | None = None
@@ -142,7 +149,7 @@ class Engine:
 
     def request_stop(self) -> None:
         self.is_stopping = True
-        self._set_demand(0)
+        self.set_demand(0)
 
     def is_supply_imminent(self) -> bool:
         """Whether more records may be won soon, without waiting for another client or an outage."""
@@ -157,6 +164,7 @@ class Engine:
                 claimer
                 and claimer.hot_queue
                 and claimer.session.is_lease_valid
+                and not self.declining_update_ids
                 and len(self._submissions) <= self.settings.max_pending_submissions
             )
 
@@ -166,7 +174,7 @@ class Engine:
             self._watcher.set_client_idle(not self.is_supply_imminent())
             return False
 
-        self._set_demand(0 if self.is_stopping else max_update_records)
+        self.set_demand(max_update_records)
         self._is_trainer_waiting = True
         try:
             await self.wait_until(is_decided)
@@ -202,6 +210,10 @@ class Engine:
         for shard in shards:
             self._required_positions[shard] = max(self._required_positions[shard], ledger_position)
 
+    def record_declined(self, record_count: int) -> None:
+        self._backlog.declined_record_count += record_count
+        self.changed.notify_waiters()
+
     @property
     def shard_count(self) -> int:
         return self._backlog.shard_count
@@ -219,6 +231,7 @@ class Engine:
             hot_record_count=len(claimer.hot_queue) if claimer else 0,
             trained_record_count=self._trained_record_count,
             skipped_record_count=backlog.skipped_record_count,
+            declined_record_count=backlog.declined_record_count,
             taken_over_record_count=backlog.taken_over_record_count,
             discarded_record_count=self.discarded_record_count,
             accepted_update_count=self._accepted_update_count,
@@ -229,13 +242,16 @@ class Engine:
 
     def _is_settled(self) -> bool:
         backlog = self._backlog
-        settled_count = self._trained_record_count + backlog.skipped_record_count
+        settled_count = (
+            self._trained_record_count + backlog.skipped_record_count + backlog.declined_record_count
+        )
         return not backlog.is_tagging and settled_count == backlog.record_count
 
-    def _set_demand(self, max_update_records: int) -> None:
-        self._max_update_records = max_update_records
+    def set_demand(self, max_update_records: int) -> None:
+        """Claim for updates of this size; with 0, claim nothing."""
+        self._max_update_records = 0 if self.is_stopping else max_update_records
         if self._claimer:
-            self._claimer.max_update_records = max_update_records
+            self._claimer.max_update_records = self._max_update_records
         self.changed.notify_waiters()
 
     async def _raise_source_error(self) -> None:
@@ -265,7 +281,7 @@ class Engine:
             self._error = self._error or list_leaf_errors(error)[0]
 
     async def _shut_down(self) -> None:
-        self._set_demand(0)
+        self.set_demand(0)
         await self.changed.wait_until(lambda: not self._submissions, self.settings.close_timeout_seconds)
         await cancel_tasks([*self._submissions, *([self._pipeline] if self._pipeline else [])])
         self._backlog.store.close()
@@ -275,7 +291,11 @@ class Engine:
         try:
             async with contextlib.aclosing(windows):
                 async for tags in windows:
-                    self._backlog.add_tags(tags)
+                    is_kept = None
+                    if self._record_filter:
+                        indexes = range(self._backlog.record_count, self._backlog.record_count + len(tags))
+                        is_kept = await match_records(self.corpus, self._record_filter, indexes)
+                    self._backlog.add_tags(tags, is_kept)
                     await asyncio.sleep(0)
         except (BodegaError, OSError) as error:
             # Raised when the next task is requested, so that the running one can still be submitted.
@@ -297,20 +317,30 @@ class Engine:
                 self._claimer = claimer = Claimer(
                     session, self._router, self._backlog, self._watcher, self.settings
                 )
-                self._set_demand(self._max_update_records)
+                self.set_demand(self._max_update_records)
                 async with asyncio.TaskGroup() as tasks:
                     claiming = tasks.create_task(claimer.run())
-                    cause = await session.wait_until_ended()
+                    cause = await self._wait_for_session_end(session)
                     claiming.cancel()
                 self._claimer = None
+                self.declining_update_ids.clear()
                 claimer.requeue_records()
             await self.history.verify_marks()  # A restored ledger lacks the session, or has reused its id.
+            if cause is None:
+                continue
             if not isinstance(cause, SessionExpiredError):
                 raise cause
             reason = "for lack of training progress" if session.lacks_progress else "with its lease"
             logger.warning("session %d ended %s; opening a new one", session.session_id, reason)
             if session.lacks_progress and not self._is_trainer_waiting:
-                self._set_demand(0)  # Leave the records to others until the trainer asks again.
+                self.set_demand(0)  # Leave the records to others until the trainer asks again.
+
+    async def _wait_for_session_end(self, session: Session) -> BodegaError | None:
+        """Return why the session ended, or None if it must be closed to free declined records."""
+        await self.changed.wait_until(
+            lambda: session.has_ended or (self.declining_update_ids and not self._submissions)
+        )
+        return await session.wait_until_ended() if session.has_ended else None
 
     def _is_waiting(self) -> bool:
         """Being blocked counts for one progress timeout, since the fault may be this member's alone."""
@@ -319,7 +349,8 @@ class Engine:
             self._unblocked_time = now
             return True
         lacks_lease = not claimer.session.is_lease_valid and not claimer.session.lacks_progress
-        if not (self._service_calls or self._submissions or lacks_lease):
+        is_calling = (self._service_calls and not self.unproductive_task_count) or self._submissions
+        if not (is_calling or lacks_lease):
             self._unblocked_time = now
             return False
         return now - self._unblocked_time < self._progress_timeout_seconds

@@ -1,0 +1,119 @@
+"""Records that a member will not train stay available to others, and its run ends."""
+
+import asyncio
+
+import pytest
+
+from bodega import InputError
+from bodega.protocol.shard_messages import ClaimTags, RegisterTags, TagState
+from bodega.protocol.tags import TAG_BYTES
+from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
+
+TEXTS = create_texts(200)
+KEPT_TEXTS = [text for text in TEXTS if not text.endswith("7")]
+DECLINED_TEXTS = [text for text in TEXTS if text.endswith("7")]
+
+
+async def train_kept_records(harness, task, auto_mark=True):
+    """Return the delta of the task's KEPT_TEXTS, and decline the others."""
+    texts = []
+    async for batch in task.iter_batches(10, auto_mark=auto_mark):
+        records = dict(zip(batch.task_indexes, batch.texts, strict=True))
+        batch.mark_declined(index for index, text in records.items() if text in DECLINED_TEXTS)
+        texts += [text for text in batch.texts if text in KEPT_TEXTS]
+        if not auto_mark:
+            batch.mark_trained()
+    return harness.compute_delta(texts)
+
+
+@simulate()
+async def test_filtered_records_are_never_sent(harness):
+    corpus = MemoryCorpus(TEXTS, window_size=70)
+    async with harness.create_client(corpus, lambda row: row["text"] in KEPT_TEXTS) as client:
+        await harness.train_all(client)
+    statistics = client.get_statistics()
+    assert (statistics.is_complete, statistics.declined_record_count, statistics.session_count) == (True, 20, 1)
+    assert sum(len(request.tags) for request in harness.list_requests(client, ClaimTags)) == 180 * TAG_BYTES
+    registrations = b"".join(request.tags for request in harness.list_requests(client, RegisterTags))
+    assert len({registrations[i : i + TAG_BYTES] for i in range(0, len(registrations), TAG_BYTES)}) == 180
+    await harness.check_model(KEPT_TEXTS)
+
+
+@simulate()
+async def test_error_of_the_filter_ends_the_run(harness):
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        async with harness.create_client(TEXTS, lambda _: next(iter([]))) as client:
+            await harness.train_all(client)
+
+
+@pytest.mark.parametrize(("auto_mark", "is_overlapped"), [(True, False), (False, True)])
+@simulate()
+async def test_declined_records_are_left_to_another_member(harness, auto_mark, is_overlapped):
+    async with harness.create_client(TEXTS + TEXTS[:30]) as client, asyncio.TaskGroup() as submissions:
+        async for task in client.iter_tasks(50):
+            submission = submissions.create_task(task.submit(await train_kept_records(harness, task, auto_mark)))
+            if not is_overlapped:
+                await submission
+    statistics = client.get_statistics()
+    assert (statistics.is_complete, statistics.remaining_record_count) == (True, 0)
+    assert (statistics.rejected_update_count, statistics.discarded_record_count) == (0, 0)
+    summary = await harness.fetch_summary()
+    assert (summary.sessions, summary.timed_out_session_count) == ([], 0)
+    await harness.check_model(KEPT_TEXTS)
+    async with harness.create_client(TEXTS) as other:
+        await harness.train_all(other)
+    await harness.check_model(TEXTS)
+
+
+@simulate()
+async def test_waiting_member_takes_over_after_the_verdict_and_not_before(harness):
+    async with harness.create_client(TEXTS) as client, harness.create_client(DECLINED_TEXTS) as other:
+        task = await anext(client.iter_tasks(500))
+        delta = await train_kept_records(harness, task)
+        waiting = asyncio.create_task(harness.train_all(other))
+        with pytest.raises(InputError, match="names"):
+            await task.submit({})
+        await asyncio.sleep(2 * LEASE_SECONDS)
+        assert set(await harness.look_up_texts(client, DECLINED_TEXTS)) == {TagState.CLAIMED}
+        assert (await task.submit(delta)).record_count == len(KEPT_TEXTS)
+        await waiting  # The first client is still open.
+    await harness.check_model(TEXTS)
+
+
+@pytest.mark.parametrize("is_submitted", [False, True])
+@simulate()
+async def test_run_ends_when_every_record_is_declined(harness, is_submitted):
+    async with harness.create_client(TEXTS) as client:
+        async for task in client.iter_tasks(80):
+            async for batch in task.iter_batches(10):
+                batch.mark_declined()
+            if is_submitted:
+                assert (await task.submit(harness.compute_delta([]))).rejection == "no_records"
+    assert client.get_statistics().declined_record_count == len(TEXTS)
+    await harness.check_model([])
+
+
+async def skip_all_records(harness, client, step_seconds):
+    async for task in client.iter_tasks(20):
+        await task.load_model()
+        async for batch in task.iter_batches(10):
+            await asyncio.sleep(step_seconds)
+            batch.mark_untrained()
+        await task.submit(harness.compute_delta([]))
+
+
+@simulate(progress_timeout_seconds=5.0)
+async def test_batches_that_train_nothing_are_not_progress(harness):
+    async with harness.create_client(TEXTS) as client:
+        skipping = asyncio.create_task(skip_all_records(harness, client, step_seconds=0.5))
+        await asyncio.sleep(5.0 + 3 * LEASE_SECONDS)
+        skipping.cancel()
+        assert (await harness.fetch_summary()).timed_out_session_count == 1
+
+
+@simulate()
+async def test_trainer_that_keeps_skipping_records_gets_an_error(harness):
+    async with harness.create_client(TEXTS) as client:
+        with pytest.raises(InputError, match="100 tasks trained and declined no record.*record_filter"):
+            await skip_all_records(harness, client, step_seconds=0.0)
+        assert (await harness.fetch_summary()).sessions == []
