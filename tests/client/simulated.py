@@ -58,7 +58,7 @@ class Harness:
         self.wait_until = cluster.wait_until
         self.get_time = cluster.loop.time
 
-    def create_client(self, corpus, **settings):
+    def create_client(self, corpus, record_filter=None, **settings):
         cluster = self.cluster
         peer = cluster.create_member()
 
@@ -69,7 +69,11 @@ class Harness:
         runtime = Runtime(Endpoint(cluster.network, cluster.loop, peer), Disk(), cluster.random, observe_call)
         corpus = MemoryCorpus(corpus) if isinstance(corpus, list) else corpus
         client = AsyncClient.from_parts(
-            cluster.credentials, corpus, runtime, settings=ClientSettings(**settings)
+            cluster.credentials,
+            corpus,
+            runtime,
+            settings=ClientSettings(**settings),
+            record_filter=record_filter,
         )
         client.member = peer
         return client

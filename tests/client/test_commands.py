@@ -5,6 +5,8 @@ import json
 import os
 import signal
 import subprocess
+import sys
+import types
 
 import psutil
 import pytest
@@ -168,3 +170,20 @@ def test_overlap_and_lookup_report_each_state(create_member, tmp_path):
         "lookup", "--credentials", credentials, f"{tmp_path.name} 1", f"{tmp_path.name} 2"
     )
     assert [row["state"] for row in rows] == ["done", "unclaimed"]
+
+
+def test_trainer_that_raises_stop_iteration_ends_the_command(create_member):
+    credentials, data = create_member("a", range(10))
+    (data.parent / "custom.py").write_text("def train(weights, batches):\n    while next(batches): pass\n")
+    command = [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train"]
+    process = subprocess.run(command, cwd=data.parent, capture_output=True, text=True, timeout=120)
+    assert process.returncode == 1
+    assert "the trainer raised StopIteration" in process.stderr
+
+
+def test_record_filter_leaves_records_untrained(cluster, create_member, monkeypatch):
+    credentials, data = create_member("a", range(30))
+    monkeypatch.setitem(sys.modules, "filters", types.SimpleNamespace(keep=lambda row: row["index"] < 20))
+    with expect_trained_once(cluster, create_member("kept", range(20))[1]):
+        result = run_command("train", "--credentials", credentials, data, "--record-filter", "filters:keep")
+    assert "declined 10" in result.stdout

@@ -32,7 +32,11 @@ async def test_filtered_records_are_never_sent(harness):
     async with harness.create_client(corpus, lambda row: row["text"] in KEPT_TEXTS) as client:
         await harness.train_all(client)
     statistics = client.get_statistics()
-    assert (statistics.is_complete, statistics.declined_record_count, statistics.session_count) == (True, 20, 1)
+    assert (statistics.is_complete, statistics.declined_record_count, statistics.session_count) == (
+        True,
+        20,
+        1,
+    )
     assert sum(len(request.tags) for request in harness.list_requests(client, ClaimTags)) == 180 * TAG_BYTES
     registrations = b"".join(request.tags for request in harness.list_requests(client, RegisterTags))
     assert len({registrations[i : i + TAG_BYTES] for i in range(0, len(registrations), TAG_BYTES)}) == 180
@@ -51,7 +55,9 @@ async def test_error_of_the_filter_ends_the_run(harness):
 async def test_declined_records_are_left_to_another_member(harness, auto_mark, is_overlapped):
     async with harness.create_client(TEXTS + TEXTS[:30]) as client, asyncio.TaskGroup() as submissions:
         async for task in client.iter_tasks(50):
-            submission = submissions.create_task(task.submit(await train_kept_records(harness, task, auto_mark)))
+            submission = submissions.create_task(
+                task.submit(await train_kept_records(harness, task, auto_mark))
+            )
             if not is_overlapped:
                 await submission
     statistics = client.get_statistics()
@@ -74,7 +80,7 @@ async def test_waiting_member_takes_over_after_the_verdict_and_not_before(harnes
         with pytest.raises(InputError, match="names"):
             await task.submit({})
         await asyncio.sleep(2 * LEASE_SECONDS)
-        assert set(await harness.look_up_texts(client, DECLINED_TEXTS)) == {TagState.CLAIMED}
+        assert set(await harness.look_up_texts(client, DECLINED_TEXTS)) == {TagState.CONTESTED}
         assert (await task.submit(delta)).record_count == len(KEPT_TEXTS)
         await waiting  # The first client is still open.
     await harness.check_model(TEXTS)
@@ -114,6 +120,6 @@ async def test_batches_that_train_nothing_are_not_progress(harness):
 @simulate()
 async def test_trainer_that_keeps_skipping_records_gets_an_error(harness):
     async with harness.create_client(TEXTS) as client:
-        with pytest.raises(InputError, match="100 tasks trained and declined no record.*record_filter"):
+        with pytest.raises(InputError, match=r"100 tasks trained and declined no record.*record_filter"):
             await skip_all_records(harness, client, step_seconds=0.0)
         assert (await harness.fetch_summary()).sessions == []

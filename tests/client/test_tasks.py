@@ -1,19 +1,16 @@
 """What a task covers, and what becomes of the records that it does not."""
 
 import asyncio
-import warnings
 
 import numpy as np
 import pytest
 
-from bodega import InputError, UnfinishedBatchWarning
+from bodega import InputError
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.store_messages import ReadChunk, UploadChunk
 from tests.client.simulated import MemoryCorpus, create_texts, simulate
-
-pytestmark = pytest.mark.filterwarnings("error::bodega.UnfinishedBatchWarning")
 
 TEXTS = create_texts(100)
 
@@ -81,24 +78,43 @@ async def test_leaving_the_loop_early_trains_each_record_once(harness, exit_kind
 
 
 @simulate()
-async def test_break_after_reading_warns_before_anything_is_sent(harness, caplog):
+async def test_break_after_reading_is_refused_before_anything_is_sent(harness):
     async with harness.create_client(TEXTS) as client:
         task = await anext(client.iter_tasks(50))
         batches = task.iter_batches(10)
         first, second = await anext(batches), await anext(batches)
         assert second.texts
-        with pytest.raises(UnfinishedBatchWarning, match="its 10 records"):
+        with pytest.raises(InputError, match=r"(?s)its 10 records.*batch.mark_trained"):
             await task.submit(harness.compute_delta(first.texts))
         assert harness.list_requests(client, UploadChunk) == []
-        with warnings.catch_warnings(action="ignore"):
-            assert (await task.submit(harness.compute_delta(first.texts))).record_count == 10
-        assert f"update {task.update_id}: the loop over iter_batches was left" in caplog.text
+        second.mark_untrained()
+        assert (await task.submit(harness.compute_delta(first.texts))).record_count == 10
         assert await anext(batches, None) is None
         assert task.record_count == 10
         with pytest.raises(InputError, match="submitted or abandoned"):
             second.mark_trained()
         await harness.train_all(client)
     await harness.check_model(TEXTS)
+
+
+@simulate(lease_seconds=30.0)
+async def test_trainer_that_stops_early_holds_few_claims(harness):
+    texts, trained = create_texts(6000), []
+    async with harness.create_client(texts) as client:
+        async for task in client.iter_tasks(4096):
+            task_texts = []
+            async for batch in task.iter_batches(32):
+                await asyncio.sleep(1.0)
+                task_texts += batch.texts
+                if len(trained) < 40 * 32:
+                    task.stop()
+            await task.submit(harness.compute_delta(task_texts))
+            trained += task_texts
+            if len(trained) == 40 * 32:
+                states = await harness.look_up_texts(client, texts)
+                assert np.count_nonzero(states == TagState.CONTESTED) <= 6 * 32
+        assert client.get_statistics().accepted_update_count == 42  # The 41st task grew to its full size.
+    await harness.check_model(texts)
 
 
 @simulate()

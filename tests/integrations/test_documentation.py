@@ -1,10 +1,12 @@
 """Runs the examples of docs/integrations.md as they are written, outside the checkout."""
 
+import gzip
 import json
 import os
 import re
 import signal
 import socket
+import string
 import subprocess
 import sys
 from pathlib import Path
@@ -106,14 +108,24 @@ def test_hugging_face_section():
     assert all("lora_" in name for name in trained)
 
 
+def write_dictionary(name):
+    """Entries of 63 bytes and a line feed start at multiples of 64, so their offsets end in the digit A."""
+    Path(f"{name}.dict.dz").write_bytes(
+        gzip.compress("".join(f"{name:9}{i:.>54}\n" for i in range(26)).encode())
+    )
+    Path(f"{name}.index").write_text("".join(f"word\t{digit}A\tBA\n" for digit in string.ascii_uppercase))
+
+
 def test_distilgpt2_comparison():
     create_tiny_model()
-    script_path = REPOSITORY_PATH / "examples" / "distilgpt2" / "compare.py"
-    results = json.loads(subprocess.check_output([sys.executable, script_path, "--json"]))
-    deduplicated, baseline = results["deduplicated"], results["not_deduplicated"]
-    assert deduplicated["trained_record_count"] == deduplicated["distinct_record_count"] == 601
-    assert (deduplicated["max_copies_trained"], baseline["max_copies_trained"]) == (1, 24)
-    assert deduplicated["held_out_loss"] < results["initial"]["held_out_loss"]
+    for name in ("devil", "foldoc", "gcide", "jargon", "vera", "wn"):
+        write_dictionary(name)
+    command = [sys.executable, REPOSITORY_PATH / "examples" / "distilgpt2" / "compare.py"]
+    command += ["--dictionary-directory=.", "--own-record-count=18", "--records-per-update=4"]
+    output = subprocess.check_output([*command, "--runs", "initial", "bodega", "fedavg", "centralized"])
+    initial, *results = map(json.loads, output.splitlines())
+    assert len({result["trained_record_count"] for result in results}) == 1
+    assert all(result["held_out_loss"] < initial["held_out_loss"] for result in results)
 
 
 def test_flower_section():

@@ -22,6 +22,7 @@ class Mark(enum.IntEnum):
     DECLINED = 2
     UNFINISHED = 3  # Its batch was yielded with `auto_mark`, and the loop body has not finished.
     FINISHED = 4  # The body finished with no optimizer step. It is trained unless the trainer has one.
+    PARTLY_TRAINED = 5  # The delta has some of its windows, so it can be neither covered nor returned.
 
 
 def _create_mark_table(old_marks: Iterable[Mark], new_mark: Mark) -> bytes:
@@ -48,6 +49,11 @@ use iter_steps from bodega.integrations.pytorch, or mark the records at their st
         ...
         optimizer.step()
         task.mark_trained(task_indexes)  # batch.task_indexes of every batch in this step."""
+
+
+_PARTLY_TRAINED_MESSAGE = """\
+update {update_id} was not sent: it has only some windows of {record_count} records, which would be trained \
+again. Train their other windows; iter_steps does so if you call task.stop() instead of break."""
 
 
 def check_owner_process(owner_pid: int) -> None:
@@ -101,7 +107,7 @@ class Batch:
         self._records.mark_batch(self, Mark.TRAINED)
 
     def mark_untrained(self) -> None:
-        """State that the delta does not contain this batch. A later task gets its records, unless declined."""
+        """State that the delta does not contain this batch. A later task gets all but declined records."""
         self._records.mark_batch(self, Mark.UNTRAINED)
 
     def mark_declined(self, task_indexes: Iterable[int] | None = None) -> None:
@@ -182,7 +188,7 @@ class TaskRecords:
             if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if has_step else _FINISH_TABLE):
                 self._report_progress()
 
-    def check_unambiguous(self, has_optimizer: Callable[[], bool]) -> None:
+    def check_unambiguous(self, has_optimizer: Callable[[], bool], has_lost_lease: bool) -> None:
         """Raise InputError unless it is known, for each record, whether the delta contains it."""
         if record_count := sum(
             self._marks.count(Mark.UNFINISHED, batch.task_indexes.start, batch.task_indexes.stop)
@@ -190,6 +196,10 @@ class TaskRecords:
             if batch.was_read
         ):
             raise InputError(_UNFINISHED_MESSAGE.format(update_id=self._update_id, record_count=record_count))
+        if (record_count := self._marks.count(Mark.PARTLY_TRAINED)) and not has_lost_lease:
+            raise InputError(
+                _PARTLY_TRAINED_MESSAGE.format(update_id=self._update_id, record_count=record_count)
+            )
         if (record_count := self._marks.count(Mark.FINISHED)) and has_optimizer():
             raise InputError(
                 _WITHOUT_STEP_MESSAGE.format(update_id=self._update_id, record_count=record_count)
@@ -207,7 +217,7 @@ class TaskRecords:
         for index in indexes:
             if not 0 <= index < self.handed_count:
                 raise InputError(f"task index {index} is not among the {self.handed_count} records yielded")
-        if any(self._marks[index] != mark for index in indexes):
+        if any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes):
             self._report_progress()
         for index in indexes:
             self._marks[index] = mark

@@ -68,6 +68,11 @@ class _BaseTask:
         return self._state.model.version if self._state.model else None
 
     @property
+    def model_metadata(self) -> dict[str, str]:
+        """The entries named `bodega.*` in the safetensors metadata of the run's initial model."""
+        return dict(self._state.manifest.model_metadata)
+
+    @property
     def is_lease_valid(self) -> bool:
         """For a trainer that prefetches: whether a training step may start now."""
         return self._state.session.is_lease_valid
@@ -80,6 +85,10 @@ class _BaseTask:
     def mark_trained(self, task_indexes: Iterable[int]) -> None:
         """State that the delta contains these records, named by values from `batch.task_indexes`."""
         self._state.records.mark_records(task_indexes, Mark.TRAINED)
+
+    def mark_partly_trained(self, task_indexes: Iterable[int]) -> None:
+        """State that the delta has some windows of these records. `submit` refuses until `mark_trained`."""
+        self._state.records.mark_records(task_indexes, Mark.PARTLY_TRAINED)
 
     def mark_declined(self, task_indexes: Iterable[int]) -> None:
         """State that this client will never train these records. They stay available to other members.
@@ -106,6 +115,10 @@ class Task(_BaseTask):
     def load_model(self) -> Tensors:
         """Return new writable arrays of the version that was the newest at about this task's first call."""
         return self._call_on_loop(self._state.load_model())
+
+    def wait_for_lease(self) -> bool:
+        """Return whether the lease is valid, waiting while that is unknown. `stop` does not end the wait."""
+        return self.is_lease_valid or self._call_on_loop(self._state.wait_for_lease())
 
     def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True

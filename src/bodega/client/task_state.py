@@ -56,6 +56,7 @@ class TaskState:
         self.update_id = update_id
         self.session = claimer.session
         self.records = TaskRecords(update_id, self.session.report_progress)
+        self.manifest = engine.manifest
         self.model: Model | None = None
         self.is_stopped = False
         self._engine = engine
@@ -84,10 +85,10 @@ class TaskState:
         """Return the next batch, or None at the end of the task."""
         if self.model is not None:
             self._engine.models.report_task_progress(self.records.handed_count / self._max_records)
-        if await self._wait_for_lease() and self.records.buffered_count < batch_size:
+        if await self._wait_until_trainable() and self.records.buffered_count < batch_size:
             await self._take_records(batch_size)
             await self._read_records(batch_size)
-        batch = self.records.cut_batch(batch_size, auto_mark) if await self._wait_for_lease() else None
+        batch = self.records.cut_batch(batch_size, auto_mark) if await self._wait_until_trainable() else None
         self._has_ended_batches = batch is None
         return batch
 
@@ -111,7 +112,7 @@ class TaskState:
             )
 
         if not self.records.is_sealed:
-            self.records.check_unambiguous(has_optimizer)
+            self.records.check_unambiguous(has_optimizer, self.session.has_ended)
 
     def abandon(self) -> None:
         """Return the records for a later task, unless a submission covers them."""
@@ -154,6 +155,11 @@ class TaskState:
         engine = self._engine
         return self.is_stopped or self.records.is_sealed or engine.is_stopping or not engine.is_running
 
+    async def wait_for_lease(self) -> bool:
+        session = self.session
+        await self._engine.wait_until(lambda: session.is_lease_valid or session.has_ended)
+        return not session.has_ended
+
     def _seal_records(self) -> None:
         engine, records = self._engine, self.records
         records.is_sealed = True
@@ -164,7 +170,7 @@ class TaskState:
         if records.declined_count and not self.session.has_ended:
             engine.declining_update_ids.add(self.update_id)
 
-    async def _wait_for_lease(self) -> bool:
+    async def _wait_until_trainable(self) -> bool:
         """Return whether the task may go on, waiting while the state of the lease is unknown."""
         session = self.session
         await self._engine.wait_until(lambda: session.is_lease_valid or session.has_ended or self.is_over())

@@ -1,20 +1,23 @@
 """Hugging Face: trains one task with transformers.Trainer. With LoRA, only the adapter is exchanged."""
 
 import copy
-from collections.abc import Callable, Mapping
+import warnings
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import torch
-from torch.utils.data import Dataset
+from torch.utils.data import DataLoader, Dataset
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
-from bodega.client.task import Task
+from bodega.client.optimizer_steps import has_learning_rate
 from bodega.client.task_state import SubmitResult
-from bodega.integrations.pytorch import TaskDataset, load_weights, submit_weights
+from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.pytorch import check_learning_rate
+from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset
+from bodega.integrations.weights import load_weights, submit_weights
 from bodega.protocol.errors import InputError
 
 _INDEX_KEY = "bodega_index"
-_MAX_EPOCH_ATTEMPTS = 32  # Each halves the loss scale at least once, from 2**16.
 _REFUSED_TRAINER_OPTIONS = {
     "train_dataset": "the task is the dataset",
     "model_init": "it would replace the task's weights",
@@ -23,24 +26,28 @@ _REFUSED_TRAINER_OPTIONS = {
 
 
 def train_task(
-    task: Task,
+    task: AnyTask,
     model: torch.nn.Module,
     args: TrainingArguments,
-    transform: Callable[[dict[str, Any]], Mapping[str, Any]],
+    transform: Callable[[Any], Mapping[str, Any]] | None = None,
+    *,
+    split_row: RowSplitter | None = None,
     **trainer_options: Any,
 ) -> SubmitResult:
     """Load the task's weights into `model`, train one epoch over the task's records, and submit the change.
 
-    `transform` turns a record's fields into model inputs. `trainer_options`, such as `data_collator` and
-    `callbacks`, are passed to a new Trainer, so the optimizer and its schedule restart with each task.
+    `transform` turns a record's fields into model inputs. `split_row` turns them into a list of windows
+    instead, as in TaskDataset. `trainer_options`, such as `data_collator` and `callbacks`, are passed to a
+    new Trainer, so the optimizer and its schedule restart with each task.
     """
-    _validate_options(args, trainer_options)
-    dataset = TaskDataset(task, transform)
+    _validate_options(args, as_distributed_task(task).ranks.count, trainer_options)
     load_weights(task, model)
+    dataset = TaskDataset(task, transform, split_row=split_row)
     if dataset and dataset.can_start_step:
         args = copy.copy(args)
-        if len(dataset) < args.train_batch_size:
-            args.dataloader_drop_last = False  # Otherwise the last records would never be trained.
+        # Trainer seeds every generator, so each task would repeat the same order and dropout masks.
+        args.seed = dataset.derive_seed(args.seed)
+        args.data_seed = None if args.data_seed is None else dataset.derive_seed(args.data_seed)
         trainer = _TaskTrainer(dataset, model=model, args=args, **trainer_options)
         trainer.train_one_epoch()
         # With mixed precision, each Trainer would add another wrapper around `model.forward`.
@@ -48,7 +55,7 @@ def train_task(
     return submit_weights(task, model)
 
 
-def _validate_options(args: TrainingArguments, trainer_options: dict[str, Any]) -> None:
+def _validate_options(args: TrainingArguments, rank_count: int, trainer_options: dict[str, Any]) -> None:
     for name, reason in _REFUSED_TRAINER_OPTIONS.items():
         if name in trainer_options:
             raise InputError(f"train_task does not take {name}: {reason}")
@@ -58,32 +65,85 @@ def _validate_options(args: TrainingArguments, trainer_options: dict[str, Any]) 
         raise InputError("load_best_model_at_end=True would discard steps whose records count as trained")
     if args.auto_find_batch_size:
         raise InputError("auto_find_batch_size=True would repeat records when it restarts training")
-    if args.world_size > 1:
-        raise InputError(f"world_size={args.world_size} is not supported; run one client per process")
+    if args.world_size != rank_count:
+        raise InputError(
+            f"world_size={args.world_size}, but the task has {rank_count} ranks; under torchrun, take tasks "
+            "from bodega.integrations.pytorch.DistributedClient"
+        )
+    if args.world_size > 1 and (args.fsdp or args.deepspeed):
+        raise InputError("fsdp and deepspeed shard the weights, but rank 0 must have all of them; use DDP")
 
 
 class _TaskTrainer(Trainer):
     """Each batch carries its dataset indexes from the collator to `training_step`, past any prefetching."""
 
     data_collator: Any
+    train_dataset: Any
     _signature_columns: Any
 
     def __init__(self, dataset: TaskDataset, **options: Any) -> None:
-        super().__init__(train_dataset=_IndexedDataset(dataset), **options)
+        super().__init__(train_dataset=_IndexedDataset(dataset, range(len(dataset))), **options)
         self.data_collator = _IndexedCollator(self.data_collator)
         self._dataset = dataset
         self._step_callback = _StepCallback(dataset, self._get_loss_scale)
         self.add_callback(self._step_callback)
 
     def train_one_epoch(self) -> None:
+        """Train the task, then the remaining windows of the records that it has trained partly."""
+        args = self.args
+        if len(self._dataset) < args.train_batch_size:
+            args.dataloader_drop_last = False  # Otherwise the last records would never be trained.
+        self._train_until_applied()
+        args.dataloader_drop_last, args.max_steps, args.num_train_epochs = False, -1, 1
+        self._step_callback.can_start_step = self._dataset.wait_for_lease
+        for indexes in self._dataset.iter_completion_passes():
+            self._train_indexes(indexes)
+
+    def _train_until_applied(self) -> None:
         """Repeat the epoch while fp16 overflows skip every step: a new task would reset the loss scale."""
-        for _ in range(_MAX_EPOCH_ATTEMPTS):
+        for _ in range(MAX_PASS_ATTEMPTS):
             initial_scale = self._get_loss_scale()
-            self.train()
+            self._train_indexes(range(len(self._dataset)))
             has_overflowed = self._get_loss_scale() < initial_scale
-            if self._dataset.task.record_count or not has_overflowed or not self._dataset.can_start_step:
+            if self._dataset.trained_item_count or not has_overflowed or not self._dataset.can_start_step:
                 return
         raise InputError(f"the gradients are not finite even at a loss scale of {self._get_loss_scale():g}")
+
+    def _train_indexes(self, indexes: Sequence[int]) -> None:
+        self.train_dataset = _IndexedDataset(self._dataset, indexes)
+        self._step_callback.accumulated_indexes = []
+        with self._dataset.ignore_padding(len(indexes), self.model.parameters()):
+            self.train()
+
+    def get_train_dataloader(self) -> DataLoader[Any]:
+        """Under DDP, Accelerate's loader would fill the last batches with repeated records."""
+        args = self.args
+        if args.world_size == 1:
+            return super().get_train_dataloader()
+        batches = self._dataset.plan_rank_batches(
+            range(len(self.train_dataset)),
+            args.train_batch_size,
+            shuffle=args.train_sampling_strategy != "sequential",
+            drop_last=args.dataloader_drop_last,
+        )
+        return DataLoader(
+            self.train_dataset,
+            batch_sampler=batches,
+            collate_fn=self._get_collator_with_removed_columns(self.data_collator, description="Training"),
+            num_workers=args.dataloader_num_workers,
+            pin_memory=args.dataloader_pin_memory,
+        )
+
+    def create_scheduler(self, num_training_steps: int, optimizer: Any = None) -> Any:
+        """Leave out the first step of a warmup, whose learning rate is 0."""
+        if not (warmup_steps := self.args.get_warmup_steps(num_training_steps)):
+            return super().create_scheduler(num_training_steps, optimizer)
+        self.args.warmup_steps = min(warmup_steps, num_training_steps)
+        scheduler = super().create_scheduler(num_training_steps + 1, optimizer)
+        if not has_learning_rate(scheduler.optimizer):
+            with warnings.catch_warnings(action="ignore"):  # PyTorch warns that the first value is skipped.
+                scheduler.step()
+        return scheduler
 
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
         self._step_callback.add_indexes(inputs.pop(_INDEX_KEY).tolist())
@@ -103,11 +163,17 @@ class _StepCallback(TrainerCallback):
         self._dataset = dataset
         self._get_loss_scale = get_loss_scale
         self._loss_scale = get_loss_scale()
-        self._accumulated_indexes: list[int] = []
+        self.accumulated_indexes: list[int] = []
+        self.can_start_step: Callable[[], bool] = lambda: dataset.can_start_step
 
     def add_indexes(self, indexes: list[int]) -> None:
-        self._accumulated_indexes += indexes
-        self._dataset.check_untrained(self._accumulated_indexes)
+        self.accumulated_indexes += indexes
+        self._dataset.check_untrained(self.accumulated_indexes)
+
+    def on_pre_optimizer_step(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
+    ) -> None:
+        check_learning_rate(objects["optimizer"])
 
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **_: Any
@@ -115,9 +181,9 @@ class _StepCallback(TrainerCallback):
         # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.
         previous_scale, self._loss_scale = self._loss_scale, self._get_loss_scale()
         if self._loss_scale >= previous_scale:
-            self._dataset.mark_trained(self._accumulated_indexes)
-        self._accumulated_indexes = []
-        if not self._dataset.can_start_step:
+            self._dataset.mark_trained(self.accumulated_indexes)
+        self.accumulated_indexes = []
+        if not self.can_start_step():
             control.should_training_stop = True
 
     def on_epoch_end(
@@ -127,13 +193,15 @@ class _StepCallback(TrainerCallback):
 
 
 class _IndexedDataset(Dataset[dict[str, Any]]):
-    def __init__(self, dataset: TaskDataset) -> None:
+    def __init__(self, dataset: TaskDataset, indexes: Sequence[int]) -> None:
         self._dataset = dataset
+        self._indexes = indexes
 
     def __len__(self) -> int:
-        return len(self._dataset)
+        return len(self._indexes)
 
-    def __getitem__(self, index: int) -> dict[str, Any]:
+    def __getitem__(self, position: int) -> dict[str, Any]:
+        index = self._indexes[position]
         return {**self._dataset[index], _INDEX_KEY: index}
 
 

@@ -1,67 +1,29 @@
-"""PyTorch: a task as a dataset, a loop that counts a record at its optimizer step, and weight transfer."""
+"""PyTorch: a loop that counts a record at its optimizer step, and the rest of the public interface."""
 
 import itertools
-import os
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-import safetensors.torch
 import torch
 from torch.utils.data import DataLoader, Dataset, default_collate
 
-from bodega.client.task import Task, check_positive_integer
-from bodega.client.task_state import SubmitResult
-from bodega.integrations.model_check import check_tensor_names
+from bodega.client.optimizer_steps import has_learning_rate, is_step_skipped
+from bodega.client.task import check_positive_integer
+from bodega.integrations.distributed import DistributedClient
+from bodega.integrations.task_dataset import TaskDataset
+from bodega.integrations.weights import load_weights, save_initial_model, submit_weights
 from bodega.protocol.errors import InputError
-from bodega.protocol.tensors import decode_tensors, encode_tensors
 
-_READ_BATCH_SIZE = 256
+__all__ = [
+    "DistributedClient",
+    "TaskDataset",
+    "iter_steps",
+    "load_weights",
+    "save_initial_model",
+    "submit_weights",
+]
 
-
-class TaskDataset(Dataset[Any]):
-    """A map-style dataset of the task's records, in memory. Reading an item never counts as training it.
-
-    An item is `transform(row)`, where `row` is a dict of the record's fields. `transform` runs in the
-    DataLoader's workers.
-    """
-
-    def __init__(self, task: Task, transform: Callable[[dict[str, Any]], Any] | None = None) -> None:
-        self.task = task
-        self._transform = transform
-        self._rows: list[dict[str, Any]] = []
-        self._task_indexes: list[int] = []
-        for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
-            self._rows += batch.rows
-            self._task_indexes += batch.task_indexes
-        self._trained_indexes: set[int] = set()
-
-    def __len__(self) -> int:
-        return len(self._rows)
-
-    def __getitem__(self, index: int) -> Any:
-        return self._transform(self._rows[index]) if self._transform else self._rows[index]
-
-    def __getstate__(self) -> dict[str, Any]:
-        """Leave out the task, which is of no use to a spawned worker and cannot be pickled."""
-        return {name: value for name, value in vars(self).items() if name != "task"}
-
-    @property
-    def can_start_step(self) -> bool:
-        """False once the lease is uncertain or lost, or the task or its client was stopped."""
-        return self.task.is_lease_valid and not self.task.is_over
-
-    def check_untrained(self, indexes: Sequence[int]) -> None:
-        """Raise InputError if an optimizer step on these items would train a record a second time."""
-        if len(set(indexes) - self._trained_indexes) < len(indexes):
-            raise InputError(
-                f"a step of task {self.task.update_id} would train a record a second time; "
-                "train one epoch, and sample without replacement"
-            )
-
-    def mark_trained(self, indexes: Sequence[int]) -> None:
-        """State that an optimizer step has applied the gradients of these items."""
-        self.task.mark_trained(self._task_indexes[index] for index in indexes)
-        self._trained_indexes.update(indexes)
+_SAMPLING_OPTIONS = ("shuffle", "sampler", "batch_sampler")
 
 
 def iter_steps(
@@ -79,61 +41,61 @@ def iter_steps(
     The loop body computes the gradient of every batch in the list and calls `optimizer.step()` at most
     once. That call marks their records as trained; all other records go to a later task. `optimizer` must
     be new, because momentum would carry one task's records into the next update. `loader_options` are
-    passed to DataLoader. `drop_last` is ignored if it would drop every record.
+    passed to DataLoader. `drop_last` is ignored if it would drop every record. The last steps have the
+    remaining windows of partly trained records, even after the task is stopped.
     """
     check_positive_integer("batch_size", batch_size)
     check_positive_integer("accumulation_steps", accumulation_steps)
+    sampling = {name: loader_options.pop(name) for name in _SAMPLING_OPTIONS if name in loader_options}
+    if dataset.ranks.count > 1 and sampling.keys() - {"shuffle"}:
+        raise InputError(
+            "iter_steps deals the records to the ranks itself; pass shuffle instead of a sampler"
+        )
+    # Accelerate's wrapper has no hooks, and calls the step of the optimizer that it wraps.
+    while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
+        optimizer = wrapped
     tracker = _StepTracker(dataset, optimizer)
+
+    def iter_pass(
+        indexes: Sequence[int], sampling: dict[str, Any], can_start_step: Callable[[], bool]
+    ) -> Iterator[list[Any]]:
+        loader = DataLoader(
+            _IndexedDataset(dataset), collate_fn=_IndexedCollator(collate_fn), **sampling, **loader_options
+        )
+        indexed_batches = iter(loader)
+        parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
+        with dataset.ignore_padding(len(indexes), parameters):
+            while (step := list(itertools.islice(indexed_batches, accumulation_steps))) and can_start_step():
+                tracker.indexes = [index for batch_indexes, _ in step for index in batch_indexes]
+                dataset.check_untrained(tracker.indexes)
+                optimizer.zero_grad()
+                yield [batch for _, batch in step]
+
+    def plan_batches(indexes: Sequence[int], drop_last: bool) -> dict[str, Any]:
+        batches = dataset.plan_rank_batches(indexes, batch_size, shuffle=shuffle, drop_last=drop_last)
+        return {"batch_sampler": batches}
+
     if not dataset:
         return
-    loader = DataLoader(
-        _IndexedDataset(dataset),
-        batch_size,
-        drop_last=drop_last and len(dataset) >= batch_size,
-        collate_fn=_IndexedCollator(collate_fn),
-        **loader_options,
-    )
-    indexed_batches = iter(loader)
+    all_indexes, shuffle = range(len(dataset)), bool(sampling.get("shuffle"))
+    if dataset.ranks.count > 1:
+        sampling = plan_batches(all_indexes, drop_last)
+    else:
+        sampling |= {"batch_size": batch_size, "drop_last": drop_last and len(dataset) >= batch_size}
     try:
-        while (
-            step := list(itertools.islice(indexed_batches, accumulation_steps))
-        ) and dataset.can_start_step:
-            tracker.indexes = [index for indexes, _ in step for index in indexes]
-            dataset.check_untrained(tracker.indexes)
-            optimizer.zero_grad()
-            yield [batch for _, batch in step]
+        yield from iter_pass(all_indexes, sampling, lambda: dataset.can_start_step)
+        for indexes in dataset.iter_completion_passes():
+            yield from iter_pass(indexes, plan_batches(indexes, drop_last=False), dataset.wait_for_lease)
     finally:
         tracker.indexes = []
 
 
-def save_initial_model(model: torch.nn.Module, path: str | os.PathLike[str]) -> None:
-    """Write the tensors that training changes, as the file for `bodega init --model`."""
-    safetensors.torch.save_file(_copy_to_cpu(_get_shared_tensors(model)), os.fspath(path))
-
-
-def load_weights(task: Task, model: torch.nn.Module) -> None:
-    """Set `model` to the task's model version. Call this at the start of every task."""
-    tensors = _get_shared_tensors(model)
-    with torch.no_grad():
-        for name, weights in _load_matching_weights(task, tensors).items():
-            tensors[name].copy_(weights)
-
-
-def submit_weights(task: Task, model: torch.nn.Module) -> SubmitResult:
-    """Submit the change of `model` since `load_weights`."""
-    if task.model_version is None:
-        raise InputError(f"load_weights was not called before task {task.update_id} was trained")
-    tensors = _copy_to_cpu(_get_shared_tensors(model))
-    initial_tensors = _load_matching_weights(task, tensors)
-    delta = {name: tensor - initial_tensors[name] for name, tensor in tensors.items()}
-    parameter_names = (name for name, parameter in model.named_parameters() if parameter.requires_grad)
-    if not task.record_count and any(delta[name].any() for name in parameter_names):
+def check_learning_rate(optimizer: torch.optim.Optimizer) -> None:
+    if not has_learning_rate(optimizer):
         raise InputError(
-            f"the weights changed during task {task.update_id}, but no record is marked as trained; "
-            "use iter_steps, or call TaskDataset.mark_trained after each optimizer step"
+            "a step at learning rate 0 would make its records done without changing the model; "
+            "start a warmup above 0, and end a decay above 0"
         )
-    # Unlike Tensor.numpy, the round trip through safetensors supports bfloat16.
-    return task.submit(decode_tensors(safetensors.torch.save(delta)))
 
 
 class _StepTracker:
@@ -145,16 +107,16 @@ class _StepTracker:
         optimizer.register_step_pre_hook(self._check_step)
         optimizer.register_step_post_hook(self._mark_step)
 
-    def _check_step(self, *_: object) -> None:
+    def _check_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
         if not self.indexes:
             raise InputError(
                 f"optimizer.step() was called outside a step of task {self._dataset.task.update_id}; "
                 "call it at most once per iteration of iter_steps, and create a new optimizer for each task"
             )
+        check_learning_rate(optimizer)
 
     def _mark_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        # After an overflow, GradScaler calls a fused optimizer with `found_inf` set, and it changes nothing.
-        if not getattr(optimizer, "found_inf", False):
+        if not is_step_skipped(optimizer):
             self._dataset.mark_trained(self.indexes)
         self.indexes = []
 
@@ -176,39 +138,3 @@ class _IndexedCollator:
 
     def __call__(self, pairs: list[tuple[int, Any]]) -> tuple[list[int], Any]:
         return [index for index, _ in pairs], self._collate_items([item for _, item in pairs])
-
-
-def _get_shared_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:
-    """Return the trainable parameters, and the persistent numeric buffers of the modules that own them."""
-    tensors: dict[str, torch.Tensor] = {
-        name: parameter for name, parameter in model.named_parameters() if parameter.requires_grad
-    }
-    module_names = {name.rpartition(".")[0] for name in tensors}
-    persistent_names = model.state_dict().keys()
-    for name, buffer in model.named_buffers():
-        if (
-            name.rpartition(".")[0] in module_names
-            and name in persistent_names
-            and buffer.dtype != torch.bool
-        ):
-            tensors[name] = buffer
-    return tensors
-
-
-def _copy_to_cpu(tensors: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
-    return {
-        name: tensor.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
-        for name, tensor in tensors.items()
-    }
-
-
-def _load_matching_weights(task: Task, tensors: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
-    weights = safetensors.torch.load(encode_tensors(task.load_model()))
-    check_tensor_names("the PyTorch model's trainable tensors", tensors, weights)
-    for name, tensor in tensors.items():
-        if (tensor.shape, tensor.dtype) != (weights[name].shape, weights[name].dtype):
-            raise InputError(
-                f"tensor {name!r} has shape {tuple(tensor.shape)} and {tensor.dtype}, but the cluster's "
-                f"model has shape {tuple(weights[name].shape)} and {weights[name].dtype}"
-            )
-    return weights

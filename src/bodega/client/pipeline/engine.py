@@ -49,6 +49,7 @@ class Engine:
         record_filter: RecordFilter | None = None,
     ) -> None:
         self.corpus = corpus
+        self.manifest = credentials.manifest
         self.settings = settings
         self.models = ModelCache(router)
         self.history = HistoryVerifier(router)
@@ -282,7 +283,10 @@ class Engine:
 
     async def _shut_down(self) -> None:
         self.set_demand(0)
-        await self.changed.wait_until(lambda: not self._submissions, self.settings.close_timeout_seconds)
+        await self.changed.wait_until(
+            lambda: not self._submissions and not self.declining_update_ids,
+            self.settings.close_timeout_seconds,
+        )
         await cancel_tasks([*self._submissions, *([self._pipeline] if self._pipeline else [])])
         self._backlog.store.close()
 
@@ -323,10 +327,12 @@ class Engine:
                     cause = await self._wait_for_session_end(session)
                     claiming.cancel()
                 self._claimer = None
-                self.declining_update_ids.clear()
                 claimer.requeue_records()
             await self.history.verify_marks()  # A restored ledger lacks the session, or has reused its id.
+            self.declining_update_ids.clear()
+            self.changed.notify_waiters()
             if cause is None:
+                await self.changed.wait_until(lambda: not self._is_settled())
                 continue
             if not isinstance(cause, SessionExpiredError):
                 raise cause

@@ -1,0 +1,158 @@
+"""A task's records as a PyTorch dataset, and the order in which each rank trains them."""
+
+import contextlib
+import hashlib
+import random
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, TypeAlias
+
+import torch
+from torch.utils.data import Dataset
+
+from bodega.client.task import Task
+from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.protocol.errors import InputError
+
+RowSplitter: TypeAlias = Callable[[dict[str, Any]], Iterable[Any]]
+
+_READ_BATCH_SIZE = 256
+MAX_PASS_ATTEMPTS = 32  # Each step that overflows halves the loss scale, from 2**16.
+
+
+class TaskDataset(Dataset[Any]):
+    """A map-style dataset of the task's records, in memory. Reading an item never counts as training it.
+
+    An item is `transform(row)`, where `row` is a dict of the record's fields. `transform` runs in the
+    DataLoader's workers. With `split_row`, a record has one item `transform(window)` per window in
+    `split_row(row)`, and is trained once all of them are. A record without a window is declined.
+    """
+
+    def __init__(
+        self,
+        task: AnyTask,
+        transform: Callable[[Any], Any] | None = None,
+        *,
+        split_row: RowSplitter | None = None,
+    ) -> None:
+        self.task = task
+        self._task = as_distributed_task(task)
+        self.ranks = self._task.ranks
+        self._transform = transform
+        self._windows, self._task_indexes = self._task.call_task(lambda task: _read_windows(task, split_row))
+        self._is_trained = [False] * len(self._windows)
+        self._untrained_indexes: dict[int, set[int]] = {}  # By task index.
+        for index, task_index in enumerate(self._task_indexes):
+            self._untrained_indexes.setdefault(task_index, set()).add(index)
+        self._started_task_indexes: set[int] = set()  # With both trained and untrained windows.
+        self.trained_item_count = 0
+
+    def __len__(self) -> int:
+        return len(self._windows)
+
+    def __getitem__(self, index: int) -> Any:
+        return self._transform(self._windows[index]) if self._transform else self._windows[index]
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A spawned worker only reads items, and a task cannot be pickled."""
+        return {"_windows": self._windows, "_transform": self._transform}
+
+    @property
+    def can_start_step(self) -> bool:
+        """False once the lease is uncertain or lost, or the task or its client was stopped."""
+        return self._task.call_task(lambda task: task.is_lease_valid and not task.is_over)
+
+    def wait_for_lease(self) -> bool:
+        """See `Task.wait_for_lease`."""
+        return self._task.call_task(Task.wait_for_lease)
+
+    def list_required_indexes(self) -> list[int]:
+        """Return the untrained windows of partly trained records. The update is refused without them."""
+        return sorted(set().union(*map(self._untrained_indexes.__getitem__, self._started_task_indexes)))
+
+    def check_untrained(self, indexes: Sequence[int]) -> None:
+        """Raise InputError if an optimizer step on these items would train a record a second time."""
+        if len(set(indexes)) < len(indexes) or any(self._is_trained[index] for index in indexes):
+            raise InputError(
+                f"a step of task {self.task.update_id} would train a record a second time; "
+                "train one epoch, and sample without replacement"
+            )
+
+    def mark_trained(self, indexes: Sequence[int]) -> None:
+        """State that an optimizer step has applied the gradients of these items, on each rank its own."""
+        task_indexes = set()
+        for index in set().union(*self.ranks.gather_values([int(index) for index in indexes])):
+            self.trained_item_count += not self._is_trained[index]
+            self._is_trained[index] = True
+            self._untrained_indexes[self._task_indexes[index]].discard(index)
+            task_indexes.add(self._task_indexes[index])
+        started = {task_index for task_index in task_indexes if self._untrained_indexes[task_index]}
+        self._started_task_indexes = self._started_task_indexes - task_indexes | started
+
+        def mark_records(task: Task) -> None:
+            task.mark_trained(task_indexes - started)
+            task.mark_partly_trained(started)
+
+        self._task.call_task(mark_records)
+
+    def iter_completion_passes(self) -> Iterator[list[int]]:
+        """Yield the required indexes, for the caller to train, until there are none or the lease is lost."""
+        attempt_count = 0
+        while (indexes := self.list_required_indexes()) and self.wait_for_lease():
+            if attempt_count == MAX_PASS_ATTEMPTS:
+                raise InputError(
+                    f"no optimizer step was applied in {attempt_count} passes over the last {len(indexes)} "
+                    f"windows of task {self.task.update_id}"
+                )
+            initial_count = self.trained_item_count
+            yield indexes
+            attempt_count = attempt_count + 1 if self.trained_item_count == initial_count else 0
+
+    def derive_seed(self, seed: int) -> int:
+        """Return 32 bits that all ranks agree on, and that differ between tasks."""
+        return int.from_bytes(hashlib.sha256(f"{seed} {self.task.update_id}".encode()).digest()[:4])
+
+    def plan_rank_batches(
+        self, indexes: Sequence[int], batch_size: int, *, shuffle: bool, drop_last: bool
+    ) -> list[list[int]]:
+        """Deal `indexes` to the ranks, and return this rank's batches.
+
+        DDP needs the same number of batches on every rank. So a remainder of less than one item per rank is
+        left for later, and if that is all there is, a rank without an item repeats one: see `ignore_padding`.
+        """
+        indexes, ranks = list(indexes), self.ranks
+        if shuffle:
+            random.Random(self.derive_seed(0)).shuffle(indexes)
+        if len(indexes) < ranks.count:
+            return [[indexes[ranks.index % len(indexes)]]]
+        group_size = batch_size * ranks.count
+        min_size = group_size if drop_last and len(indexes) >= group_size else ranks.count
+        groups = (indexes[start : start + group_size] for start in range(0, len(indexes), group_size))
+        return [group[ranks.index :: ranks.count] for group in groups if len(group) >= min_size]
+
+    @contextlib.contextmanager
+    def ignore_padding(self, index_count: int, parameters: Iterable[torch.Tensor]) -> Iterator[None]:
+        """Zero this rank's gradients before DDP averages them, if it has no item of its own in the pass."""
+        with contextlib.ExitStack() as hooks:
+            if self.ranks.index >= index_count:
+                for parameter in parameters:
+                    if parameter.requires_grad:
+                        hooks.enter_context(parameter.register_hook(torch.zeros_like))
+            yield
+
+
+def _read_windows(task: Task, split_row: RowSplitter | None) -> tuple[list[Any], list[int]]:
+    """Return the task's windows, and the task index of each."""
+    windows: list[Any] = []
+    task_indexes: list[int] = []
+    for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
+        for task_index, row in zip(batch.task_indexes, batch.rows, strict=True):
+            row_windows = split_row(row) if split_row else [row]
+            if isinstance(row_windows, str) or hasattr(row_windows, "keys"):
+                raise InputError(
+                    f"split_row returned a {type(row_windows).__name__}, expected a list of windows"
+                )
+            windows += row_windows
+            if len(windows) == len(task_indexes):
+                task.mark_declined([task_index])
+            task_indexes += [task_index] * (len(windows) - len(task_indexes))
+    return windows, task_indexes
