@@ -6,6 +6,10 @@
  * restarts, perhaps with a disk that lacks the fact; a minority at a time has lost data. A recovering
  * replica takes the fact from its poll answers: it copies the entry, or treats the term as voted in.
  *
+ * With MARKS, a restart may keep the high-water mark of mark.py, and a replica may move between two
+ * machines, each with its own disk and mark. A move counts as lost data. Polls are answered at once, which
+ * is the assumption that no poll or answer from a machine arrives after the polls of its replacement.
+ *
  * Safety: once replica 0 has counted a quorum, no majority of operational replicas lacks the fact. Such
  * a majority could elect a leader without the entry, or a second leader in the same term.
  *
@@ -14,6 +18,10 @@
  *   PLAIN_MAJORITY   it counts itself toward the majority that it polls
  *   NO_FENCE         responses from before a restart are counted (needs N=5)
  *   TRUST_RECOVERING answers of recovering peers count like any other (needs N=5)
+ *   LATE_MARK        the mark advances after the response (needs MARKS, like the next three)
+ *   UNCHECKED_MARK   any mark is a proof, whatever the disk holds
+ *   NO_LINEAGE       a proof needs no confirmation
+ *   TRUST_OUTDATED   confirmations of recovering peers count like any other (needs N=5 and RESTARTS=4)
  */
 
 #ifndef N
@@ -22,7 +30,7 @@
 #ifndef RESTARTS
 #define RESTARTS 2
 #endif
-#define me _pid
+#define me (_pid - 1)
 #define MAJORITY (N / 2 + 1)
 #define ALL ((1 << N) - 1)
 #define BIT(i) (1 << (i))
@@ -40,6 +48,23 @@ byte informed;     /* Got an answer that has the fact. */
 /* Tokens and epochs are compared only for equality, so they are modelled by what is still equal. */
 byte changed;      /* The token differs from the one that replica 0 last saw. */
 byte responses;    /* A response with the current epoch and the token last seen is in the network. */
+
+#ifdef MARKS
+/* Index i is replica i's machine, and N + i is its other one. */
+typedef Machine {
+    bit has_mark, is_fact_marked, is_fact_stored;
+    /* The peers for which the mark lists: the lineage on their machine, the lineage on their other
+     * machine, and the nonce of their running recovery. */
+    byte current, other, nonces
+};
+Machine machines[2 * N];
+byte proofs;        /* Recovering, with a disk that reaches the mark. */
+byte confirmed[N];  /* Confirmed the lineage of the current poll. */
+hidden byte i, swapped;
+#define own machines[me]
+#define SWAP(a, b) swapped = a; a = b; b = swapped
+#define SWAP_MACHINES(field) SWAP(machines[me].field, machines[N + me].field)
+#endif
 
 bool is_collecting = true;  /* Replica 0 has neither restarted nor counted a quorum. */
 bool is_decided;
@@ -69,6 +94,14 @@ inline answer_poll(peer) {
     trusted[me] = trusted[me] | (BIT(peer) & ~recovering);
     informed = informed | (HAS(holders, peer) << me);
     changed = changed | (is_collecting << peer);
+#ifdef MARKS
+    machines[peer].current = machines[peer].current & (proofs | ~BIT(me));
+    machines[peer].other = machines[peer].other & ~BIT(me);
+    machines[peer].nonces = machines[peer].nonces | BIT(me);
+    confirmed[me] = confirmed[me] & ~BIT(peer) | (HAS(machines[peer].current, me) << peer);
+    own.current = own.current | (BIT(peer) & ~recovering);
+    own.other = own.other & ~(BIT(peer) & ~recovering);
+#endif
     if
     :: peer == 0 -> start_epoch()
     :: else
@@ -86,13 +119,63 @@ inline answer_poll(peer) {
 #endif
 #define CAN_POLL(peer) (peer < N && peer != me && HAS(recovering, me) && !HAS(trusted[me], peer))
 
-active [N] proctype replica() {
+inline finish_recovery() {
+#ifdef MARKS
+    own.has_mark = 1; own.is_fact_marked = HAS(holders, me);
+    proofs = proofs & ~BIT(me); confirmed[me] = 0;
+    for (i : 0 .. 2 * N - 1) { machines[i].nonces = machines[i].nonces & ~BIT(me) }
+#endif
+    recovering = recovering & ~BIT(me);
+    lost = lost & ~BIT(me);
+    heard[me] = 0; trusted[me] = 0; informed = informed & ~BIT(me);
+    check_safety()
+}
+
+#ifdef MARKS
+#define UNTRUSTED_COUNT COUNT(confirmed[me] & ~trusted[me])
+#define OUTDATED_COUNT (UNTRUSTED_COUNT < MAJORITY - 2 -> UNTRUSTED_COUNT : MAJORITY - 2)
+#if defined(NO_LINEAGE)
+#define IS_CONFIRMED true
+#elif defined(TRUST_OUTDATED)
+#define IS_CONFIRMED (COUNT(confirmed[me]) > N - 1 - MAJORITY)
+#else
+#define IS_CONFIRMED (COUNT(confirmed[me]) - OUTDATED_COUNT > N - 1 - MAJORITY)
+#endif
+
+inline move_replica() {
+    own.is_fact_stored = HAS(holders, me);
+    SWAP_MACHINES(has_mark); SWAP_MACHINES(is_fact_marked); SWAP_MACHINES(is_fact_stored);
+    SWAP_MACHINES(current); SWAP_MACHINES(other); SWAP_MACHINES(nonces);
+    holders = holders & ~BIT(me) | (own.is_fact_stored << me);
+    own.is_fact_stored = 0;
+    for (i : 0 .. 2 * N - 1) {
+        swapped = (machines[i].current ^ machines[i].other) & BIT(me);
+        machines[i].current = machines[i].current ^ swapped;
+        machines[i].other = machines[i].other ^ swapped
+    }
+}
+
+inline check_mark() {
+    confirmed[me] = 0;
+    for (i : 0 .. 2 * N - 1) { machines[i].nonces = machines[i].nonces & ~BIT(me) }
+#ifdef UNCHECKED_MARK
+    proofs = proofs & ~BIT(me) | (own.has_mark << me)
+#else
+    proofs = proofs & ~BIT(me) | ((own.has_mark && HAS(holders, me) >= own.is_fact_marked) << me)
+#endif
+}
+#endif
+
+proctype replica() {
 end:
     do
     /* Take the fact from a request and respond. A recovering replica's response does not count. */
     :: d_step {
         me != 0 && !HAS(recovering, me) ->
         holders = holders | BIT(me);
+#if defined(MARKS) && !defined(LATE_MARK)
+        own.is_fact_marked = 1;
+#endif
 #ifdef NO_FENCE
         responses = responses | BIT(me);
 #else
@@ -108,8 +191,18 @@ end:
         restart_count++;
         if
         :: COUNT(lost | BIT(me)) < MAJORITY -> lost = lost | BIT(me); holders = holders & ~BIT(me)
+#ifdef MARKS
+        :: COUNT(lost | BIT(me)) < MAJORITY -> lost = lost | BIT(me); d_step { move_replica(); skip }
+#endif
         :: true
         fi;
+#ifdef MARKS
+        if  /* A reboot. */
+        :: own.has_mark = 0; own.is_fact_marked = 0; own.current = 0; own.other = 0; own.nonces = 0
+        :: true
+        fi;
+        d_step { check_mark() };
+#endif
         recovering = recovering | BIT(me);
         changed = changed | BIT(me);
         heard[me] = 0; trusted[me] = 0; informed = informed & ~BIT(me);
@@ -124,10 +217,31 @@ end:
     :: d_step {
         HAS(recovering, me) && IS_COVERED ->
         holders = holders | (informed & BIT(me));
-        recovering = recovering & ~BIT(me);
-        lost = lost & ~BIT(me);
-        heard[me] = 0; trusted[me] = 0; informed = informed & ~BIT(me);
-        check_safety()
+#ifdef MARKS
+        for (i : 0 .. 2 * N - 1) {  /* The nonce becomes the lineage. */
+            machines[i].current = machines[i].current & ~BIT(me) | machines[i].nonces & BIT(me)
+        }
+#endif
+        finish_recovery()
     }
+#ifdef MARKS
+    :: d_step { HAS(proofs, me) && IS_CONFIRMED -> finish_recovery() }
+#endif
+#ifdef LATE_MARK
+    :: d_step { !HAS(recovering, me) -> own.is_fact_marked = HAS(holders, me) }
+#endif
     od
+}
+
+init {
+    byte index;
+    atomic {
+        for (index : 0 .. N - 1) {
+#ifdef MARKS
+            machines[index].has_mark = 1; machines[index].is_fact_marked = (index == 0);
+            machines[index].current = ALL & ~BIT(index);
+#endif
+            run replica()
+        }
+    }
 }

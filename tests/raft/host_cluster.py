@@ -14,6 +14,7 @@ from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.volatile_memory import PAGE_BYTES
 from tests.waiting import wait_until
 
 GROUP = "group"
@@ -34,11 +35,19 @@ SMALL_SETTINGS = RaftSettings(
 
 
 class FaultyDisk(Disk):
-    def __init__(self):
+    def __init__(self, volatile_page):
+        self.volatile_page = volatile_page
+        self.free_bytes = 1 << 40
         self.write_error = None
         self.next_sync_error = None
         self.is_running = threading.Event()
         self.is_running.set()
+
+    def open_volatile_page(self, directory):
+        return memoryview(self.volatile_page)
+
+    def get_free_bytes(self, directory):
+        return self.free_bytes
 
     def write_at(self, descriptor, data, offset):
         if self.write_error is not None:
@@ -115,8 +124,9 @@ class HostCluster:
         for name in list(self.hosts):
             await self.stop_host(name)
 
-    def start_host(self, name):
-        disk = self.disks[name] = FaultyDisk()
+    def start_host(self, name, is_reboot=True):
+        page = bytearray(PAGE_BYTES) if is_reboot else self.disks[name].volatile_page
+        disk = self.disks[name] = FaultyDisk(page)
 
         def send_payload(peer, payload):
             assert len(payload) <= MAX_PAYLOAD_BYTES
@@ -125,7 +135,7 @@ class HostCluster:
 
         host_random = random.Random(self.random.random())
         self.hosts[name] = ReplicaHost(
-            name, self.directory / name, disk, host_random, self.settings, send_payload
+            name, self.directory / name, disk, host_random, self.settings, send_payload, min_free_disk_bytes=1
         )
         self.configure_host(name)
         self.tasks[name] = asyncio.create_task(self.hosts[name].run())

@@ -1,11 +1,13 @@
 """A seeded discrete-event simulation of RaftCore: faults with safety checks, then liveness.
 
 Fault model: any loss, duplication, delay and partition of messages; any number of pauses and of
-crashes that lose the unsynced write; and a minority of replicas at a time with an old or empty disk.
+crashes that lose the unsynced write, with or without the high-water mark; and a minority of replicas at a
+time with an old or empty disk, or back on an earlier machine with the disk and mark that it had there.
 
 Many seeds: python -m tests.raft.simulator FIRST_SEED SEED_COUNT
 """
 
+import copy
 import heapq
 import itertools
 import random
@@ -13,8 +15,11 @@ import sys
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace as replace_fields
+
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.log import Log
+from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.messages import AppendResponse, Entry, FetchResponse, LogBase, Membership
 from bodega.raft.settings import RaftSettings
 
@@ -51,6 +56,9 @@ class Node:
     reads: list = field(default_factory=list)
     resume_time: float = 0.0
     has_lost_data: bool = False
+    mark: HighWaterMark = field(default_factory=HighWaterMark)
+    other_machine: tuple = field(default_factory=lambda: (DiskImage(), HighWaterMark()))
+    move_count: int = 0
 
 
 class Simulation:
@@ -100,7 +108,7 @@ class Simulation:
         return "\n".join(
             f"{core.name}: term={core.term} leader={core.leader_name} commit={core.commit_index} "
             f"base={core.log.base.index} {core.log.position} {core.log.membership} "
-            f"missing={core.recovery and core.recovery.get_missing_peers()}"
+            f"missing={core.recovery and core.recovery.get_status()}"
             for core in self.get_cores()
         )
 
@@ -118,24 +126,36 @@ class Simulation:
         log = Log(node.disk.base)
         log.append_entries(node.disk.entries)
         log.written_index = log.durable_index = log.last_index
-        node.core = RaftCore(node.name, log, node.disk.term, self.settings, self.random)
+        node.core = RaftCore(
+            node.name, log, node.disk.term, self.settings, self.random, copy.deepcopy(node.mark)
+        )
         node.core.is_state_machine_open = True
         node.core.desired_voters = self.desired_voters
         node.resume_time = 0.0
-        self._schedule_input(0, node, node.core.recovery.send_polls)
+        self._schedule_input(0, node, node.core.start_recovery)
         self._schedule_input(self.random.uniform(0, self.settings.tick_seconds), node, self._tick, node, 0)
 
-    def crash_node(self, node):
+    def crash_node(self, node, is_reboot=True):
+        if is_reboot:
+            node.mark = HighWaterMark()
         if node.write and self.random.random() < 0.5:
             node.disk = node.disk.apply_batch(node.write)
         elif node.write:
             self.counts["lost_write"] += 1
         node.core, node.write, node.reads = None, None, []
 
-    def lose_disk(self, node, image):
-        self.crash_node(node)
+    def lose_disk(self, node, image, is_reboot=True):
+        self.crash_node(node, is_reboot)
         node.disk, node.has_lost_data = image, True
         self.counts["old_disk" if image.term else "empty_disk"] += 1
+
+    def move_node(self, node):
+        """Swap the node's two machines. The messages of the first one are not delivered afterwards."""
+        self.crash_node(node, is_reboot=False)
+        (node.disk, node.mark), node.other_machine = node.other_machine, (node.disk, node.mark)
+        node.has_lost_data = True
+        node.move_count += 1
+        self.counts["earlier_machine"] += node.mark.lineage is not None
 
     def _schedule_input(self, delay_seconds, node, function, *arguments):
         self.schedule_event(delay_seconds, self._run_input, node, node.core, function, arguments)
@@ -156,6 +176,9 @@ class Simulation:
         self._schedule_input(self.settings.tick_seconds, node, self._tick, node, tick_count + 1)
 
     def _flush(self, node, core):
+        if mark := core.take_mark():
+            self.counts["proven_restart"] += mark.lineage not in (None, core.incarnation)
+            node.mark = replace_fields(mark, peer_lineages=dict(mark.peer_lineages))
         self._check_safety(node, core)
         core.applied_index = max(core.applied_index, min(core.commit_index, core.log.durable_index))
         for peer, message in core.take_messages():
@@ -176,13 +199,12 @@ class Simulation:
             return
         for _ in range(1 + (self.random.random() < self.slow_probability)):
             if self.random.random() >= self.loss_probability:
-                self.schedule_event(
-                    self._draw_delay(self.delay_seconds), self.deliver_message, sender, receiver, message
-                )
+                arguments = sender, receiver, message, self.nodes[sender].move_count
+                self.schedule_event(self._draw_delay(self.delay_seconds), self.deliver_message, *arguments)
 
-    def deliver_message(self, sender, receiver, message):
+    def deliver_message(self, sender, receiver, message, move_count=0):
         node = self.nodes[receiver]
-        if core := node.core:
+        if (core := node.core) and move_count == self.nodes[sender].move_count:
             self.counts["fetched_entries"] += isinstance(message, FetchResponse) and bool(message.entries)
             self.counts["stale_acknowledgement"] += bool(
                 isinstance(message, AppendResponse) and core.leader and message.epoch != core.fence.epoch
@@ -231,7 +253,7 @@ class Simulation:
         if leader.transfer_target is None and not is_full and not is_read_only:
             leader.append_command(self.random.randbytes(8))
         node.reads.append((leader, leader.request_read(), log.last_index, len(self.committed) - 1))
-        leader.release_batch()
+        leader.start_batch()
         self._flush(node, core)
 
     # Safety
@@ -285,14 +307,18 @@ class Simulation:
         ):
             case "crash":
                 for crashed_node in nodes if self.random.random() < 0.15 else [node]:
-                    self.crash_node(crashed_node)
+                    self.crash_node(crashed_node, is_reboot=self.random.random() < 0.4)
                     self.schedule_event(
                         restart_delay_seconds * self.random.random(), self.start_node, crashed_node
                     )
             case "disk":
                 lost_count = sum(other.has_lost_data for other in nodes if other is not node)
                 if lost_count < (self.min_voter_count - 1) // 2:
-                    self.lose_disk(node, choose([DiskImage(), choose(node.backups), node.backups[-1]]))
+                    if self.random.random() < 0.3:
+                        self.move_node(node)
+                    else:
+                        image = choose([DiskImage(), choose(node.backups), node.backups[-1]])
+                        self.lose_disk(node, image, is_reboot=self.random.random() < 0.5)
                     self.schedule_event(restart_delay_seconds, self.start_node, node)
             case "pause":
                 node.resume_time = self.time + self.random.uniform(0, 3)

@@ -5,19 +5,22 @@ from collections import Counter
 import pytest
 
 from bodega.protocol.errors import InvariantError
+from bodega.raft.consensus.fence import RestartFence
 from bodega.raft.consensus.leader import Leader
-from bodega.raft.consensus.recovery import Recovery, RestartFence
+from bodega.raft.consensus.recovery import Recovery
 from bodega.raft.messages import AppendRequest, AppendResponse, VoteResponse
 from bodega.raft.settings import RaftSettings
 from tests.raft.simulator import DiskImage, Simulation
 
 RARE_EVENTS = [
+    "earlier_machine",
     "empty_disk",
     "fetched_entries",
     "loaded_entries",
     "lost_write",
     "membership_change",
     "old_disk",
+    "proven_restart",
     "read",
     "snapshot",
     "stale_acknowledgement",
@@ -67,8 +70,8 @@ def confirm_reads_locally(leader):
 @pytest.mark.parametrize(
     ("owner", "name", "replacement"),
     [
-        (Recovery, "get_missing_peers", lambda self: None if self.get_membership().voters else []),
-        (Recovery, "get_target", lambda self: (0, 0)),
+        (Recovery, "_is_lineage_confirmed", lambda self, membership: bool(membership.voters)),
+        (Recovery, "_get_target", lambda self: (0, 0)),
         (Leader, "request_read", confirm_reads_locally),
     ],
     ids=["skip_poll", "skip_catch_up", "skip_read_confirmation"],

@@ -320,9 +320,9 @@ async def test_bad_input_is_refused(tmp_path):
         with pytest.raises(InputError, match="distinct"):
             bootstrap_replica(Disk(), tmp_path / "b" / GROUP, ["b", "b"])
         with pytest.raises(FormatVersionError):
-            cluster.hosts["a"].receive_payload(b"\x93\x02\xa1b\x90")
+            cluster.hosts["a"].receive_payload(b"\x93\x03\xa1b\x90")
         with pytest.raises(InputError, match="malformed"):
-            cluster.hosts["a"].receive_payload(b"\x93\x01\xa1b")
+            cluster.hosts["a"].receive_payload(b"\x93\x02\xa1b")
         await cluster.check_convergence()
 
 
@@ -337,3 +337,61 @@ async def test_error_without_evidence_of_damage_discards_no_data(tmp_path, code,
         await cluster.check_convergence()
         assert "replica stopped" in caplog.text
         assert [cluster.get_status(name).damage_count for name in "abc"] == [0] * 3
+
+
+@pytest.mark.parametrize("restart", ["process", "exception"])
+@run_async
+async def test_replica_with_a_mark_restarts_while_another_voter_is_dead(tmp_path, restart):
+    async with HostCluster(tmp_path) as cluster:
+        await cluster.check_convergence()
+        await cluster.stop_host("c")
+        for name in "ab":
+            await cluster.commit_commands(10)
+            if restart == "process":
+                await cluster.stop_host(name)
+                cluster.start_host(name, is_reboot=False)
+            else:
+                cluster.hosts[name].report_corruption(GROUP, MemoryError())
+            await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("fault", ["old_disk", "torn_mark"])
+@run_async
+async def test_mark_that_proves_nothing_keeps_the_wait(tmp_path, fault):
+    async with HostCluster(tmp_path) as cluster:
+        await cluster.check_convergence()
+        await cluster.stop_host("b")
+        shutil.copytree(tmp_path / "b", tmp_path / "backup")
+        cluster.start_host("b", is_reboot=False)
+        await cluster.stop_host("c")
+        await cluster.commit_commands(10)
+        await cluster.stop_host("a")
+        await cluster.stop_host("b")
+        if fault == "old_disk":
+            cluster.wipe_disk("b")
+            (tmp_path / "backup").rename(tmp_path / "b")
+        else:
+            cluster.disks["b"].volatile_page[20] ^= 1
+        for name in "bc":
+            cluster.start_host(name, is_reboot=False)
+        await wait_until(lambda: cluster.get_status("c").role == "follower")
+        await wait_until(lambda: cluster.get_status("b").waiting_for == ("a",))
+        cluster.start_host("a", is_reboot=False)
+        await cluster.check_convergence()
+
+
+@run_async
+async def test_replica_that_is_low_on_space_leads_only_if_all_are(tmp_path):
+    async with HostCluster(tmp_path, resignation_ticks=1) as cluster:
+        await cluster.check_convergence()
+        await cluster.wait_for_leader("a")
+        cluster.disks["a"].free_bytes = 0
+        await cluster.wait_for_leader("bc")
+        for _ in range(10):  # Five times preferred_leader_ticks.
+            await asyncio.sleep(0.1)
+            assert not cluster.get_leadership("a")
+        for disk in cluster.disks.values():
+            disk.free_bytes = 0
+        await cluster.check_convergence()
+        cluster.disks["a"].free_bytes = 1
+        await cluster.wait_for_leader("a")

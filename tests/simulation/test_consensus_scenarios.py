@@ -5,6 +5,8 @@ import errno
 import shutil
 from unittest import mock
 
+import pytest
+
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.runner import run_scenario
 from tests.simulation.scripting import (
@@ -42,5 +44,25 @@ def test_snapshot_is_sent_from_a_file_system_without_hard_links():
             await cluster.wait_until(lambda: get_status(replicas[1]).role == "follower")
         assert link.called
         assert count_log_lines(cluster, "replica stopped") == 0
+
+    check_scenario(run_faults)
+
+
+@pytest.mark.parametrize("restart", ["process", "exception"])
+def test_restart_while_another_server_is_dead_stops_no_group(restart):
+    async def run_faults(cluster):
+        start_load(cluster, seconds=10)
+        await asyncio.sleep(3)
+        leader, follower, dead = get_replicas(cluster, SHARD_GROUP)
+        dead.kill(loses_power=True)
+        for server in (follower, leader):
+            await asyncio.sleep(3)
+            if restart == "process":
+                server.kill()
+                server.start()
+            else:
+                get_host(server).report_corruption(SHARD_GROUP, OSError(errno.ENOSPC, "not damage"))
+            await asyncio.sleep(3)
+            assert all(map(cluster.find_leader, cluster.router.topology.replicas))
 
     check_scenario(run_faults)

@@ -59,7 +59,7 @@ def read_without_confirming_leadership(monkeypatch):
 
 
 def vote_with_an_old_disk(monkeypatch):
-    monkeypatch.setattr(Recovery, "get_missing_peers", lambda self: None if self.answers else [])
+    monkeypatch.setattr(Recovery, "_is_lineage_confirmed", lambda self, membership: bool(self._answers))
 
 
 def forget_flushed_tags(monkeypatch):

@@ -4,6 +4,7 @@ A payload is MessagePack [format version, sender, [[group, message], ...]], so b
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 from collections.abc import Callable, Sequence
@@ -26,8 +27,9 @@ from bodega.runtime.tasks import run_blocking, unwrap_exception_group, wait_unin
 
 logger = logging.getLogger(__name__)
 
-PAYLOAD_VERSION = 1
+PAYLOAD_VERSION = 2
 _MAX_TICKS_PER_WAKEUP = 3
+_SPACE_CHECK_TICKS = 10
 _HANDOVER_POLL_SECONDS = 0.01
 
 
@@ -40,13 +42,16 @@ class ReplicaHost:
         random: random.Random,
         settings: RaftSettings,
         send_payload: Callable[[str, bytes], None],
+        min_free_disk_bytes: int = 0,
     ) -> None:
+        """Below `min_free_disk_bytes`, the replicas lead only groups in which no other voter is ready."""
         self._name = name
         self._disk = disk
         self._random = random
         self._settings = settings
         self._directory = directory
         self._send_payload = send_payload
+        self._min_free_disk_bytes = min_free_disk_bytes
         self._supervisors: dict[str, ReplicaSupervisor] = {}
         self._supervisor_tasks: dict[str, asyncio.Task[None]] = {}
         self._removals: dict[str, asyncio.Task[None]] = {}
@@ -61,6 +66,8 @@ class ReplicaHost:
     async def run(self) -> None:
         """Run until cancelled. Raises FormatVersionError if a newer release wrote a group's data."""
         loop, tick_seconds, tick_count = asyncio.get_running_loop(), self._settings.tick_seconds, 0
+        with contextlib.suppress(OSError):  # Each replica reports that it cannot keep its mark.
+            await run_blocking(self._disk.delete_orphaned_pages)
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as self._tasks:
                 try:
@@ -78,7 +85,16 @@ class ReplicaHost:
                 finally:
                     self._tasks = None
 
+    def _check_free_space(self) -> None:
+        with contextlib.suppress(OSError):  # The replicas report a directory that is missing or unreadable.
+            is_low_on_space = self._disk.get_free_bytes(self._directory) < self._min_free_disk_bytes
+            for supervisor in self._supervisors.values():
+                supervisor.is_low_on_space = is_low_on_space
+                supervisor.configure_core()
+
     def _handle_tick(self, tick_count: int) -> None:
+        if tick_count % _SPACE_CHECK_TICKS == 1:
+            self._check_free_space()
         for supervisor in self._supervisors.values():
             if supervisor.replica is not None:
                 supervisor.replica.handle_tick(tick_count)
@@ -174,12 +190,6 @@ class ReplicaHost:
             core.leader_name is None if core.leader is None else core.leader.has_successor() for core in cores
         ):
             await asyncio.sleep(_HANDOVER_POLL_SECONDS)
-
-    def postpone_preferred_leadership(self) -> None:
-        """For a while, lead further groups only if their leaders fail."""
-        for group in self._supervisors:
-            if (replica := self._get_replica(group)) is not None:
-                replica.core.postpone_preferred_leadership(self._settings.election_ticks)
 
     async def wait_for_exact_index(self, group: str, index: int, timeout_seconds: float) -> None:
         if (replica := self._get_replica(group)) is not None and replica.runner is not None:

@@ -117,14 +117,20 @@ class TimeoutNow(TermMessage, tag=5):
 
 class PollRequest(Message, tag=6):
     nonce: int
+    lineage: int | None  # Of the sender's high-water mark, if its log reaches that mark.
 
 
 class PollResponse(TermMessage, tag=7):
     nonce: int
     position: LogPosition
     membership: Membership
-    is_recovering: bool
+    lineage: int | None  # The sender's own. None while it is recovering.
+    is_lineage_confirmed: bool  # The request's lineage is the latest that the sender knows.
     damage: Damage | None
+
+    @property
+    def is_recovering(self) -> bool:
+        return self.lineage is None
 
 
 class FetchRequest(Message, tag=8):
@@ -168,7 +174,7 @@ class ChunkResponse(SnapshotMessage, tag=13):
     data: bytes
 
 
-class SnapshotRelease(SnapshotMessage, tag=14):
+class SnapshotClose(SnapshotMessage, tag=14):
     pass
 
 
@@ -186,5 +192,5 @@ AnyMessage: TypeAlias = (
     | SnapshotManifest
     | ChunkRequest
     | ChunkResponse
-    | SnapshotRelease
+    | SnapshotClose
 )

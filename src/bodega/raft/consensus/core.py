@@ -1,8 +1,9 @@
-"""One replica's Raft state, without I/O or a clock.
+"""One replica's Raft state machine, without I/O or a clock.
 
-The driver calls `handle_message` and `handle_tick`, then `take_write` and `take_messages`. At most
-one write is outstanding; `complete_write` reports it durable. The vote is not stored, because a
-restarted replica treats the highest term that it hears of as one in which it has voted.
+The driver calls `handle_message` and `handle_tick`, and then in this order: saves `take_mark`, applies the
+committed entries, sends `take_messages` and starts `take_write`. At most one write is outstanding;
+`complete_write` reports it durable. The vote is not stored, because a restarted replica treats the highest
+term that it knows or hears of as one in which it has voted.
 """
 
 import random
@@ -11,7 +12,9 @@ from dataclasses import dataclass, field
 from bodega.protocol.errors import InvariantError
 from bodega.raft.consensus.leader import Leader
 from bodega.raft.consensus.log import Log
-from bodega.raft.consensus.recovery import Recovery, RestartFence, build_fetch_response
+from bodega.raft.consensus.mark import HighWaterMark
+from bodega.raft.consensus.recovery import Phase, Recovery, build_fetch_response
+from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import (
     AnyMessage,
     AppendRequest,
@@ -20,7 +23,6 @@ from bodega.raft.messages import (
     FetchRequest,
     FetchResponse,
     LogBase,
-    LogSlice,
     PollRequest,
     PollResponse,
     Readiness,
@@ -53,7 +55,9 @@ class Acknowledgement:
     is_due: bool = False
 
 
-class RaftCore:
+class RaftCore(ReplicaState):
+    """At most one of `recovery`, `campaign` and `leader` is set. With none, the replica follows."""
+
     def __init__(
         self,
         name: str,
@@ -61,45 +65,25 @@ class RaftCore:
         term: int,
         settings: RaftSettings,
         random: random.Random,
+        mark: HighWaterMark,
         damage: Damage | None = None,
     ) -> None:
-        self.name = name
-        self.log = log
-        self.term = term
-        self.settings = settings
-        self.commit_index = log.base.index
-        self.leader_name: str | None = None
+        super().__init__(name, log, term, settings, random.getrandbits(62))
         self.leader: Leader | None = None
         self.campaign: Campaign | None = None
-        incarnation = random.getrandbits(62)
-        self.fence = RestartFence(incarnation)
-        self.recovery: Recovery | None = Recovery(self, incarnation, damage)
-        self.is_resignation_pending = False
-        # The peer from which the driver should fetch a snapshot.
-        self.snapshot_source: str | None = None
+        has_proof = damage is None and log.position >= mark.position
+        self.recovery: Recovery | None = Recovery(self, damage, mark.lineage if has_proof else None)
 
-        # Set by the driver.
-        self.desired_voters: tuple[str, ...] = ()
-        self.applied_index = log.base.index
-        self.is_state_machine_open = False
-        self.is_retiring = False
-
+        self._mark = mark
+        self._has_mark_changed = False
         self._random = random
         self._voted_for: str | None = None
-        self._written_term = self._durable_term = term
-        self._write_ticks: int | None = None  # Age of the outstanding write.
+        self._written_term = term
         self._elapsed_ticks = 0  # Since the leader was heard, a vote was granted or a campaign began.
         self._timeout_ticks = settings.election_ticks
         self._resignation_ticks = 0
         self._acknowledgement: Acknowledgement | None = None
         self._fetch_requests: dict[str, FetchRequest] = {}  # By peer, until their entries are in memory.
-        self._messages: list[tuple[str, AnyMessage]] = []
-        # Per peer and type, the latest message that waits for the term to become durable.
-        self._deferred_messages: dict[tuple[str, type], AnyMessage] = {}
-
-    @property
-    def is_disk_stalled(self) -> bool:
-        return self._write_ticks is not None and self._write_ticks >= self.settings.disk_stall_ticks
 
     @property
     def readiness(self) -> Readiness:
@@ -108,7 +92,7 @@ class RaftCore:
         unapplied_bytes = self.log.count_bytes(self.applied_index, self.commit_index)
         if not self._can_campaign() or unapplied_bytes > self.settings.max_uncommitted_bytes:
             return Readiness.VOTING
-        return Readiness.RESIGNED if self._resignation_ticks else Readiness.READY
+        return Readiness.RESIGNED if self._is_declining_leadership() else Readiness.READY
 
     @property
     def has_live_leader(self) -> bool:
@@ -116,16 +100,20 @@ class RaftCore:
         is_recent = self._elapsed_ticks <= 2 * self.settings.heartbeat_ticks
         return self.leader is not None or (self.leader_name is not None and is_recent)
 
+    def _is_declining_leadership(self) -> bool:
+        return self._resignation_ticks > 0 or self.is_low_on_space
+
     def _can_campaign(self) -> bool:
         return self.is_state_machine_open and not self.is_retiring and not self.is_disk_stalled
 
-    def send_message(self, peer: str, message: AnyMessage) -> None:
-        if self._durable_term < self.term and isinstance(
-            message, VoteRequest | VoteResponse | AppendResponse
-        ):
-            self._deferred_messages[peer, type(message)] = message
-        else:
-            self._messages.append((peer, message))
+    def take_mark(self) -> HighWaterMark | None:
+        """Return the mark if it has changed. While recovering, the replica promises nothing new."""
+        if not self._has_mark_changed:
+            return None
+        self._has_mark_changed = False
+        if self.recovery is None:
+            self._mark.term, self._mark.position = self.term, self.log.durable_position
+        return self._mark
 
     def take_messages(self) -> list[tuple[str, AnyMessage]]:
         if self.leader is not None:
@@ -144,7 +132,7 @@ class RaftCore:
 
     def take_write(self) -> WriteBatch | None:
         log = self.log
-        last_index = log.last_index if self.leader is None else self.leader.released_index
+        last_index = log.last_index if self.leader is None else self.leader.batched_index
         if self._write_ticks is not None or (
             log.written_index >= last_index and self._written_term == self.term
         ):
@@ -159,17 +147,17 @@ class RaftCore:
 
     def complete_write(self) -> None:
         self._write_ticks = None
-        self._durable_term = self._written_term
+        self.durable_term = self._written_term
         self.log.durable_index = self.log.written_index
+        self._has_mark_changed = True
         self.log.evict_entries(self.settings.entry_cache_bytes)
-        if self._deferred_messages and self._durable_term == self.term:
+        if self._deferred_messages and self.durable_term == self.term:
             self._messages += [(peer, message) for (peer, _), message in self._deferred_messages.items()]
             self._deferred_messages.clear()
         if self.leader is not None:
             self.leader.advance_commit()
         self._count_votes()
-        if self.recovery is not None:
-            self.recovery.advance_recovery()
+        self._advance_recovery()
 
     def handle_tick(self, tick_count: int) -> None:
         """`tick_count` is shared by the groups of a process, so that their heartbeats share a payload."""
@@ -179,6 +167,10 @@ class RaftCore:
         self.log.evict_loaded_range()
         if self.leader is not None:
             self.leader.handle_tick(tick_count % self.settings.heartbeat_ticks == 0)
+            if self.leader.has_active_majority(self.log.membership):  # Thesis, section 6.2.
+                self.leader.reconcile_group()
+            else:
+                self.become_follower()
             return
         # A vote leaves only once it is durable. Counting that time lets a slow disk depose each new leader.
         self._elapsed_ticks += self._write_ticks is None or self.leader_name is not None
@@ -186,6 +178,7 @@ class RaftCore:
             self.leader_name = None
         if self.recovery is not None:
             self.recovery.handle_tick()
+            self._advance_recovery()
         elif self._elapsed_ticks >= self._timeout_ticks:
             self._start_campaign(is_pre_vote=True)
         else:
@@ -207,17 +200,18 @@ class RaftCore:
                 self._start_campaign(is_pre_vote=False)
             case PollRequest():
                 self._handle_poll(peer, message)
-            case PollResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
-                self.recovery.handle_poll_response(peer, message)
+            case PollResponse() if message.nonce == self.incarnation:
+                self._handle_poll_response(peer, message)
             case FetchRequest():
                 self._fetch_requests[peer] = message
-            case FetchResponse() if self.recovery is not None and message.nonce == self.recovery.nonce:
-                self.recovery.handle_fetch_response(peer, message)
+            case FetchResponse() if message.nonce == self.incarnation:
+                self._handle_fetch_response(peer, message)
 
     # Elections
 
     def _enter_term(self, term: int) -> None:
         self.term = term
+        self._has_mark_changed = True
         self._voted_for = None
         self._deferred_messages.clear()
         self.become_follower()
@@ -226,20 +220,16 @@ class RaftCore:
         if self.leader is not None or self.campaign is not None:
             self._reset_timeout()
         self.leader = self.campaign = self.leader_name = self._acknowledgement = None
-        self.is_resignation_pending = False
 
     def resign_leadership(self) -> None:
         self._resignation_ticks = self.settings.resignation_ticks
         if self.leader is not None:
-            self.is_resignation_pending = True
+            self.leader.is_resigning = True
             self.leader.start_transfer()
-
-    def postpone_preferred_leadership(self, tick_count: int) -> None:
-        self._resignation_ticks = max(self._resignation_ticks, tick_count)
 
     def _reset_timeout(self) -> None:
         successors = [voter for voter in self.desired_voters if voter != self.leader_name]
-        is_successor = self.name in successors and not self._resignation_ticks
+        is_successor = self.name in successors and not self._is_declining_leadership()
         rank = min(successors.index(self.name), 2) if is_successor else 3
         self._elapsed_ticks = 0
         self._timeout_ticks = self.settings.election_ticks + rank * _STAGGER_TICKS + self._random.randrange(2)
@@ -311,7 +301,7 @@ class RaftCore:
             return
         if campaign.is_pre_vote:
             self._start_campaign(is_pre_vote=False)
-        elif self._durable_term == self.term:
+        elif self.durable_term == self.term:
             self.campaign, self.leader_name, self._elapsed_ticks = None, self.name, 0
             self.leader = Leader(self)
 
@@ -356,27 +346,6 @@ class RaftCore:
             state.received_index,
         )
 
-    def merge_entries(self, peer: str, source: LogSlice) -> bool:
-        """Append the entries, replacing any that conflict. Return False if the preceding one differs."""
-        log = self.log
-        if isinstance(source, FetchResponse):
-            self._acknowledgement = None  # What matched a former leader's log may be replaced now.
-        if not log.has_entry(source.previous_index, source.previous_term):
-            if source.is_log_start:
-                self.snapshot_source = peer
-            return False
-        self.snapshot_source = None
-        for offset, entry in enumerate(source.entries):
-            index = source.previous_index + 1 + offset
-            if not log.has_entry(index, entry.term):
-                if index <= self.commit_index:
-                    raise InvariantError(f"{peer} sent another entry at {index=}; {self.commit_index=}")
-                if index <= log.last_index:
-                    log.truncate_after(index - 1)
-                log.append_entries(source.entries[offset:])
-                break
-        return True
-
     def get_retained_index(self) -> int:
         """Return the index after which the log should be kept for the sake of lagging peers."""
         log, settings = self.log, self.settings
@@ -397,6 +366,7 @@ class RaftCore:
         if base.term > self.term:
             self._enter_term(base.term)
         self.log.reset(base)
+        self._has_mark_changed = True
         self.commit_index = self.applied_index = base.index
         self.campaign = self.snapshot_source = self._acknowledgement = None
         if self.recovery is not None:
@@ -409,25 +379,64 @@ class RaftCore:
         if self.fence.observe_poll(peer, request.nonce):
             self._discard_responses()
             if recovery is not None:
-                self.send_message(peer, PollRequest(recovery.nonce))
+                recovery.send_poll(peer)
             elif peer == self.leader_name:
                 # The leader restarted, so skip most of the election timeout.
                 self.leader_name = None
                 self._elapsed_ticks = max(self._elapsed_ticks, self.settings.election_ticks - 1)
-        damage = None if recovery is None else recovery.damage
-        log = self.log
-        self.send_message(
-            peer,
-            PollResponse(
-                self.term, request.nonce, log.position, log.membership, recovery is not None, damage
-            ),
+        is_confirmed = self._mark.observe_poll(peer, request)
+        self._has_mark_changed = True
+        response = PollResponse(
+            self.term,
+            request.nonce,
+            self.log.position,
+            self.log.membership,
+            self._mark.lineage if recovery is None else None,
+            is_confirmed,
+            None if recovery is None else recovery.damage,
         )
+        self.send_message(peer, response)
 
-    def finish_recovery(self) -> None:
+    def _handle_poll_response(self, peer: str, response: PollResponse) -> None:
+        if response.lineage is not None:  # After a reboot, this replica has no other record of it.
+            self._mark.peer_lineages[peer] = (response.lineage,)
+            self._has_mark_changed = True
+        if self.recovery is not None:
+            self.recovery.handle_poll_response(peer, response)
+            self._advance_recovery()
+
+    def _handle_fetch_response(self, peer: str, response: FetchResponse) -> None:
+        if self.recovery is not None and self.leader_name is None:
+            self._acknowledgement = None  # What matched a former leader's log may be replaced now.
+            self.recovery.handle_fetch_response(peer, response)
+            self._advance_recovery()
+
+    def start_recovery(self) -> None:
+        """Send the first polls, instead of waiting for a tick."""
+        if self.recovery is not None:
+            self.recovery.send_polls()
+            self._advance_recovery()
+
+    def _advance_recovery(self) -> None:
+        if self.recovery is None:
+            return
+        phase, awaited_peers = self.recovery.get_status()
+        if phase is Phase.COPYING:
+            self.recovery.request_entries(awaited_peers[0])
+        elif phase is Phase.CAUGHT_UP:
+            self._mark.lineage = self.incarnation
+            self._finish_recovery()
+        elif phase is Phase.PROVEN:
+            if self._mark.term > self.term:
+                self._enter_term(self._mark.term)
+            self._finish_recovery()
+
+    def _finish_recovery(self) -> None:
         self.recovery = None
+        self._has_mark_changed = True
         self._voted_for = self.name
         self._reset_timeout()
         if self._acknowledgement is not None:
             self._acknowledgement.is_due = True
-        if self.leader_name is None and self.desired_voters[:1] == (self.name,):
+        if self.leader_name is None and self.desired_voters[:1] == (self.name,) and not self.is_low_on_space:
             self._timeout_ticks = 0

@@ -3,12 +3,9 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
+from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import AppendRequest, AppendResponse, Entry, Membership, Readiness, TimeoutNow
-
-if TYPE_CHECKING:
-    from bodega.raft.consensus.core import RaftCore
 
 # A follower is caught up if it holds what was committed this many ticks ago.
 _CATCH_UP_TICKS = 4
@@ -16,32 +13,47 @@ _CATCH_UP_TICKS = 4
 
 @dataclass(slots=True)
 class Progress:
+    """The leader's view of one follower or learner, for one term.
+
+    Invariant: 0 <= counted_index <= match_index, and next_index <= batched_index + 1.
+    """
+
+    # The first entry to send. Unless probing, the entries from match_index + 1 up to it are in flight.
     next_index: int
     # While probing, only empty requests are sent, until one finds where the logs match.
     is_probing: bool = True
+    # The next `send_requests` sends an empty request, whether or not it sends entries.
     is_heartbeat_due: bool = True
+    # The follower's durable log equals the leader's up to here. Only flow control and log retention use
+    # it. It decreases only to 0, when the follower's restart token changes.
     match_index: int = 0
-    # What counts toward a quorum: acknowledged in the current epoch, and not while recovering.
+    # What counts toward a quorum: acknowledged in the current epoch, and not while recovering. Both only
+    # increase within an epoch, and a new epoch resets them to 0.
     counted_index: int = 0
     counted_read_sequence: int = 0
+    # Invariant: counted_read_sequence <= sent_read_sequence <= the leader's read_sequence.
     sent_read_sequence: int = 0
+    # From the latest response of the current epoch.
     readiness: Readiness = Readiness.VOTING
+    # Since the latest response of any epoch. Check-quorum and log retention use it.
     silent_ticks: int = 0
+    # Consecutive ticks for which it was READY and caught up. A failed transfer to it resets them.
     ready_ticks: int = 0
 
 
 class Leader:
-    def __init__(self, core: "RaftCore") -> None:
-        self._core = core
-        self._log = core.log
-        self._settings = core.settings
-        self.term = core.term
-        self.first_index = core.log.last_index + 1
+    def __init__(self, state: ReplicaState) -> None:
+        self._state = state
+        self._log = state.log
+        self._settings = state.settings
+        self.term = state.term
+        self.first_index = state.log.last_index + 1
         # Entries are written and sent only up to here, so that the driver decides the batch size.
-        self.released_index = core.log.last_index
+        self.batched_index = state.log.last_index
         self.read_sequence = 0
         self.confirmed_read_sequence = 0
         self.transfer_target: str | None = None
+        self.is_resigning = False
         self.followers: dict[str, Progress] = {}
         self._is_read_requested = False
         self._transfer_ticks = 0
@@ -58,8 +70,8 @@ class Leader:
         self._is_read_requested = True
         return self.read_sequence + 1
 
-    def release_batch(self) -> None:
-        self.released_index = self._log.last_index
+    def start_batch(self) -> None:
+        self.batched_index = self._log.last_index
         if self._is_read_requested:
             self._is_read_requested = False
             self.read_sequence += 1
@@ -75,10 +87,10 @@ class Leader:
         if progress is None:
             return
         progress.silent_ticks = 0
-        if self._core.fence.observe_token(peer, response.restart_token):
+        if self._state.fence.observe_token(peer, response.restart_token):
             progress.match_index = 0
             self.discard_acknowledgements()
-        if response.epoch != self._core.fence.epoch:
+        if response.epoch != self._state.fence.epoch:
             return
         progress.readiness = response.readiness
         if response.rejected_index is not None:
@@ -105,16 +117,16 @@ class Leader:
         progress.next_index = previous_index + 1
 
     def advance_commit(self) -> None:
-        core = self._core
+        state = self._state
         index = self._get_quorum_value(self._log.durable_index, lambda progress: progress.counted_index)
-        if index >= self.first_index and index > core.commit_index:  # Raft paper, section 5.4.2.
-            core.commit_index = index
+        if index >= self.first_index and index > state.commit_index:  # Raft paper, section 5.4.2.
+            state.commit_index = index
         if self.confirmed_read_sequence < self.read_sequence:
             sequence = self._get_quorum_value(self.read_sequence, lambda p: p.counted_read_sequence)
             self.confirmed_read_sequence = max(self.confirmed_read_sequence, sequence)
 
     def _get_quorum_value(self, own_value: int, get_value: Callable[[Progress], int]) -> int:
-        voters, name = self._log.membership.voters, self._core.name
+        voters, name = self._log.membership.voters, self._state.name
         values = sorted(
             [own_value if voter == name else get_value(self.followers[voter]) for voter in voters]
         )
@@ -127,12 +139,12 @@ class Leader:
                 progress.next_index, progress.is_probing = log.base.index + 1, True
             while (
                 not progress.is_probing
-                and progress.next_index <= self.released_index
+                and progress.next_index <= self.batched_index
                 and log.count_bytes(progress.match_index, progress.next_index - 1)
                 < settings.max_in_flight_bytes
                 and (
                     entries := log.get_entries(
-                        progress.next_index, self.released_index, settings.max_append_bytes
+                        progress.next_index, self.batched_index, settings.max_append_bytes
                     )
                 )
             ):
@@ -142,53 +154,59 @@ class Leader:
                 progress.is_heartbeat_due = False
         if self.transfer_target is not None and not self._is_timeout_sent:
             # Waiting for the local apply gives every accepted proposal its result first.
-            is_drained = self._core.applied_index == log.last_index or self._core.is_disk_stalled
+            is_drained = self._state.applied_index == log.last_index or self._state.is_disk_stalled
             if is_drained and self.followers[self.transfer_target].counted_index == log.last_index:
-                self._core.send_message(self.transfer_target, TimeoutNow(self.term))
+                self._state.send_message(self.transfer_target, TimeoutNow(self.term))
                 self._is_timeout_sent = True
 
     def _send_append(self, peer: str, progress: Progress, entries: list[Entry]) -> None:
-        core, previous_index = self._core, progress.next_index - 1
+        state, previous_index = self._state, progress.next_index - 1
         request = AppendRequest(
             self.term,
             previous_index,
             self._log.get_term(previous_index),
             previous_index == self._log.base.index,
             entries,
-            core.fence.epoch,
-            core.commit_index,
+            state.fence.epoch,
+            state.commit_index,
             self.read_sequence,
         )
-        core.send_message(peer, request)
+        state.send_message(peer, request)
         progress.next_index += len(entries)
         progress.sent_read_sequence = self.read_sequence
 
     def handle_tick(self, is_heartbeat_due: bool) -> None:
-        core = self._core
         for progress in self.followers.values():
             progress.silent_ticks += 1
             progress.is_heartbeat_due |= is_heartbeat_due
             is_ready = progress.readiness is Readiness.READY and self._is_caught_up(progress)
             progress.ready_ticks = progress.ready_ticks + 1 if is_ready else 0
-        self._recent_commit_indexes.append(max(core.commit_index, self.first_index))
-        if not self._has_active_majority(self._log.membership):
-            core.become_follower()
-        elif self.transfer_target is not None:
+        self._recent_commit_indexes.append(max(self._state.commit_index, self.first_index))
+
+    def reconcile_group(self) -> None:
+        """Once per tick, advance a transfer of leadership or a change of membership."""
+        state = self._state
+        if self.transfer_target is not None:
             self._transfer_ticks += 1
             self._is_timeout_sent = False
             target = self.followers[self.transfer_target]
             if self._transfer_ticks > self._settings.election_ticks or target.readiness < Readiness.RESIGNED:
                 target.ready_ticks = 0
                 self.transfer_target = None
-        elif core.is_disk_stalled:
+        elif state.is_disk_stalled:
             # If no follower's disk is ahead, they are all slow and another leader would gain nothing.
             self.start_transfer(minimum_index=self._log.durable_index + 1)
         else:
-            if core.is_retiring or core.is_resignation_pending:
+            if state.is_retiring or self.is_resigning:
                 self.start_transfer()
-            is_settled = core.commit_index >= max(self.first_index, self._log.membership_index)
-            if is_settled and core.desired_voters and self.transfer_target is None:
-                self._reconcile_membership(core.desired_voters)
+            elif state.is_low_on_space:  # If every voter is, another leader would gain nothing.
+                ready_peers = (peer for peer, p in self.followers.items() if p.readiness is Readiness.READY)
+                self.start_transfer(candidates=tuple(ready_peers))
+            # One change at a time, and none before an entry of this term is committed: otherwise the
+            # majorities of two concurrent changes may be disjoint (thesis, section 4.1, and its erratum).
+            is_settled = state.commit_index >= max(self.first_index, self._log.membership_index)
+            if is_settled and state.desired_voters and self.transfer_target is None:
+                self._reconcile_membership(state.desired_voters)
 
     def _is_caught_up(self, progress: Progress) -> bool:
         is_responsive = progress.silent_ticks <= self._settings.heartbeat_ticks + _CATCH_UP_TICKS
@@ -201,7 +219,7 @@ class Leader:
             and progress.readiness > Readiness.RECOVERING
         )
 
-    def _has_active_majority(self, membership: Membership) -> bool:
+    def has_active_majority(self, membership: Membership) -> bool:
         return sum(map(self._is_active, membership.voters)) >= membership.majority_count
 
     def has_successor(self) -> bool:
@@ -213,7 +231,7 @@ class Leader:
 
     def start_transfer(self, minimum_index: int = 0, candidates: tuple[str, ...] | None = None) -> None:
         """Pick the best voter that can lead, if there is one, and refuse proposals until it does."""
-        desired_voters = self._core.desired_voters
+        desired_voters = self._state.desired_voters
         ranks = {
             voter: (progress.readiness, voter in desired_voters, progress.counted_index)
             for voter in self._log.membership.voters
@@ -227,11 +245,11 @@ class Leader:
             self.transfer_target = max(ranks, key=ranks.__getitem__)
             self._transfer_ticks = 0
             self._is_timeout_sent = False
-            self.release_batch()
+            self.start_batch()
 
     def _reconcile_membership(self, desired_voters: tuple[str, ...]) -> None:
         """Take one step: set the learners, promote one, remove one voter, or hand over leadership."""
-        voters, name = self._log.membership.voters, self._core.name
+        voters, name = self._log.membership.voters, self._state.name
         learners = tuple(member for member in desired_voters if member not in voters)
         if learners != self._log.membership.learners:
             self._append_internal_entry(Membership(voters, learners))
@@ -260,7 +278,7 @@ class Leader:
         current = self._log.membership
         for voter in candidates:
             membership = Membership(_remove_member(current.voters, voter), current.learners)
-            if self._has_active_majority(membership):
+            if self.has_active_majority(membership):
                 self._append_internal_entry(membership)
                 return True
         return False
@@ -268,14 +286,14 @@ class Leader:
     def _append_internal_entry(self, membership: Membership | None) -> None:
         self._log.append_entries((Entry(self.term, None, membership),))
         self._update_followers()
-        self.release_batch()
+        self.start_batch()
 
     def _update_followers(self) -> None:
         membership = self._log.membership
         self.followers = {
-            member: self.followers.get(member) or Progress(self.released_index + 1)
+            member: self.followers.get(member) or Progress(self.batched_index + 1)
             for member in membership.voters + membership.learners
-            if member != self._core.name
+            if member != self._state.name
         }
 
     def get_retained_index(self) -> int:

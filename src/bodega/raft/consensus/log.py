@@ -35,6 +35,10 @@ class Log:
         return self._terms[-1], self.last_index
 
     @property
+    def durable_position(self) -> LogPosition:
+        return self.get_term(self.durable_index), self.durable_index
+
+    @property
     def membership(self) -> Membership:
         """The newest membership, which is in force whether or not it is committed."""
         return self._memberships[-1][1]

@@ -1,10 +1,13 @@
-"""The restart protocol. A replica cannot tell that its disk is old, so every start goes through it.
+"""The restart protocol. A disk does not show that it is old, so every start goes through it.
 
-See docs/consensus.md for the argument and spec/restart.pml for the model.
+A replica ends it in one of two ways: its high-water mark proves that it has lost nothing, or it copies the
+best log among enough peers. See docs/consensus.md for the argument and spec/restart.pml for the model.
 """
 
-from typing import TYPE_CHECKING
+import enum
+from typing import NamedTuple
 
+from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import (
     Damage,
     Entry,
@@ -16,109 +19,108 @@ from bodega.raft.messages import (
     PollResponse,
 )
 
-if TYPE_CHECKING:
-    from bodega.raft.consensus.core import RaftCore
-
 _FETCH_TIMEOUT_TICKS = 4
 
 
-class RestartFence:
-    """Keeps a vote or acknowledgement from before a restart out of any quorum formed after it.
+class Phase(enum.Enum):
+    POLLING = enum.auto()  # The answers do not cover every quorum that this replica may have joined.
+    UNREPAIRABLE = enum.auto()  # Data that was moved aside may be the only copy of a committed entry.
+    COPYING = enum.auto()  # The answers are enough, but the durable log is behind the best of them.
+    CAUGHT_UP = enum.auto()  # Complete: the durable log has reached the best answer.
+    PROVEN = enum.auto()  # Complete: the log reaches the mark, and enough peers confirm its lineage.
 
-    `token` changes whenever this replica restarts or learns of a peer's restart, and goes out in
-    every response. A requester that sees a changed token starts a new `epoch`, and counts only
-    responses to requests of that epoch. So if a member of a counted quorum restarts, its polls reach
-    the other members after they responded, and their answers cover what it forgot.
-    """
 
-    def __init__(self, incarnation: int) -> None:
-        self.token = incarnation
-        self.epoch = incarnation
-        self._peer_tokens: dict[str, int] = {}
-        self._poll_nonces: dict[str, int] = {}
-
-    def observe_poll(self, peer: str, nonce: int) -> bool:
-        """Return whether the poll started a new epoch."""
-        if self._poll_nonces.get(peer) == nonce:
-            return False
-        self._poll_nonces[peer] = nonce
-        self.token += 1
-        self.epoch += 1
-        return True
-
-    def observe_token(self, peer: str, token: int) -> bool:
-        """Return whether the token started a new epoch."""
-        if self._peer_tokens.get(peer) == token:
-            return False
-        self._peer_tokens[peer] = token
-        self.epoch += 1
-        return True
+class RecoveryStatus(NamedTuple):
+    phase: Phase
+    # POLLING: those that have not answered, of the peers known so far. UNREPAIRABLE: the damaged voters.
+    # COPYING: the peer that sends its log. Otherwise empty.
+    awaited_peers: tuple[str, ...] = ()
 
 
 class Recovery:
-    """One incarnation's polls, and the copying of the most up-to-date log that they find."""
+    """One incarnation's polls, and the copying of the most up-to-date log that they find.
 
-    def __init__(self, core: "RaftCore", nonce: int, damage: Damage | None) -> None:
-        self.nonce = nonce
+    `lineage` is that of a high-water mark which the log reaches, or None without such a mark.
+    """
+
+    def __init__(self, state: ReplicaState, damage: Damage | None, lineage: int | None) -> None:
         self.damage = damage
-        self.answers: dict[str, PollResponse] = {}
         self.ignored_peers: tuple[str, ...] = ()
+        self._state = state
+        self._name = state.name
+        self._log = state.log
+        self._poll = PollRequest(state.incarnation, lineage)
+        self._answers: dict[str, PollResponse] = {}
+        self._empty_replicas = set() if state.log.last_index else {state.name}
         # The outstanding fetch: its previous_index and the ticks until it is repeated.
         self._fetch_index: int | None = None
         self._fetch_timeout_ticks = 0
-        self._core = core
-        self._name = core.name
-        self._log = core.log
-        self._empty_replicas = set() if core.log.last_index else {core.name}
 
     def handle_tick(self) -> None:
         self._fetch_timeout_ticks -= 1
         self.send_polls()
 
     def send_polls(self) -> None:
-        core = self._core
-        peers = [*self.get_membership().voters, *core.desired_voters, *self.answers, core.leader_name]
+        state = self._state
+        peers = [*self._get_membership().voters, *state.desired_voters, *self._answers, state.leader_name]
         for peer in dict.fromkeys(peers):
             if peer is not None and peer != self._name:
-                core.send_message(peer, PollRequest(self.nonce))
-        self.advance_recovery()
+                self.send_poll(peer)
+
+    def send_poll(self, peer: str) -> None:
+        self._state.send_message(peer, self._poll)
 
     def handle_poll_response(self, peer: str, answer: PollResponse) -> None:
         """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
-        known = self.answers.get(peer)
+        known = self._answers.get(peer)
         if answer.position == (0, 0):
             self._empty_replicas.add(peer)
         elif not answer.is_recovering:
             self._empty_replicas.discard(peer)
         if known is None or known.is_recovering or answer.position < known.position:
-            self.answers[peer] = answer
-        self.advance_recovery()
+            self._answers[peer] = answer
 
-    def advance_recovery(self) -> None:
-        core, log = self._core, self._log
-        if self.get_missing_peers() is not None:
-            return
-        target, donor = self.get_target(), self.get_donor()
-        if (log.get_term(log.durable_index), log.durable_index) >= target:
-            core.finish_recovery()
-        elif (
-            donor is not None
-            and core.leader_name is None  # A leader sends its log by itself.
-            and log.position < target
+    def get_status(self) -> RecoveryStatus:
+        membership = self._get_membership()
+        voters = membership.voters
+        if self._is_lineage_confirmed(membership):
+            return RecoveryStatus(Phase.PROVEN)
+        # An old disk may predate the second voter, so a sole voter also waits for the desired ones.
+        candidates = voters if len(voters) > 1 else (*voters, *self._state.desired_voters)
+        peers = [p for p in dict.fromkeys(candidates) if p != self._name and p not in self.ignored_peers]
+        if not voters:
+            return RecoveryStatus(Phase.POLLING, tuple(peers))
+        operational_count = sum(p in self._answers and not self._answers[p].is_recovering for p in peers)
+        if len(voters) == 1 or operational_count < membership.majority_count:
+            # A recovering peer may have an old disk too, so its answer counts only if nobody is missing.
+            if missing_peers := tuple(peer for peer in peers if peer not in self._answers):
+                return RecoveryStatus(Phase.POLLING, missing_peers)
+            if damaged_voters := self._list_unrepairable_voters(membership):
+                return RecoveryStatus(Phase.UNREPAIRABLE, damaged_voters)
+        donor = self._get_donor()
+        if donor is not None and self._log.durable_position < self._get_target():
+            return RecoveryStatus(Phase.COPYING, (self._state.leader_name or donor,))
+        return RecoveryStatus(Phase.CAUGHT_UP)
+
+    def request_entries(self, donor: str) -> None:
+        state, log = self._state, self._log
+        if (
+            state.leader_name is None  # A leader sends its log by itself.
+            and log.position < self._get_target()
             and self._fetch_timeout_ticks <= 0
-            and log.count_bytes(log.durable_index, log.last_index) < core.settings.max_in_flight_bytes
+            and log.count_bytes(log.durable_index, log.last_index) < state.settings.max_in_flight_bytes
         ):
             if self._fetch_index is None:
                 self._fetch_index = log.last_index
             self._fetch_timeout_ticks = _FETCH_TIMEOUT_TICKS
-            core.send_message(donor, FetchRequest(self.nonce, self._fetch_index))
+            state.send_message(donor, FetchRequest(state.incarnation, self._fetch_index))
 
     def handle_fetch_response(self, peer: str, response: FetchResponse) -> None:
-        if self._core.leader_name is not None or response.requested_index != self._fetch_index:
+        if response.requested_index != self._fetch_index:
             return
         if response.position <= self._log.position:  # Only a more up-to-date log may replace entries.
             return
-        if self._core.merge_entries(peer, response):
+        if self._state.merge_entries(peer, response):
             self._fetch_index = response.previous_index + len(response.entries)
         elif not response.is_log_start:
             match_index = self._log.find_possible_match(response.previous_index, response.previous_term)
@@ -126,69 +128,64 @@ class Recovery:
         else:
             return  # The driver fetches a snapshot.
         self._fetch_timeout_ticks = 0
-        self.advance_recovery()
 
     def restart_fetch(self) -> None:
         self._fetch_index, self._fetch_timeout_ticks = None, 0
 
-    def get_donor(self) -> str | None:
-        """Return the peer with the most up-to-date log."""
-        return max(self.answers, key=lambda peer: self.answers[peer].position, default=None)
+    def _is_lineage_confirmed(self, membership: Membership) -> bool:
+        """A later lineage has polled a majority of the voters, so the confirming peers must intersect it.
 
-    def get_target(self) -> LogPosition:
-        return max((answer.position for answer in self.answers.values()), default=(0, 0))
+        A recovering peer may be back on an earlier machine itself. If this replica is, then the others
+        that are can be at most the rest of a minority.
+        """
+        peers = [voter for voter in membership.voters if voter != self._name]
+        answers = [a for peer in peers if (a := self._answers.get(peer)) and a.is_lineage_confirmed]
+        recovering_count = sum(answer.is_recovering for answer in answers)
+        outdated_count = min(recovering_count, max(0, membership.majority_count - 2))
+        return len(answers) - outdated_count > max(0, len(peers) - membership.majority_count)
 
-    def get_membership(self) -> Membership:
-        donor = self.get_donor()
-        if donor is None or self.answers[donor].position <= self._log.position:
+    def _get_donor(self) -> str | None:
+        """Return the peer with the most up-to-date log, or None before the first answer."""
+        return max(self._answers, key=lambda peer: self._answers[peer].position, default=None)
+
+    def _get_target(self) -> LogPosition:
+        return max((answer.position for answer in self._answers.values()), default=(0, 0))
+
+    def _get_membership(self) -> Membership:
+        donor = self._get_donor()
+        if donor is None or self._answers[donor].position <= self._log.position:
             return self._log.membership
-        return self.answers[donor].membership
+        return self._answers[donor].membership
 
-    def get_missing_peers(self) -> list[str] | None:
-        """Return None once the answers cover every quorum that this replica may have joined."""
-        membership, desired_voters = self.get_membership(), self._core.desired_voters
-        # An old disk may predate the second voter, so a sole voter also waits for the desired ones.
-        candidates = (
-            membership.voters if len(membership.voters) > 1 else (*membership.voters, *desired_voters)
-        )
-        peers = [p for p in dict.fromkeys(candidates) if p != self._name and p not in self.ignored_peers]
-        if not membership.voters:
-            return peers
-        operational_count = sum(p in self.answers and not self.answers[p].is_recovering for p in peers)
-        if len(membership.voters) > 1 and operational_count >= membership.majority_count:
-            return None
-        # A recovering peer may have an old disk too, so its answer counts only if nobody is missing.
-        return [p for p in peers if p not in self.answers] or self._get_unrepairable_peers(membership) or None
-
-    def _get_unrepairable_peers(self, membership: Membership) -> list[str]:
+    def _list_unrepairable_voters(self, membership: Membership) -> tuple[str, ...]:
         """Return the damaged voters if the data that they moved aside may be the only copy of an entry."""
-        damages = {peer: answer.damage for peer, answer in self.answers.items()} | {self._name: self.damage}
+        damages = {peer: answer.damage for peer, answer in self._answers.items()} | {self._name: self.damage}
         positions = {
             voter: damage.position
             for voter in membership.voters
             if (damage := damages.get(voter)) is not None and voter not in self.ignored_peers
         }
-        best_position = max(self.get_target(), self._log.position)
-        lost = [
+        best_position = max(self._get_target(), self._log.position)
+        lost = tuple(
             voter for voter, position in positions.items() if position is None or position > best_position
-        ]
+        )
         empty_count = sum(
             damages.get(voter) is None and voter in self._empty_replicas for voter in membership.voters
         )
-        return lost if len(lost) + empty_count >= membership.majority_count else []
+        return lost if len(lost) + empty_count >= membership.majority_count else ()
 
 
-def build_fetch_response(core: "RaftCore", request: FetchRequest) -> FetchResponse | None:
+def build_fetch_response(state: ReplicaState, request: FetchRequest) -> FetchResponse | None:
     """Return None if the entries must be loaded from disk first."""
-    log = core.log
+    log = state.log
     index = max(log.base.index, min(request.previous_index, log.last_index))
     entries: list[Entry] = []
     if index < log.last_index:
-        entries = log.get_entries(index + 1, log.last_index, core.settings.max_append_bytes)
+        entries = log.get_entries(index + 1, log.last_index, state.settings.max_append_bytes)
         if not entries:
             return None
     return FetchResponse(
-        core.term,
+        state.term,
         index,
         log.get_term(index),
         index == log.base.index,

@@ -7,9 +7,10 @@ from typing import Any, TypeVar
 
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.consensus.core import RaftCore
-from bodega.raft.consensus.recovery import Recovery
+from bodega.raft.consensus.recovery import Phase, Recovery
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.log_writer import LogWriter
+from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.runner import StateMachineRunner
 from bodega.raft.errors import is_resource_error
 from bodega.raft.messages import AnyMessage, LogBase, SnapshotMessage
@@ -24,10 +25,13 @@ ResultT = TypeVar("ResultT")
 
 
 class Replica:
-    def __init__(self, context: ReplicaContext, store: SegmentStore, core: RaftCore) -> None:
+    def __init__(
+        self, context: ReplicaContext, store: SegmentStore, marks: MarkStore, core: RaftCore
+    ) -> None:
         self.core = core
         self._context = context
         self._store = store
+        self._marks = marks
         self._store_lock = asyncio.Lock()  # For everything but the writer.
         self._writer = LogWriter(store, core, context.request_flush, self.stop)
         self._runner: StateMachineRunner | None = None
@@ -57,10 +61,9 @@ class Replica:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_entries())
                 tasks.create_task(self._run_state_machines())
-                if (recovery := self.core.recovery) is not None:
-                    if recovery.damage is not None:
-                        tasks.create_task(self._finish_repair(recovery))
-                    recovery.send_polls()
+                if (recovery := self.core.recovery) is not None and recovery.damage is not None:
+                    tasks.create_task(self._finish_repair(recovery))
+                self.core.start_recovery()
                 self._context.request_flush()
                 try:
                     raise await asyncio.shield(self._failure)
@@ -105,6 +108,8 @@ class Replica:
             return
         core = self.core
         try:
+            if (mark := core.take_mark()) is not None:
+                self._marks.save_mark(mark)
             if (runner := self.runner) is not None:
                 runner.flush()
             for peer, message in core.take_messages():
@@ -176,7 +181,7 @@ class Replica:
             return (
                 self.resource_error is not None
                 and not recovery.ignored_peers
-                and recovery.get_missing_peers() is None
+                and recovery.get_status().phase is Phase.COPYING
             )
 
         await self._recovery_progress.wait_until(lambda: has_recovered() or is_blocked_by_damaged_data())

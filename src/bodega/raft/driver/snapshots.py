@@ -17,9 +17,9 @@ from bodega.raft.messages import (
     ChunkRequest,
     ChunkResponse,
     LogBase,
+    SnapshotClose,
     SnapshotManifest,
     SnapshotMessage,
-    SnapshotRelease,
     SnapshotRequest,
 )
 from bodega.raft.storage import delete_directory
@@ -47,7 +47,7 @@ class SnapshotSender:
             self._requests.put_nowait(message)
 
     def abandon_transfer(self) -> None:
-        self.handle_message(SnapshotRelease(self.transfer_id))
+        self.handle_message(SnapshotClose(self.transfer_id))
 
     async def run(self, export_snapshot: Callable[[Path], Awaitable[LogBase]]) -> None:
         try:
@@ -122,7 +122,7 @@ class SnapshotReceiver:
             await self._copy_chunks(paths, [size for _, size in file_sizes], export_id)
             return base
         finally:
-            self._send(SnapshotRelease(self.transfer_id))
+            self._send(SnapshotClose(self.transfer_id))
 
     async def _wait_for_response(self) -> bool:
         self._has_response.clear()

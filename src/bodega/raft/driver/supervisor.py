@@ -9,6 +9,7 @@ from bodega.protocol.errors import FormatVersionError
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.log import Log
 from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.replica import Replica
 from bodega.raft.errors import is_damage_error
 from bodega.raft.status import ReplicaStatus, Role
@@ -25,6 +26,7 @@ class ReplicaSupervisor:
         self.replica: Replica | None = None
         self.desired_voters = desired_voters
         self.is_retiring = False
+        self.is_low_on_space = False
         self._context = context
         self._log: Log | None = None
         self._error: str | None = None
@@ -52,8 +54,11 @@ class ReplicaSupervisor:
         store = await run_blocking(directory.open_store, context.settings)
         self._log, term = await run_blocking(store.load_log)
         damage = await run_blocking(directory.read_damage)
-        core = RaftCore(context.name, self._log, term, context.settings, context.random, damage)
-        self.replica = Replica(context, store, core)
+        marks = await run_blocking(MarkStore, context.disk, directory.path)
+        core = RaftCore(
+            context.name, self._log, term, context.settings, context.random, marks.load_mark(), damage
+        )
+        self.replica = Replica(context, store, marks, core)
         self.configure_core()
         if damage is None:
             self._error = None
@@ -66,6 +71,7 @@ class ReplicaSupervisor:
         if self.replica is not None:
             self.replica.core.desired_voters = self.desired_voters
             self.replica.core.is_retiring = self.is_retiring
+            self.replica.core.is_low_on_space = self.is_low_on_space
 
     async def _handle_errors(self, errors: list[BaseException]) -> None:
         for error in errors:
@@ -99,13 +105,9 @@ class ReplicaSupervisor:
         if self.replica is None:
             return ReplicaStatus(role="stopped" if self._error else "recovering", error=self._error)
         core, log = self.replica.core, self.replica.core.log
-        waiting_for: list[str] | None = []
         role: Role
         if core.recovery is not None:
             role = "recovering"
-            waiting_for = core.recovery.get_missing_peers()
-            if waiting_for is None and (donor := core.leader_name or core.recovery.get_donor()) is not None:
-                waiting_for = [donor]
         elif core.leader is not None:
             role = "leader"
         elif core.campaign is not None:
@@ -122,6 +124,6 @@ class ReplicaSupervisor:
             commit_index=core.commit_index,
             applied_index=core.applied_index,
             last_index=log.last_index,
-            waiting_for=tuple(waiting_for or ()),
+            waiting_for=() if core.recovery is None else core.recovery.get_status().awaited_peers,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
         )

@@ -1,0 +1,64 @@
+"""What a replica knows in every role. `Leader` and `Recovery` work on it; `RaftCore` adds the transitions."""
+
+from bodega.protocol.errors import InvariantError
+from bodega.raft.consensus.fence import RestartFence
+from bodega.raft.consensus.log import Log
+from bodega.raft.messages import AnyMessage, AppendResponse, LogSlice, VoteRequest, VoteResponse
+from bodega.raft.settings import RaftSettings
+
+
+class ReplicaState:
+    def __init__(self, name: str, log: Log, term: int, settings: RaftSettings, incarnation: int) -> None:
+        self.name = name
+        self.log = log
+        self.settings = settings
+        self.incarnation = incarnation  # Random for each start. It is the nonce of this replica's polls.
+        self.fence = RestartFence(incarnation)
+        # Invariant: durable_term <= term. Neither decreases.
+        self.term = self.durable_term = term
+        # Invariant: log.base.index <= applied_index <= commit_index <= log.last_index.
+        self.commit_index = log.base.index
+        self.leader_name: str | None = None  # Of `term`, until it has been silent for an election timeout.
+        self.snapshot_source: str | None = None  # The peer from which the driver should fetch a snapshot.
+
+        # Set by the driver.
+        self.applied_index = log.base.index
+        self.desired_voters: tuple[str, ...] = ()
+        self.is_state_machine_open = False
+        self.is_retiring = False
+        self.is_low_on_space = False
+
+        self._write_ticks: int | None = None  # Age of the outstanding write.
+        self._messages: list[tuple[str, AnyMessage]] = []
+        # Per peer and type, the latest message that waits for the term to become durable.
+        self._deferred_messages: dict[tuple[str, type], AnyMessage] = {}
+
+    @property
+    def is_disk_stalled(self) -> bool:
+        return self._write_ticks is not None and self._write_ticks >= self.settings.disk_stall_ticks
+
+    def send_message(self, peer: str, message: AnyMessage) -> None:
+        """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""
+        if self.durable_term < self.term and isinstance(message, VoteRequest | VoteResponse | AppendResponse):
+            self._deferred_messages[peer, type(message)] = message
+        else:
+            self._messages.append((peer, message))
+
+    def merge_entries(self, peer: str, source: LogSlice) -> bool:
+        """Append the entries, replacing any that conflict. Return False if the preceding one differs."""
+        log = self.log
+        if not log.has_entry(source.previous_index, source.previous_term):
+            if source.is_log_start:
+                self.snapshot_source = peer
+            return False
+        self.snapshot_source = None
+        for offset, entry in enumerate(source.entries):
+            index = source.previous_index + 1 + offset
+            if not log.has_entry(index, entry.term):
+                if index <= self.commit_index:
+                    raise InvariantError(f"{peer} sent another entry at {index=}; {self.commit_index=}")
+                if index <= log.last_index:
+                    log.truncate_after(index - 1)
+                log.append_entries(source.entries[offset:])
+                break
+        return True

@@ -1,0 +1,277 @@
+"""One scenario per rule of the restart protocol and of the high-water mark."""
+
+import pytest
+
+from bodega.raft.consensus.recovery import Phase
+from bodega.raft.messages import (
+    AppendRequest,
+    AppendResponse,
+    Damage,
+    FetchRequest,
+    PollResponse,
+    TimeoutNow,
+    VoteResponse,
+)
+from tests.raft.scripted_group import (
+    ScriptedGroup,
+    create_append,
+    is_vote_message,
+    list_terms,
+    request_vote,
+    start_led_group,
+)
+from tests.raft.simulator import DiskImage
+
+
+def commit_command(group, names):
+    index = group.propose_command(names[0])
+    group.run_rounds(names, 1)
+    assert group[names[0]].commit_index == index
+
+
+def get_phase(core):
+    return core.recovery.get_status().phase
+
+
+# With a mark
+
+
+@pytest.mark.parametrize(
+    ("voters", "live_names", "restarted_names"),
+    [
+        ("abc", "ab", "a"),
+        ("abc", "ab", "b"),
+        ("abc", "ab", "ab"),
+        ("abcde", "abc", "b"),
+        ("abcde", "abcd", "abcd"),
+    ],
+)
+def test_group_without_some_voters_survives_restarts_that_keep_the_mark(voters, live_names, restarted_names):
+    group = start_led_group(voters)
+    for _ in range(3):
+        for name in restarted_names:
+            group.start_replica(name)
+        group.exchange_messages(live_names)
+        group.elect_leader("a", live_names)
+        commit_command(group, live_names)
+
+
+def test_restart_during_recovery_keeps_the_proof():
+    group = start_led_group()
+    group.start_replica("b")
+    group.exchange_messages("ab", lambda message: not isinstance(message, PollResponse))
+    group.start_replica("b")
+    group.exchange_messages("ab")
+    assert group["b"].recovery is None
+
+
+def test_rebooted_peer_learns_the_lineage_again():
+    group = start_led_group()
+    group.start_replica("a", is_reboot=True)
+    group.exchange_messages()
+    group.start_replica("b")
+    group.exchange_messages("ab")
+    assert group["b"].recovery is None
+
+
+@pytest.mark.parametrize("fault", ["reboot", "old_disk", "empty_disk", "damage"])
+def test_restart_without_a_proof_waits_for_the_dead_voter(fault):
+    group = start_led_group()
+    old_disk = group.disks["b"]
+    commit_command(group, "ab")
+    options = {
+        "reboot": {"is_reboot": True},
+        "old_disk": {"disk": old_disk},
+        "empty_disk": {"disk": DiskImage()},
+        "damage": {"damage": Damage(None)},
+    }[fault]
+    for _ in range(2):  # The first incarnation must not lower the mark.
+        group.start_replica("b", **options)
+        group.run_rounds("bc", 3)
+        assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
+
+
+def test_mark_keeps_the_vote_that_an_old_disk_lacks():
+    group = start_led_group()
+    old_disk = group.disks["b"]
+    assert request_vote(group, "a", "b", term=3, position=(2, 2))
+    group.take_messages()
+    group.start_replica("b", old_disk)
+    group.exchange_messages("bc")
+    assert group["b"].recovery is None
+    assert not request_vote(group, "c", "b", term=3, position=(2, 2))
+
+
+@pytest.mark.parametrize("restarts_peer", [False, True])
+def test_mark_on_an_earlier_machine_is_no_proof(restarts_peer):
+    group = start_led_group()
+    earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.run_rounds("abc", 2)
+    commit_command(group, "ab")
+    group.marks["b"] = earlier_mark
+    for _ in range(2):  # The first incarnation's poll must not make the lineage known again.
+        if restarts_peer:
+            group.start_replica("c")
+        group.start_replica("b", earlier_disk)
+        group.run_rounds("bc", 3)
+        assert get_phase(group["b"]) is Phase.POLLING
+
+
+@pytest.mark.parametrize("moved_names", ["b", "bc"])
+def test_earlier_machines_are_not_confirmed_by_a_voter_that_missed_the_move(moved_names):
+    """e never hears of the move. With c, it would be the two confirmations that five voters need."""
+    group = start_led_group("abcde")
+    earlier_disks, earlier_marks = dict(group.disks), dict(group.marks)
+    for name in moved_names:
+        group.start_replica(name, DiskImage(), is_reboot=True)
+        group.run_rounds("abcd", 2)
+    commit_command(group, "abc")
+    for name in moved_names:
+        group.marks[name] = earlier_marks[name]
+        group.start_replica(name, earlier_disks[name])
+    group.run_rounds(moved_names + "de", 3)
+    assert all(get_phase(group[name]) is Phase.POLLING for name in moved_names)
+
+
+# Without one
+
+
+def test_recovering_replica_neither_votes_nor_campaigns():
+    group = start_led_group()
+    core = group.start_replica("b", is_reboot=True)
+    assert not request_vote(group, "c", "b", term=3, position=(2, 2))
+    group.deliver_message("a", "b", TimeoutNow(3))
+    group.run_ticks("b", 30)
+    assert (core.term, core.campaign) == (3, None)
+
+
+def test_recovering_replica_counts_toward_no_commit_read_or_quorum_check():
+    group = start_led_group()
+    group.start_replica("b", is_reboot=True)
+    index, sequence = group.propose_command("a"), group.request_read("a")
+    group.run_rounds("ab", 3)
+    assert group["b"].log.durable_index == index
+    assert group["a"].commit_index < index
+    assert group["a"].leader.confirmed_read_sequence < sequence
+    group.run_rounds("ab", group.settings.election_ticks)
+    assert group["a"].leader is None
+
+
+def test_recovered_replica_does_not_vote_in_the_highest_term_that_it_heard_of():
+    group = ScriptedGroup()
+    group.start_campaign("a")
+    group.exchange_messages("ab", lambda message: not isinstance(message, VoteResponse))
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.run_rounds("abc", 2, lambda message: not is_vote_message(message))
+    assert group["b"].recovery is None
+    assert not request_vote(group, "c", "b", term=2)
+
+
+def test_recovery_ends_only_when_the_best_log_is_durable():
+    group = start_led_group()
+    commit_command(group, "ab")
+    group.stalled_disks.add("b")
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group["a"].become_follower()
+    group.run_rounds("abc", 2)
+    assert list_terms(group["b"]) == [1, 2, 2]
+    assert group["b"].recovery.get_status() == (Phase.COPYING, ("a",))
+    group.resume_disk("b")
+    assert group["b"].recovery is None
+
+
+def test_answers_to_an_earlier_incarnation_are_ignored():
+    group = start_led_group()
+    old_disk = group.disks["b"]
+    group.start_replica("b", is_reboot=True)
+    earlier_answers = group.exchange_messages(
+        is_delivered=lambda message: not isinstance(message, PollResponse)
+    )
+    group.run_rounds("abc", 2)
+    commit_command(group, "ab")
+    group.start_replica("b", old_disk, is_reboot=True)
+    for item in earlier_answers:
+        group.deliver_message(*item)
+    assert get_phase(group["b"]) is Phase.POLLING
+
+
+def test_answer_of_a_recovering_peer_counts_only_once_every_peer_has_answered():
+    group = start_led_group("abcde")
+    commit_command(group, "abc")
+    for name in "bc":
+        group.start_replica(name, DiskImage(), is_reboot=True)
+    group.run_rounds("bcde", 3)
+    assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
+
+
+def test_recovery_polls_the_voters_of_the_newest_membership():
+    group = start_led_group(spares="de")
+    old_disk = group.disks["b"]
+    group["a"].desired_voters = tuple("abcde")
+    group.run_rounds("abcde", 8)
+    group.start_replica("b", old_disk, is_reboot=True)
+    group.run_rounds("abc", 1, lambda message: not isinstance(message, AppendRequest))
+    assert group["b"].recovery.get_status() == (Phase.POLLING, ("d", "e"))
+
+
+@pytest.mark.parametrize("disk_state", ["old", "empty"])
+def test_sole_voter_of_an_old_disk_waits_for_the_desired_voters(disk_state):
+    group = ScriptedGroup("a")
+    group.disks["a"] = group.disks["a"] if disk_state == "old" else DiskImage()
+    core = group.start_replica("a", is_reboot=True, desired_voters="abc")
+    assert core.recovery.get_status() == (Phase.POLLING, ("b", "c"))
+
+
+def test_empty_replica_that_knows_no_membership_does_not_recover():
+    group = ScriptedGroup()
+    for name in "abc":
+        group.start_replica(name, DiskImage(), is_reboot=True)
+    group.run_rounds("abc", 3)
+    assert all(get_phase(core) is Phase.POLLING for core in group.cores.values())
+
+
+def test_fetch_replaces_no_entry_of_a_more_up_to_date_log():
+    group = start_led_group()
+    group["a"].become_follower()
+    group.deliver_message("former leader", "a", create_append(2, (2, 2), [2]))
+    core = group.start_replica("b", is_reboot=True)
+    (request,) = group.exchange_messages(is_delivered=lambda message: not isinstance(message, FetchRequest))[
+        -1:
+    ]
+    (response,) = group.deliver_message(*request)
+    group.stalled_disks.add("b")
+    group.deliver_message("c", "b", create_append(3, (2, 2), [3]))
+    group.run_ticks("b", group.settings.election_ticks)
+    group.deliver_message("a", "b", response)
+    assert list_terms(core) == [1, 2, 3]
+
+
+# The fence
+
+
+def test_acknowledgement_counted_before_a_poll_is_discarded():
+    group = start_led_group("abcde")
+    index = group.propose_command("a")
+    dropped = group.exchange_messages("abc", lambda message: not isinstance(message, AppendResponse))
+    acknowledgements = {item[0]: item for item in dropped if item[1] == "a"}
+    group.deliver_message(*acknowledgements["b"])
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.exchange_messages("ab", lambda message: not isinstance(message, AppendRequest))
+    group.run_rounds("ac", 1)
+    assert group["a"].commit_index < index
+
+
+@pytest.mark.parametrize("is_vote_in_flight", [False, True])
+def test_vote_from_before_a_poll_is_discarded(is_vote_in_flight):
+    group = start_led_group("abcde")
+    group.start_campaign("a")
+    vote = group.exchange_messages("ab", lambda message: not isinstance(message, VoteResponse))[-1]
+    if not is_vote_in_flight:
+        group.deliver_message(*vote)
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.exchange_messages("ab")
+    if is_vote_in_flight:
+        group.deliver_message(*vote)
+    group.run_rounds("ac", 1)
+    assert group["a"].leader is None
