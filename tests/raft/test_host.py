@@ -374,8 +374,9 @@ async def test_mark_that_proves_nothing_keeps_the_wait(tmp_path, fault):
             cluster.disks["b"].volatile_page[20] ^= 1
         for name in "bc":
             cluster.start_host(name, is_reboot=False)
-        await wait_until(lambda: cluster.get_status("c").role == "follower")
         await wait_until(lambda: cluster.get_status("b").waiting_for == ("a",))
+        await asyncio.sleep(0.2)
+        assert cluster.get_status("b").role == "recovering"
         cluster.start_host("a", is_reboot=False)
         await cluster.check_convergence()
 

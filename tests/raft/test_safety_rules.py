@@ -23,7 +23,6 @@ from tests.raft.scripted_group import (
     start_led_group,
 )
 
-
 # Paper, section 5.1: terms
 
 
@@ -426,7 +425,8 @@ def test_snapshot_replaces_only_a_log_that_lacks_its_last_entry():
     core, membership = group["b"], Membership(tuple("bcd"))
     assert not core.is_snapshot_needed(LogBase(3, 2, membership))
     assert not group["a"].is_snapshot_needed(LogBase(9, 2, membership))
-    assert core.is_snapshot_needed(base := LogBase(3, 5, membership))
+    base = LogBase(3, 5, membership)
+    assert core.is_snapshot_needed(base)
     core.restore_snapshot(base)
     assert (core.term, core.log.position, core.commit_index, core.log.membership) == (
         5,

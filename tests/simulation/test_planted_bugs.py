@@ -35,7 +35,7 @@ def acknowledge_before_fsync(monkeypatch):
         inode = os.fstat(descriptor).st_ino
         last_writes = disk._unsynced_writes.get(inode, [])[-1:]
         original(disk, descriptor)
-        if re.search(r"/log/\d", os.readlink(f"/proc/self/fd/{descriptor}")):
+        if re.search(r"/shard-0/log/\d", os.readlink(f"/proc/self/fd/{descriptor}")):
             disk._unsynced_writes[inode] = last_writes
 
     wrap_method(monkeypatch, FaultyDisk, "sync_file", sync_all_but_last_log_write)
