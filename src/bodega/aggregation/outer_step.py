@@ -11,13 +11,12 @@ look-ahead is taken out again before the next update is added. journal/aggregati
 
 from bodega.protocol.weights import UpdateWeight
 
-MOMENTUM = 0.4
-MAX_MOMENTUM_SHARE = 0.6  # A member that trains nearly alone gets its own sequential training.
+MOMENTUM = 0.7
 
 
 def get_momentum(weight: UpdateWeight) -> float:
     """Return beta. The first round has none: if one task nearly converges, that round reaches the optimum."""
-    return MOMENTUM if weight.round_index and weight.share <= MAX_MOMENTUM_SHARE else 0.0
+    return min(MOMENTUM, round(1 - weight.share**0.5, 1)) if weight.round_index else 0.0
 
 
 def compute_lookahead_factors(weight: UpdateWeight) -> tuple[float, float]:

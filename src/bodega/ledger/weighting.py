@@ -18,7 +18,7 @@ CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of t
 MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
 
 # An update whose base version lacks a whole earlier round partly repeats that round's step.
-_LATE_UPDATE_DIVISOR = 6.0
+_LATE_UPDATE_DIVISOR = 9.0
 _MAX_SAMPLE_COUNT = 31
 _SAMPLE_LIFETIME_ROUNDS = 8  # Members that have left stop setting the median.
 _MAX_PEAK_COUNT = 4096

@@ -2,7 +2,7 @@
 
 import msgspec
 
-_MIN_ESTIMATE_PROGRESS = 0.5  # The mean of a round's first updates is noisy, so the estimate is scaled down.
+_MIN_ESTIMATE_PROGRESS = 0.7  # The mean of a round's first updates is noisy, so the estimate is scaled down.
 
 
 class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
