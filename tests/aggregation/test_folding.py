@@ -52,8 +52,8 @@ def test_result_does_not_depend_on_where_versions_end(dtype, version_length):
 
 def test_lookahead_predicts_the_end_of_the_round_and_is_taken_out_again():
     weights = create_rounds([0.25] * 4, has_pending_tasks=True)
-    assert fold_deltas(np.zeros(1), [2, 6], weights[:2]) == 4
-    assert fold_deltas(np.zeros(1), [2, 6, 0, 0], weights, version_length=2) == 2
+    assert fold_deltas(np.zeros(1), [2, 6, 4], weights[:3]) == pytest.approx(3.9, abs=0.2)
+    assert fold_deltas(np.zeros(1), [2, 6, 4, 0], weights, version_length=3) == pytest.approx(3)
 
 
 def test_momentum_starts_in_the_second_round_and_a_member_alone_has_none():

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from bodega.aggregation import outer_step
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation, TensorSpec
-from bodega.protocol.tensors import TensorBuffer, Tensors, view_tensors
+from bodega.protocol.tensors import TensorBuffer, Tensors, read_buffer_names, view_tensors
 from bodega.protocol.weights import UpdateWeight
 
 Array: TypeAlias = NDArray[Any]
@@ -78,7 +78,7 @@ class UpdateAccumulator:
 
     def add_updates(self, updates: Sequence[TensorBuffer], weights: Sequence[UpdateWeight | None]) -> None:
         for data, weight in zip(updates, weights, strict=True):
-            self.add_update(view_flat_tensors(data), weight)
+            self.add_update(view_flat_tensors(data), weight, read_buffer_names(data) if weight else ())
 
     def add_update(
         self, tensors: Tensors, weight: UpdateWeight | None, buffer_names: Collection[str] = ()

@@ -8,7 +8,6 @@ order, so every replica computes the same weights.
 import bisect
 import operator
 import statistics
-from collections.abc import Callable
 
 import msgspec
 
@@ -119,12 +118,16 @@ class Weighting(msgspec.Struct):
 
     def compute_clip_factors(self, sample: Sample) -> tuple[float, float]:
         """Return the factors of the deltas and of the buffer values."""
-        return (
-            # A norm grows at most in proportion to the records, so a larger task is not an outlier.
-            self._compute_clip_factor(
-                sample.norm, lambda other: other.norm * max(1, sample.record_count / other.record_count)
-            ),
-            self._compute_clip_factor(sample.buffer_norm, lambda other: other.buffer_norm),
+        # A norm grows at most in proportion to the records, so a larger task is not an outlier. A delta of
+        # zero says nothing about the scale.
+        norms = [
+            other.norm * max(1, sample.record_count / other.record_count)
+            for other in self.samples.values()
+            if other.norm
+        ]
+        buffer_norms = [other.buffer_norm for other in self.samples.values()]
+        return _compute_clip_factor(sample.norm, norms), _compute_clip_factor(
+            sample.buffer_norm, buffer_norms
         )
 
     def expects_more_samples(self) -> bool:
@@ -132,13 +135,6 @@ class Weighting(msgspec.Struct):
         return len(self.samples) < MIN_SAMPLE_COUNT and any(
             task.member_number not in self.samples for task in self.tasks.values()
         )
-
-    def _compute_clip_factor(self, norm: float, get_norm: Callable[[Sample], float]) -> float:
-        norms = list(filter(None, map(get_norm, self.samples.values())))  # Zero says nothing about the scale.
-        if not norms or norm <= (max_norm := CLIP_RATIO * statistics.median_low(norms)):
-            return 1.0
-        # Squared, so that the further an update is from the others, the less it moves the model.
-        return (max_norm / norm) * (max_norm / norm)
 
     def _estimate_records(self, reported_count: int, task_count: int) -> float:
         """Scale what `task_count` tasks have reported by the fraction that recent tasks really trained."""
@@ -164,3 +160,10 @@ class Weighting(msgspec.Struct):
             or next(iter(samples.values())).round_index < self.round_index - _SAMPLE_LIFETIME_ROUNDS
         ):
             del samples[next(iter(samples))]
+
+
+def _compute_clip_factor(norm: float, recent_norms: list[float]) -> float:
+    if not recent_norms or norm <= (max_norm := CLIP_RATIO * statistics.median_low(recent_norms)):
+        return 1.0
+    # Squared, so that the further an update is from the others, the less it moves the model.
+    return (max_norm / norm) * (max_norm / norm)

@@ -18,8 +18,7 @@ class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
 
     @property
     def ends_round(self) -> bool:
-        """Whether the sum is nearer to 1 than it would be after another update like this one."""
-        return self.round_progress + self.share / 2 >= 1
+        return self.round_progress > 1 - 1e-6  # Shares that add up to 1 may round to less.
 
     @property
     def extrapolation(self) -> float:
