@@ -15,6 +15,8 @@ from pathlib import Path
 import recorder
 from workload import PROFILES, WAVE_SECONDS, Job
 
+from bodega.simulation.processes.startup import build_hook_environment
+
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 DRAIN_TIMEOUT_SECONDS = 600
 PROBE_TIMEOUT_SECONDS = 3600
@@ -92,8 +94,7 @@ class Driver:
 
     async def _start_script(self, name: str, sampling_modulus: int, script: str, *arguments):
         environment = os.environ | {
-            "BODEGA_RUNTIME_HOOK": "recorder:install_recorder",
-            "PYTHONPATH": os.pathsep.join(sys.path),
+            **build_hook_environment(self._arguments.history, "recorder:install_recorder"),
             recorder.JOB_VARIABLE: name,
             recorder.MODULUS_VARIABLE: str(sampling_modulus),
         }

@@ -11,6 +11,8 @@ import sys
 import time
 from pathlib import Path
 
+from bodega.simulation.processes.startup import build_hook_environment
+
 FAULT_VARIABLE = "CHECK_FAULT"
 SLOW_SYNC_SECONDS = 0.8  # Below the 1 s after which a leader hands over.
 TAKEOVER_SECONDS = 30
@@ -56,7 +58,7 @@ class Testbed(contextlib.ExitStack):
         (self.cluster / "fault").touch()
 
     def run_command(self, *arguments, fault: str = "none") -> str:
-        environment = create_environment(fault)
+        environment = create_environment(self.directory, fault)
         return subprocess.run([*COMMAND, *arguments], env=environment, capture_output=True, text=True).stdout
 
     def start_member(self, name: str, record_ids, delay_seconds: float = 0, fault: str = "none"):
@@ -68,7 +70,7 @@ class Testbed(contextlib.ExitStack):
         arguments = ["train", "--credentials", f"{path}.toml", f"{path}.jsonl", "--state-directory", path]
         process = subprocess.Popen(
             [*COMMAND, *arguments, "--delay-seconds-per-record", str(delay_seconds)],
-            env=create_environment(fault),
+            env=create_environment(self.directory, fault),
             stderr=self.enter_context(path.with_suffix(".log").open("w")),
         )
         self.callback(process.wait)
@@ -97,10 +99,9 @@ class Testbed(contextlib.ExitStack):
         return process.returncode == 0 and seconds <= limit_seconds
 
 
-def create_environment(fault: str) -> dict[str, str]:
+def create_environment(directory: Path, fault: str) -> dict[str, str]:
     return os.environ | {
-        "BODEGA_RUNTIME_HOOK": f"{Path(__file__).stem}:{install_fault.__name__}",
-        "PYTHONPATH": os.pathsep.join(sys.path),
+        **build_hook_environment(directory, f"{Path(__file__).stem}:{install_fault.__name__}"),
         FAULT_VARIABLE: fault,
     }
 

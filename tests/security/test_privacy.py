@@ -3,10 +3,7 @@
 import asyncio
 import base64
 import hashlib
-import os
-import sys
 import urllib.request
-from pathlib import Path
 
 import bodega
 from bodega.client.fake_trainer import compute_fake_delta
@@ -18,9 +15,9 @@ from bodega.protocol.manifest import TagScheme
 from bodega.protocol.tags import decode_tags
 from bodega.runtime.config_file import read_config_file
 from bodega.simulation.history.leaks import LeakScanner
+from bodega.simulation.processes.startup import build_hook_environment
 from bodega.tagging.keys import compute_local_record_keys
 from bodega.tagging.tagger import Tagger
-from bodega.transport.tls import RUNTIME_HOOK_VARIABLE
 from tests.security.capture import CAPTURE_VARIABLE
 from tests.tagging.key_cluster import compute_unblinded_elements
 
@@ -38,9 +35,8 @@ def observe_run(cluster, directory):
     """Return everything that the servers saw, by source, and the members' credentials."""
     (capture_directory := directory / "capture").mkdir()
     environment = {
-        RUNTIME_HOOK_VARIABLE: "tests.security.capture:capture_traffic",
+        **build_hook_environment(directory, "tests.security.capture:capture_traffic"),
         CAPTURE_VARIABLE: str(capture_directory),
-        "PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[2]), *sys.path]),
     }
     start_cluster(cluster, environment)
     asyncio.run(wait_until_serving(cluster))

@@ -25,6 +25,7 @@ _SLOW_NODE_METRICS = {
 _ROLE_OUTAGES = {
     ProcessRole.AGGREGATOR: "No aggregator responds, so accepted updates wait in the stores.",
     ProcessRole.KEY_SERVICE: "No key service responds, so members cannot tag records.",
+    ProcessRole.GATEWAY: "No gateway responds, so members cannot connect.",
 }
 
 

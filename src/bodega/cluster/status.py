@@ -48,7 +48,8 @@ class ClusterStatus(msgspec.Struct):
     """A count is None if no replica that knows it has answered."""
 
     run_id: str
-    is_serving: bool  # Every group has a leader, the shards match the ledger, and a model version exists.
+    # Every group has a leader, the shards match the ledger, a gateway responds and a model exists.
+    is_serving: bool
     is_healthy: bool  # There is no problem.
     done_tag_count: int | None
     accepted_update_count: int | None
@@ -155,13 +156,17 @@ def _build_status(
     has_model = model is not None or any(
         s.metrics.get("model_version", -1) >= 0 for s in survey.statuses.values()
     )
+    gateways = topology.get_process_names(ProcessRole.GATEWAY)  # A run of version 0.1.0 has none at first.
+    has_gateway = not gateways or any(name in survey.statuses for name in gateways)
 
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
         return confirmed_count if summary else survey.get_highest_metric(LEDGER_GROUP, metric_name)
 
     return ClusterStatus(
         run_id=cluster.read_config().plan.manifest.run_id,
-        is_serving=has_model and all(group.leader and _is_consistent(survey, group.name) for group in groups),
+        is_serving=has_model
+        and has_gateway
+        and all(group.leader and _is_consistent(survey, group.name) for group in groups),
         is_healthy=not problems,
         done_tag_count=_count_done_tags(topology, survey),
         accepted_update_count=get_ledger_count(

@@ -79,6 +79,7 @@ def main() -> None:
     logging.basicConfig(level=logging.INFO, handlers=[log_handler])
     os.umask(0o077)
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until there is a configuration to reload.
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())  # The parent may have blocked signals.
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     try:

@@ -66,18 +66,17 @@ class LocalProcess:
         """Start it in its own session, with `environment` added to this process's; return its pid."""
         self.log_path.parent.mkdir(mode=0o700, exist_ok=True)
         self.rotate_log()
-        pid = os.posix_spawn(
-            sys.executable,
-            [*_PYTHON_COMMAND, "-m", "bodega.node.process", str(self.node_directory), self.name],
-            {**_DEFAULT_ENVIRONMENT, **os.environ, **(environment or {})},
-            file_actions=[
-                (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
-                (os.POSIX_SPAWN_OPEN, 1, str(self.log_path), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600),
-                (os.POSIX_SPAWN_DUP2, 1, 2),
-            ],
-            setsid=True,
-            setsigmask=(),
-        )
+        with open(os.open(self.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as log_file:
+            process = subprocess.Popen(
+                [*_PYTHON_COMMAND, "-m", "bodega.node.process", str(self.node_directory), self.name],
+                env={**_DEFAULT_ENVIRONMENT, **os.environ, **(environment or {})},
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
+            )
+        # Detaches the handle. `subprocess` would otherwise reap the child before `poll_exit_code` does.
+        pid, process.returncode = process.pid, 0
         if cpus is not None:
             os.sched_setaffinity(pid, cpus)
         return pid

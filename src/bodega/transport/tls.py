@@ -1,8 +1,6 @@
 """The production network: TCP with mutually authenticated TLS 1.3."""
 
 import asyncio
-import os
-import pkgutil
 import random
 import socket
 import ssl
@@ -19,10 +17,6 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, ProtocolFactory
 
-# Names a `module:function` that modifies each new Runtime. `bodega simulate` injects faults and
-# records histories through it; child processes inherit it.
-RUNTIME_HOOK_VARIABLE = "BODEGA_RUNTIME_HOOK"
-
 _LISTEN_BACKLOG = 4096
 # Between servers. Without it, TCP's backoff keeps a connection silent for about as long again as a
 # partition lasted. It also ends a connection whose peer is slow to read, so members do not use it.
@@ -36,10 +30,7 @@ def create_runtime(identity: TlsIdentity, role: Role = Role.MEMBER) -> Runtime:
 
 
 def create_network_runtime(network: "TlsNetwork") -> Runtime:
-    runtime = Runtime(network, Disk(), random.Random())
-    if hook_name := os.environ.get(RUNTIME_HOOK_VARIABLE):
-        pkgutil.resolve_name(hook_name)(runtime)
-    return runtime
+    return Runtime(network, Disk(), random.Random())
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -64,17 +55,20 @@ class TlsNetwork:
         """Use `identity` for new connections; open ones are not affected."""
         self._identity = identity
         # The ssl module loads private keys only from a file. This one has mode 0600.
-        with tempfile.NamedTemporaryFile("w") as chain_file:
-            chain_file.write(f"{identity.certificate}\n{identity.private_key}")
-            chain_file.flush()
-            try:
+        try:
+            with tempfile.NamedTemporaryFile("w") as chain_file:
+                chain_file.write(f"{identity.certificate}\n{identity.private_key}")
+                chain_file.flush()
                 for context in (self._client_context, self._server_context):
                     context.load_verify_locations(cadata=identity.ca_certificate)
                     context.load_cert_chain(chain_file.name)
-            except (ssl.SSLError, TypeError, ValueError) as error:
-                raise InputError(
-                    f"the credentials' certificate or private key is damaged: {error}"
-                ) from error
+        except (ssl.SSLError, TypeError, ValueError) as error:
+            raise InputError(f"the credentials' certificate or private key is damaged: {error}") from error
+        except OSError as error:
+            raise InputError(
+                f"cannot write a temporary file in {tempfile.tempdir}: {error.strerror}; "
+                "free space there, or set TMPDIR to another directory"
+            ) from error
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         if self._role == Role.MEMBER and process.address in self._dialed_addresses:

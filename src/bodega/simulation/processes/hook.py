@@ -17,7 +17,7 @@ from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, Network, ProtocolFactory
 from bodega.simulation.history.calls import CallRecorder
 from bodega.simulation.processes.fault_table import FaultTable
-from bodega.transport.tls import RUNTIME_HOOK_VARIABLE
+from bodega.simulation.processes.startup import build_hook_environment
 
 CALLS_SUFFIX = ".calls"
 _PARTICIPANT_VARIABLE = "BODEGA_SIMULATION_PARTICIPANT"
@@ -31,7 +31,7 @@ class Participant(msgspec.Struct):
 
     def build_environment(self) -> dict[str, str]:
         return {
-            RUNTIME_HOOK_VARIABLE: f"{__name__}:{install_hook.__name__}",
+            **build_hook_environment(Path(self.directory), f"{__name__}:{install_hook.__name__}"),
             _PARTICIPANT_VARIABLE: msgspec.json.encode(self).decode(),
         }
 
