@@ -46,10 +46,10 @@ def pause_disk_read(index):
     cold_reader = index._cold_reader
     run_with_reader = cold_reader.run_with_reader
 
-    async def wait_for_disk(function, read_count):
+    async def wait_for_disk(*arguments, **options):
         is_waiting.set()
         await may_continue.wait()
-        await run_with_reader(function, read_count)
+        await run_with_reader(*arguments, **options)
 
     cold_reader.sampler.find_uncached = lambda extents: np.arange(len(extents))
     cold_reader.run_with_reader = wait_for_disk

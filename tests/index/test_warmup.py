@@ -3,7 +3,7 @@ import asyncio
 import numpy as np
 from numba.core import event
 
-from bodega.index import buffered_reader, memtable, page_cache, run_format, run_set, tag_table
+from bodega.index import buffered_reader, memtable, page_cache, row_table, run_format, run_set
 from bodega.index.tag_index import IndexKind
 from bodega.index.warmup import compile_kernels
 from tests.index.index_harness import maintain_index, open_index, wait_until
@@ -31,10 +31,7 @@ def test_no_kernel_is_compiled_or_loaded_after_warmup(tmp_path):
     assert recorder.buffer == []
     # Earlier tests may have compiled a signature that the warmup lacks.
     kernels = [
-        *(
-            tag_table._apply_operation,
-            tag_table._copy_slots,
-        ),
+        *(row_table._index_rows, row_table._lookup_values),
         *(memtable._sort_tags, memtable._find_partition, memtable._gather_entries),
         *(run_format.encode_buckets, run_format.decode_buckets, run_format.find_invalid_line),
         *(run_set.compute_keys, run_set.list_mapped_lines, run_set.find_candidates, run_set.search_buckets),

@@ -1,6 +1,7 @@
 """Runs the reads of lookups that miss the page cache in worker threads, a bounded number at a time."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Callable
 from typing import TypeAlias
@@ -22,10 +23,14 @@ class ColdReader:
         self._counters = counters
         self._idle_readers: list[RangeReader] = []
         self._reader_slots = asyncio.Semaphore(settings.max_read_batch_count)
+        self._bulk_slots = asyncio.Semaphore(max(1, settings.max_read_batch_count // 2))
 
-    async def run_with_reader(self, function: Callable[[RangeReader], None], read_count: int) -> None:
+    async def run_with_reader(
+        self, function: Callable[[RangeReader], None], read_count: int, is_bulk: bool
+    ) -> None:
+        """Bulk reads get half of the slots, so a claim or a takeover never waits for a join's queue."""
         self._counters["disk_read_count"] += read_count
-        async with self._reader_slots:
+        async with self._bulk_slots if is_bulk else contextlib.nullcontext(), self._reader_slots:
             if self._idle_readers:
                 reader = self._idle_readers.pop()
             else:

@@ -4,6 +4,7 @@ Each array is sorted by *partition*, the top bits of a tag's key, while it is in
 reads a range of keys from each, and needs no buffer for the whole memtable.
 """
 
+import asyncio
 from typing import Any
 
 import numpy as np
@@ -16,17 +17,22 @@ from bodega.index.kernel import (
     load_word,
     prefetch_address,
     store_word,
+    view_read_only,
 )
 from bodega.index.manifest import SHARED_VALUE, IndexKind
+from bodega.index.row_table import RowTable
 from bodega.index.run_format import compute_key, get_key_shift
 from bodega.index.scratch_buffer import ScratchBuffer
-from bodega.index.tag_table import TagTable
 from bodega.protocol.tags import TAG_BYTES, TagArray
 
 Chunk = tuple[TagArray, int]
 
 _PARTITION_BITS = 10
 _PARTITION_SHIFT = np.uint64(64 - _PARTITION_BITS)
+# A full hash table is replaced by one for this multiple of the tags. So a tag is hashed again half a time on
+# average, and the slots, which are all written at once, take at most 32 bytes per tag.
+_GROWTH_FACTOR = 3
+_MIN_ROW_COUNT = 2**15
 
 
 class Memtable:
@@ -35,14 +41,13 @@ class Memtable:
     def __init__(self, kind: IndexKind, seed: int) -> None:
         self.chunks: list[Chunk] = []
         self.tag_count = 0
-        self.table = TagTable(seed)
         self._kind = kind
         self._seed = seed
-        self._hashed_chunk_count = 0
+        self.drop_table()
 
     @property
     def memory_bytes(self) -> int:
-        return self.tag_count * TAG_BYTES + self.table.memory_bytes
+        return self.tag_count * TAG_BYTES + self._table.memory_bytes
 
     def append_chunk(self, tags: TagArray, value: int) -> None:
         self.chunks.append((sort_by_partition(tags, self._seed), value))
@@ -51,39 +56,52 @@ class Memtable:
     def remove_oldest_chunks(self, chunk_count: int) -> None:
         del self.chunks[:chunk_count]
         self.tag_count = sum(len(tags) for tags, _ in self.chunks)
-        self.table.clear()
+        self._table.clear_rows()
         self._hashed_chunk_count = 0
 
     def hash_chunks(self, max_tag_count: int) -> bool:
         """Insert about `max_tag_count` more tags into the hash table. Return whether it is complete."""
+        if self.tag_count > self._table.capacity:  # Tags were added since `grow_table`.
+            self._install_table(self._create_table(_GROWTH_FACTOR * self.tag_count))
+        table = self._table
         while self._hashed_chunk_count < len(self.chunks):
             if max_tag_count <= 0:
                 return False
             tags, value = self.chunks[self._hashed_chunk_count]
+            values = np.zeros(len(tags), np.uint64)
             if self._kind is IndexKind.HOLDERS:
-                self.table.combine_values(tags, value, SHARED_VALUE)
-            else:
-                self.table.insert_values(tags, value)
+                table.lookup_values(tags, values)
+            start = table.append_rows(tags, value)
+            table.values[start : table.row_count][(values != 0) & (values != value)] = SHARED_VALUE
+            table.index_rows(start, table.row_count)
             self._hashed_chunk_count += 1
             max_tag_count -= len(tags)
         return True
 
     async def grow_table(self) -> None:
-        table = self.table
-        if (
-            table.needs_growth(self.tag_count)
-            and await table.grow_in_thread(self.tag_count)
-            and table is self.table
-        ):
-            self._hashed_chunk_count = 0
+        """Replace a nearly full hash table by an empty, larger one. A thread takes its page faults."""
+        if self.tag_count + _MIN_ROW_COUNT > (table := self._table).capacity and self.tag_count:
+            larger = await asyncio.to_thread(self._create_table, _GROWTH_FACTOR * self.tag_count)
+            if table is self._table:
+                self._install_table(larger)
 
     def drop_table(self) -> None:
-        self.table = TagTable(self._seed)
-        self._hashed_chunk_count = 0
+        self._install_table(RowTable(self._seed, 0))
+        self._table.clear_rows()
 
     def lookup_values(self, tags: TagArray) -> WordArray:
         self.hash_chunks(self.tag_count)
-        return self.table.lookup_values(tags)
+        values = np.zeros(len(tags), np.uint64)
+        self._table.lookup_values(view_read_only(tags), values)
+        return values
+
+    def _create_table(self, row_count: int) -> RowTable:
+        table = RowTable(self._seed, row_count + _MIN_ROW_COUNT)
+        table.clear_rows()
+        return table
+
+    def _install_table(self, table: RowTable) -> None:
+        self._table, self._hashed_chunk_count = table, 0
 
 
 def sort_by_partition(tags: TagArray, seed: int) -> TagArray:

@@ -154,42 +154,71 @@ class RunSet:
         self.is_loaded = bool((self._layouts["loaded_line_count"] > self._layouts["bucket_count"]).all())
         self._key_shift = self._layouts["key_shift"].max(initial=0)
 
-    async def lookup_values(self, tags: TagArray, values: WordArray, cold_reader: ColdReader) -> int:
+    def probe_values(
+        self, tags: TagArray, values: WordArray, cold_reader: ColdReader
+    ) -> tuple[IntegerArray, int]:
+        """Search only the cached buckets; the filters must be loaded.
+
+        Return the indexes of the tags that have other candidates, and the number of buckets read.
+        """
+        keys = self._compute_keys(tags)
+        uncached, cached_count = self._search_cached_buckets(tags, keys, values, cold_reader)
+        return uncached[:, _TAG_INDEX], cached_count
+
+    async def lookup_values(
+        self, tags: TagArray, values: WordArray, cold_reader: ColdReader, is_bulk: bool
+    ) -> int:
         """Combine the values of read-only `tags` into `values`. Return the number of buckets read."""
+        keys = self._compute_keys(tags)
+        if not self.is_loaded:
+            lines = np.empty((len(tags) * len(self.runs), 5), np.int64)
+            await self._cache_lines(lines[: list_mapped_lines(self._layouts, keys, lines)], cold_reader)
+        uncached, cached_count = self._search_cached_buckets(tags, keys, values, cold_reader)
+
+        def search_uncached(reader: RangeReader) -> None:
+            # A tag that occurs several times, as boilerplate does, is read once.
+            _, first_rows, rows = np.unique(uncached[:, _ADDRESS], return_index=True, return_inverse=True)
+            for start in range(0, len(first_rows), QUEUE_DEPTH):
+                addresses = self._read_extents(reader, uncached[first_rows[start : start + QUEUE_DEPTH]])
+                is_read = (rows >= start) & (rows < start + QUEUE_DEPTH)
+                group = uncached[is_read]
+                group[:, _ADDRESS] = addresses[rows[is_read] - start]
+                self._search_candidates(tags, keys, group, values)
+
+        if len(uncached):
+            await cold_reader.run_with_reader(search_uncached, len(uncached), is_bulk)
+        return cached_count + len(uncached)
+
+    def _compute_keys(self, tags: TagArray) -> WordArray:
         keys = np.empty(len(tags), np.uint64)
         compute_keys(tags, self._seed, self._key_shift, keys)
+        return keys
+
+    def _search_cached_buckets(
+        self, tags: TagArray, keys: WordArray, values: WordArray, cold_reader: ColdReader
+    ) -> tuple[ExtentArray, int]:
+        """Return the candidates that are not in the page cache, and the number of the others."""
         candidates = np.empty((len(tags) * len(self.runs), 5), np.int64)
-        if not self.is_loaded:
-            lines = candidates[: list_mapped_lines(self._layouts, keys, candidates)]
-            await self._cache_lines(lines, cold_reader)
         count = find_candidates(self._layouts, keys, candidates)
         if count < 0:
             raise self._describe_corruption(candidates[0])
-        candidates = candidates[:count]
+        rows = cold_reader.sampler.find_uncached(candidates := candidates[:count])
+        cached = np.delete(candidates, rows, axis=0) if len(rows) else candidates
+        self._search_candidates(tags, keys, cached, values)
+        return candidates[rows], len(cached)
 
-        def search_candidates(candidates: ExtentArray) -> None:
-            if (row := search_buckets(self._layouts, tags, keys, candidates, values)) >= 0:
-                raise self._describe_corruption(candidates[row])
-
-        def search_uncached(reader: RangeReader) -> None:
-            for start in range(0, len(rows), QUEUE_DEPTH):
-                group = candidates[rows[start : start + QUEUE_DEPTH]]
-                group[:, _ADDRESS] = self._read_extents(reader, group)
-                search_candidates(group)
-
-        if len(rows := cold_reader.sampler.find_uncached(candidates)):
-            search_candidates(np.delete(candidates, rows, axis=0))
-            await cold_reader.run_with_reader(search_uncached, len(rows))
-        else:
-            search_candidates(candidates)
-        return count
+    def _search_candidates(
+        self, tags: TagArray, keys: WordArray, candidates: ExtentArray, values: WordArray
+    ) -> None:
+        if (row := search_buckets(self._layouts, tags, keys, candidates, values)) >= 0:
+            raise self._describe_corruption(candidates[row])
 
     async def _cache_lines(self, lines: ExtentArray, cold_reader: ColdReader) -> None:
         def read_lines(_: RangeReader) -> None:
             self._read_extents(BufferedReader(), uncached_lines)  # A direct read would not cache them.
 
         if len(uncached_lines := lines[cold_reader.sampler.find_uncached(lines)]):
-            await cold_reader.run_with_reader(read_lines, len(uncached_lines))
+            await cold_reader.run_with_reader(read_lines, len(uncached_lines), is_bulk=False)
 
     def _read_extents(self, reader: RangeReader, extents: ExtentArray) -> IntegerArray:
         """Copy mapped `extents` from their files, and return the addresses of the copies. Blocks."""

@@ -120,6 +120,13 @@ class RunStore:
                 self._unlinked_runs.append(run)
                 self._has_work.set()
 
+    async def load_filter(self, run: Run) -> None:
+        """Call this just before `replace_runs` installs `run`, so that no lookup has to read its lines."""
+        resident = ResidentFilter(run)
+        while self._keeps_filters and not resident.is_loaded:
+            await self.workers.run_function(resident.load_lines, self._settings.filter_step_bytes)
+        self.filters[run] = resident
+
     async def load_filters(self) -> bool:
         """Load one step of filter lines, smallest run first. Return False if all were loaded before."""
         async with self._filter_lock:
@@ -175,12 +182,7 @@ class RunStore:
             # A cancelled step may still be running, so its writer must not be used again.
             merge = self._merges.pop(tier)
             if run := await self.workers.run_function(merge.advance, self._should_evict(merge.reader)):
-                resident = ResidentFilter(
-                    run
-                )  # Loaded first, because its lines may have left the page cache.
-                while self._keeps_filters and not resident.is_loaded:
-                    await self.workers.run_function(resident.load_lines, self._settings.filter_step_bytes)
-                self.filters[run] = resident
+                await self.load_filter(run)
                 self.replace_runs(merge.inputs, [run])
                 self.counters.update(merge_count=1, merged_bytes=run.size_bytes)
             else:

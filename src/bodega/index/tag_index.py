@@ -14,6 +14,7 @@ import numpy as np
 
 from bodega.index import audit
 from bodega.index.cold_reader import ColdReader
+from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
 from bodega.index.memtable import Memtable, sort_by_partition
@@ -40,7 +41,6 @@ class TagIndex:
         self._memtable = Memtable(directory.kind, directory.seed)
         self._flushed_chunk_count = 0  # Since `open`.
         self._unfrozen_tag_count = 0
-        self._table_needs_growth = asyncio.Event()
         self._are_lookups_enabled = self._is_memtable_hashed = False
         self._hash_lock = asyncio.Lock()
         self._flush_lock = asyncio.Lock()
@@ -83,6 +83,11 @@ class TagIndex:
         return self._memtable.tag_count
 
     @property
+    def flushed_chunk_count(self) -> int:
+        """Changes whenever tags move from the memtable to a run."""
+        return self._flushed_chunk_count
+
+    @property
     def tag_count(self) -> int:
         """Exact for DONE. For HOLDERS, a repeated tag may count several times."""
         run_entry_count = sum(run.descriptor.entry_count for run in self._store.run_set.runs)
@@ -99,10 +104,6 @@ class TagIndex:
         if len(tags):
             self._memtable.append_chunk(tags, value)
             self._unfrozen_tag_count += len(tags)
-            if self._is_memtable_hashed:
-                self._memtable.hash_chunks(len(tags))
-                if self._memtable.table.needs_growth(len(self._memtable.table)):
-                    self._table_needs_growth.set()
 
     async def enable_lookups(self, includes_memtable: bool = True) -> None:
         """Hash the memtable and load the small filters. `run_maintenance` loads the large ones.
@@ -114,7 +115,6 @@ class TagIndex:
         self._is_memtable_hashed = includes_memtable
         self._store.keep_filters(True)
         await self._store.load_filters()
-        await self._grow_table()
         await self._hash_memtable()
 
     def disable_lookups(self) -> None:
@@ -133,8 +133,28 @@ class TagIndex:
     def list_unflushed_tags(self) -> list[TagArray]:
         return [tags for tags, _ in self._memtable.chunks]
 
-    async def lookup_values(self, tags: TagArray) -> WordArray:
-        """Return each tag's value, or 0, as of the moment of return. Suspends only to read or rehash."""
+    async def probe_values(self, tags: TagArray) -> tuple[WordArray, IntegerArray]:
+        """Like `lookup_values`, but also return the indexes of the tags that would need a disk read.
+
+        Their values are 0. Only for DONE. It reads the disk only until a new leader has loaded its filters.
+        """
+        self._require_lookups()
+        if self._is_memtable_hashed or not self._store.run_set.is_loaded:
+            return await self.lookup_values(tags), np.zeros(0, np.int64)
+        values = np.zeros(len(tags), np.uint64)
+        if not self._store.run_set.runs:
+            return values, np.zeros(0, np.int64)
+        indexes, read_count = self._store.run_set.probe_values(
+            view_read_only(tags), values, self._cold_reader
+        )
+        self._store.counters.update(lookup_count=len(tags), bucket_read_count=read_count)
+        return values, indexes[values[indexes] == 0]
+
+    async def lookup_values(self, tags: TagArray, is_bulk: bool = False) -> WordArray:
+        """Return each tag's value, or 0, as of the moment of return. Suspends only to read or rehash.
+
+        The reads of other lookups never queue behind those with `is_bulk`.
+        """
         if self._is_memtable_hashed:
             await self._hash_memtable()
         if not self._store.run_set.is_loaded:
@@ -143,8 +163,8 @@ class TagIndex:
                 while self._store.is_loading_cheaper(len(tags)):
                     await self._store.load_filters()
                 if not self._store.run_set.is_loaded:
-                    return await self._search_runs(tags)
-        return await self._search_runs(tags)
+                    return await self._search_runs(tags, is_bulk)
+        return await self._search_runs(tags, is_bulk)
 
     def flush_memtable(self) -> Coroutine[Any, Any, IndexManifest]:
         """Freeze the memtable now. The result names durable runs with exactly the tags added so far.
@@ -186,12 +206,7 @@ class TagIndex:
 
     async def run_maintenance(self) -> None:
         """Load filters, merge and scrub until cancelled. Raises CorruptionError for a damaged run."""
-        growth = asyncio.create_task(self._grow_table_on_demand())
-        try:
-            await self._store.run_maintenance()  # Not in a task group, which would wrap its errors.
-        finally:
-            growth.cancel()
-            await asyncio.wait([growth])
+        await self._store.run_maintenance()
 
     def iter_entries(self) -> Iterator[tuple[TagArray, WordArray]]:
         """Stream the content as of this call in (tags, values) chunks. Iteration blocks, in any thread.
@@ -239,7 +254,7 @@ class TagIndex:
         await self._store.close()
         await self._cold_reader.close()
 
-    async def _search_runs(self, tags: TagArray) -> WordArray:
+    async def _search_runs(self, tags: TagArray, is_bulk: bool) -> WordArray:
         self._require_lookups()
         run_set = self._store.run_set
         if not run_set.runs:
@@ -252,7 +267,7 @@ class TagIndex:
             searched_runs = self._store.run_set.runs
             for start in range(0, len(tags), _LOOKUP_SLICE_TAG_COUNT):
                 rows = slice(start, start + _LOOKUP_SLICE_TAG_COUNT)
-                read_count = await run_set.lookup_values(tags[rows], values[rows], self._cold_reader)
+                read_count = await run_set.lookup_values(tags[rows], values[rows], self._cold_reader, is_bulk)
                 counters["bucket_read_count"] += read_count
             if self._store.run_set.runs is searched_runs:
                 break
@@ -267,18 +282,10 @@ class TagIndex:
     async def _hash_memtable(self) -> None:
         """Complete the hash table in slices. A flush and a resize both empty it."""
         async with self._hash_lock:
+            if self._is_memtable_hashed:
+                await self._memtable.grow_table()
             while self._is_memtable_hashed and not self._memtable.hash_chunks(_HASH_SLICE_TAG_COUNT):
                 await asyncio.sleep(0)
-
-    async def _grow_table(self) -> None:
-        if self._is_memtable_hashed:
-            await self._memtable.grow_table()
-
-    async def _grow_table_on_demand(self) -> None:
-        while True:
-            await self._table_needs_growth.wait()
-            self._table_needs_growth.clear()
-            await self._grow_table()
 
     async def _flush_chunks(self, end_chunk: int) -> IndexManifest:
         async with self._flush_lock:
@@ -288,6 +295,7 @@ class TagIndex:
             if chunk_count:
                 await self._store.limit_run_count()
                 run = await self._store.write_run(self._memtable.chunks[:chunk_count])
+                await self._store.load_filter(run)
                 self._store.replace_runs([], [run])
                 self._memtable.remove_oldest_chunks(chunk_count)
                 self._flushed_chunk_count = end_chunk

@@ -6,16 +6,18 @@ from bodega.index import page_cache, run_format, run_set
 from bodega.index.buffered_reader import BufferedReader
 from bodega.index.kernel import view_read_only
 from bodega.index.manifest import IndexKind
-from bodega.index.memtable import PartitionedChunks, sort_by_partition
+from bodega.index.memtable import Memtable, PartitionedChunks
 from bodega.index.scratch_buffer import ScratchBuffer
-from bodega.index.tag_table import TagTable
 
 
 def compile_kernels() -> None:
     """Call every kernel with its one signature, on inputs too small to touch a file."""
-    TagTable(seed=0).insert_values(np.zeros((64, 2), np.uint64), 1)
-    chunk = sort_by_partition(view_read_only(np.zeros((1, 2), np.uint64)), seed=0), 1
-    PartitionedChunks(IndexKind.DONE, seed=0, chunks=[chunk], buffer=ScratchBuffer()).read_entries(0, 1)
+    memtable = Memtable(IndexKind.HOLDERS, seed=0)
+    memtable.append_chunk(view_read_only(np.zeros((1, 2), np.uint64)), 1)
+    memtable.hash_chunks(1)
+    PartitionedChunks(IndexKind.DONE, seed=0, chunks=memtable.chunks, buffer=ScratchBuffer()).read_entries(
+        0, 1
+    )
     layout = np.zeros(1, run_format.LAYOUT_DTYPE)
     rows = np.zeros((0, 8), np.uint64)
     data = np.zeros(64, np.uint8)

@@ -16,12 +16,12 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.index.kernel import WordArray, view_read_only
+from bodega.index.row_table import RowTable
 from bodega.index.tag_index import TagIndex
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.runtime.waiting import ChangeSignal
-from bodega.shard.claim_kernels import DONE_VALUE, POSITION_BITS, RELEASED_VALUE
-from bodega.shard.row_table import RowTable
+from bodega.shard.claim_kernels import DONE_VALUE, POSITION_BITS, RELEASED_VALUE, claim_tags
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Claim, EventEffects, ShardState
 
@@ -29,9 +29,16 @@ _MIN_CLAIM_COST = 16  # A claim's own objects take about as much memory as this 
 _STEP_COST = 256  # The fixed cost of copying a range of rows, in rows.
 _MAX_RESTORE_SLICE_FACTOR = 32  # Of `slice_tag_count`. Copying a row is far cheaper than indexing it.
 _RESTORE_THREAD_ROW_COUNT = 2**23  # Indexed per call, which a cancellation cannot interrupt.
+
+# Sizing. A rebuild copies every live row, and a fresh page costs as much as indexing 50 to 400 rows. So a
+# table must absorb more rows than its rebuild copied, and a quiet shard must not touch a busy one's memory.
 _REBUILD_LOAD = 0.875  # Of the capacity. The rest serves claims while the next table is allocated.
+_HEADROOM_FACTOR = 2  # Capacity per live row. A new row then pays for at most about one copy.
+_OBSOLETE_FACTOR = 3  # Rows per live row that start a compaction; above the headroom, so that none loops.
 _CAPACITY_SLACK = 1.25  # Lets a table be reused although the row count varies between rebuilds.
-_SMALL_TABLE_GROWTH_FACTOR = 64
+# A full table grows by this factor up to the usual size, which takes three steps and copies each row a third
+# of a time. A single step would make each of a machine's shards touch 40 MB after 57,000 claimed tags.
+_SMALL_TABLE_GROWTH_FACTOR = 4
 # By value, with every claimed value reduced to 2.
 _STATES = np.array([TagState.UNCLAIMED, TagState.DONE, TagState.CONTESTED], np.uint8)
 
@@ -80,8 +87,9 @@ class ClaimTable:
         self._state = state
         self._done = done
         self._slice_row_count = settings.slice_tag_count
-        self._min_row_count = 4 * settings.slice_tag_count
-        # What a busy shard collects between two rebuilds, if its open claims are few.
+        self._min_row_count = 4 * settings.slice_tag_count  # Several full batches fit during a rebuild.
+        # What a busy shard collects between two rebuilds, if its open claims are few: the tags of one
+        # checkpoint, and half as many again that arrive while that one is flushed.
         self._usual_row_count = settings.checkpoint_log_bytes // TAG_BYTES * 3 // 2
         self._tails: dict[int, SessionTail] = {}
         self._claim_rows: dict[int, _Rows] = {}  # Of the open claims by id.
@@ -110,7 +118,7 @@ class ClaimTable:
         row_count = sum(len(claim.tags) for claim in claims) // TAG_BYTES + self._done.unflushed_tag_count
         if not row_count:
             return
-        table = self._table = await self._prepare_table(row_count, row_count)
+        table = self._table = await self._prepare_table(row_count)
 
         def append_rows() -> Iterator[int]:
             for claim in claims:
@@ -128,8 +136,7 @@ class ClaimTable:
     async def run_rebuilds(self) -> None:
         while True:
             await self._rebuild_signal.wait_until(self.needs_rebuild)
-            live_count = self._count_live_rows()
-            table = await self._prepare_table(live_count, 2 * live_count)
+            table = await self._prepare_table(self._count_live_rows())
             await _run_in_slices(self._move_live_rows(table), self._slice_row_count)
 
     def needs_rebuild(self) -> bool:
@@ -184,7 +191,7 @@ class ClaimTable:
         own_claims = np.array(
             [*tail.first_offsets, claim_id, *tail.first_offsets.values(), tail.granted_count], np.uint64
         )
-        states, offsets, contested_ids, new_tag_count = table.claim_tags(tags, known_values, own_claims)
+        states, offsets, contested_ids, new_tag_count = claim_tags(table, tags, known_values, own_claims)
         if new_tag_count:
             try:
                 propose_grant(table.tags[start : table.row_count].data)
@@ -207,28 +214,27 @@ class ClaimTable:
             self._tails.pop(session_id, None)
 
     def _is_mostly_obsolete(self) -> bool:
-        return self.row_count > 3 * self._count_live_rows() + self._min_row_count
+        return self.row_count > _OBSOLETE_FACTOR * self._count_live_rows() + self._min_row_count
 
     def _count_live_rows(self) -> int:
         return self._open_row_count + self._done.unflushed_tag_count
 
-    async def _prepare_table(self, live_count: int, resident_count: int) -> RowTable:
-        """Return an empty table with room for `live_count` rows and further claims.
-
-        A thread takes the page faults of over `resident_count` rows, since each can take milliseconds.
-        """
-        required_count = 2 * (live_count + self._requested_row_count) + self._min_row_count
+    async def _prepare_table(self, live_count: int) -> RowTable:
+        """Return an empty table with room for `live_count` rows and further claims."""
+        required_count = _HEADROOM_FACTOR * (live_count + self._requested_row_count) + self._min_row_count
         if not self._is_mostly_obsolete():
             small_table_count = min(_SMALL_TABLE_GROWTH_FACTOR * self.row_count, self._usual_row_count)
+            # Enough that the same rows and a request of twice the size would not fill it.
             grown_count = int(self.row_count / _REBUILD_LOAD) + 2 * self._requested_row_count + 1
             required_count = max(required_count, grown_count, small_table_count)
-        elif live_count < self._usual_row_count // 3:
-            # The rows soon move back. That copies a few twice, but needs no second table of the usual size.
+        elif live_count < self._usual_row_count // _OBSOLETE_FACTOR:
+            # No headroom: the rows soon move back to the spare table.
+            # That copies a few twice, but needs no second table of the usual size.
             required_count -= live_count
         table, self._spare_table = self._spare_table, None
         if table is None or table.capacity < required_count:
             table = RowTable(self._seed, int(_CAPACITY_SLACK * required_count))
-        await asyncio.to_thread(table.clear_rows, resident_count + self._usual_row_count * 2 // 3)
+        await asyncio.to_thread(table.clear_rows, live_count)  # The page faults would stall the loop.
         return table
 
     def _move_live_rows(self, table: RowTable) -> Iterator[int]:
@@ -254,7 +260,7 @@ class ClaimTable:
             self._unmoved_row_count -= len(tags)
             yield len(tags)
         self._previous_table = None
-        if previous.capacity <= 2 * self._usual_row_count:  # Larger ones are rebuilt rarely.
+        if previous.capacity <= _HEADROOM_FACTOR * self._usual_row_count:  # Larger ones are rebuilt rarely.
             self._spare_table = previous
 
     def _split_chunks(self, chunks: list[TagArray]) -> Iterator[TagArray]:

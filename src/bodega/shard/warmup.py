@@ -3,9 +3,9 @@
 import numpy as np
 
 from bodega.index import warmup as index_warmup
+from bodega.index.row_table import RowTable
 from bodega.protocol.tags import TAG_BYTES, decode_tags
-from bodega.shard.claim_kernels import find_foreign_tag
-from bodega.shard.row_table import RowTable
+from bodega.shard.claim_kernels import claim_tags, find_foreign_tag
 
 
 def compile_kernels() -> None:
@@ -14,7 +14,5 @@ def compile_kernels() -> None:
     values = np.zeros(1, np.uint64)
     table = RowTable(0, 1)
     table.clear_rows()
-    table.index_rows(0, 0)
-    table.lookup_values(tags, values)
-    table.claim_tags(tags, values, np.ones(2, np.uint64))
+    claim_tags(table, tags, values, np.ones(2, np.uint64))
     find_foreign_tag(tags, 0, 1)

@@ -20,6 +20,8 @@ from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 
 logger = logging.getLogger(__name__)
 
+_MAX_UNSAVED_BYTES = 256 * 2**20  # Of commands applied during a checkpoint: eight times a shard's usual one.
+
 
 class StateMachineRunner:
     """`flush` and the `handle_` methods may be called only while `is_running`."""
@@ -113,7 +115,10 @@ class StateMachineRunner:
         last_index = min(core.commit_index, core.log.durable_index)
         if self._apply_barrier is not None:
             last_index = min(last_index, self._apply_barrier[0])
-        if core.applied_index >= last_index:
+        # A write stall: what is applied stays in memory until it is saved. Meanwhile the entries wait in the
+        # log, and a leader refuses proposals beyond `max_uncommitted_bytes`.
+        is_stalled = self._is_checkpoint_running and self._applied_byte_count >= _MAX_UNSAVED_BYTES
+        if is_stalled or core.applied_index >= last_index:
             return
         entries = core.log.get_entries(core.applied_index + 1, last_index, core.settings.max_apply_bytes)
         for index, entry in enumerate(entries, core.applied_index + 1):
@@ -185,6 +190,7 @@ class StateMachineRunner:
             self._applied_byte_count = 0
             await self._compact_log(await self.state_machine.save_checkpoint())
         self._is_checkpoint_running = False
+        self._context.request_flush()  # Ends a write stall.
 
     def handle_snapshot_message(self, peer: str, message: SnapshotMessage) -> None:
         sender = self._senders.get(peer)
