@@ -14,7 +14,7 @@ export function computeDigest(data) {
 export function downloadNewestModel(router) {
   return router.retryCall(
     async (attempt) => {
-      const model = await router.callGroup("ledger", { type: "GetModelVersion", wait_seconds: 0 });
+      const model = await router.callGateway({ type: "GetModelVersion", wait_seconds: 0 });
       if (model === null) throw new CallError({ code: "not_found", message: "no model version is published" });
       const blobName = `model.${model.version}.${Buffer.from(model.digest).toString("hex")}`;
       const stores = selectStores(router, blobName);

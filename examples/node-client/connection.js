@@ -4,17 +4,24 @@ import tls from "node:tls";
 import { decode, encode } from "@msgpack/msgpack";
 
 const HEADER_BYTES = 10;
-const PROTOCOL_VERSION = 1;
-const FrameKind = { request: 0, response: 1, error: 2 };
+const PROTOCOL_VERSION = 2;
+const FrameKind = { request: 0, response: 1, error: 2, addressedRequest: 4, progress: 6 };
 // Without this option, integers above 2^53 would lose their low bits.
 const CODEC_OPTIONS = { useBigInt64: true };
 
 /** An error frame, or `outcome_unknown` for a timeout or a lost connection. */
 export class CallError extends Error {
-  constructor({ code, message, retry_after_seconds, leader }) {
+  constructor({ code, message, retry_after_seconds }) {
     super(`${code}: ${message}`);
-    Object.assign(this, { code, retryAfterSeconds: retry_after_seconds, leader });
+    Object.assign(this, { code, retryAfterSeconds: retry_after_seconds });
   }
+}
+
+function encodePrefix(value) {
+  const data = encode(value);
+  const length = Buffer.alloc(2);
+  length.writeUInt16LE(data.length);
+  return Buffer.concat([length, data]);
 }
 
 export class Connection {
@@ -23,12 +30,12 @@ export class Connection {
   #pendingCalls = new Map();
   #lastCallId = 0;
 
-  constructor({ address, node }, credentials) {
+  constructor(address, serverName, credentials) {
     const separatorIndex = address.lastIndexOf(":");
     this.#socket = tls.connect({
       host: address.slice(0, separatorIndex).replace(/^\[|\]$/g, ""),
       port: Number(address.slice(separatorIndex + 1)),
-      servername: node,
+      servername: serverName,
       minVersion: "TLSv1.3",
       ca: credentials.ca_certificate,
       cert: credentials.certificate,
@@ -44,18 +51,20 @@ export class Connection {
     return this.#socket.destroyed;
   }
 
-  async sendRequest(request, timeoutSeconds) {
+  /** The timeout restarts whenever data arrives. A gateway passes the request to `addressee`, if given. */
+  async sendRequest(request, timeoutSeconds, addressee) {
     const callId = ++this.#lastCallId;
-    const body = encode(request, CODEC_OPTIONS);
+    const prefix = addressee ? [encodePrefix([addressee, timeoutSeconds])] : [];
+    const body = Buffer.concat([...prefix, encode(request, CODEC_OPTIONS)]);
     const header = Buffer.alloc(HEADER_BYTES);
     header.writeUInt32LE(body.length, 0);
     header[4] = PROTOCOL_VERSION;
-    header[5] = FrameKind.request;
+    header[5] = addressee ? FrameKind.addressedRequest : FrameKind.request;
     header.writeUInt32LE(callId, 6);
     const timer = setTimeout(() => this.close(`${request.type} timed out`), timeoutSeconds * 1000);
     try {
       return await new Promise((resolve, reject) => {
-        this.#pendingCalls.set(callId, { resolve, reject });
+        this.#pendingCalls.set(callId, { resolve, reject, timer });
         this.#socket.write(Buffer.concat([header, body]));
       });
     } finally {
@@ -70,6 +79,7 @@ export class Connection {
   }
 
   #receiveData(data) {
+    for (const call of this.#pendingCalls.values()) call.timer.refresh();
     this.#input = Buffer.concat([this.#input, data]);
     while (this.#input.length >= HEADER_BYTES) {
       const frameBytes = HEADER_BYTES + this.#input.readUInt32LE(0);
@@ -84,6 +94,7 @@ export class Connection {
       const message = `the server's protocol version is ${frame[4]}, expected ${PROTOCOL_VERSION}`;
       return this.close(message, new CallError({ code: "format_version", message }));
     }
+    if (frame[5] === FrameKind.progress) return;
     const callId = frame.readUInt32LE(6);
     const value = decode(frame.subarray(HEADER_BYTES), CODEC_OPTIONS);
     if (callId === 0) this.close(value.message, new CallError(value));

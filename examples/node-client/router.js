@@ -1,17 +1,18 @@
-// Sends a request to the right process, and repeats it until its outcome is known.
+// Sends a request to a gateway or a key service, and repeats it until its outcome is known.
 
+import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { CallError, Connection } from "./connection.js";
 
 const CALL_TIMEOUT_SECONDS = 5;
 const RETRY_DELAY_SECONDS = 0.1;
 const RETRY_TIMEOUT_SECONDS = 120;
-const RETRYABLE_CODES = new Set(["not_leader", "refused", "outcome_unknown"]);
+const RETRYABLE_CODES = new Set(["not_leader", "refused", "outcome_unknown", "unreachable"]);
 
 export class Router {
   #tlsCredentials;
   #connections = new Map();
-  #leaders = new Map();
+  #gatewayIndex = randomInt(2 ** 16);
   #isClosed = false;
 
   constructor(credentials) {
@@ -24,31 +25,27 @@ export class Router {
     return Object.keys(processes).filter((name) => processes[name].role === role);
   }
 
-  /** Make one attempt. */
-  async callProcess(name, request) {
-    if (this.#isClosed) throw new Error(`${request.type} was sent after close()`);
-    if (this.#connections.get(name)?.isClosed ?? true) {
-      this.#connections.set(name, new Connection(this.topology.processes[name], this.#tlsCredentials));
-    }
-    const timeoutSeconds = CALL_TIMEOUT_SECONDS + (request.wait_seconds ?? 0);
-    return this.#connections.get(name).sendRequest(request, timeoutSeconds);
+  /** Make one attempt at a store, through the gateway. */
+  callProcess(name, request) {
+    return this.#callGatewayOnce(request, name);
   }
 
-  callGroup(group, request) {
-    return this.#callAnyProcess(group, () => this.topology.replicas[group], request);
+  /** The gateway answers, or passes the request to the leader of its `shard` or else of the ledger. */
+  callGateway(request) {
+    return this.retryCall(() => this.#callGatewayOnce(request));
   }
 
-  callRole(role, request) {
-    return this.#callAnyProcess(role, () => this.listProcesses(role), request);
+  callKeyService(request) {
+    return this.retryCall((attempt) => {
+      const names = this.listProcesses("key-service");
+      const process = this.topology.processes[names[attempt % names.length]];
+      return this.#sendRequest(process, process.member_address ? "key-service.bodega" : process.node, request);
+    });
   }
 
-  /** Adopt the newest topology that any reachable process reports. */
   async refreshTopology() {
-    const names = Object.keys(this.topology.processes);
-    const results = await Promise.allSettled(names.map((name) => this.callProcess(name, { type: "GetTopology" })));
-    for (const { value } of results) {
-      if (value?.version > this.topology.version) this.topology = value;
-    }
+    const [{ value }] = await Promise.allSettled([this.#callGatewayOnce({ type: "GetTopology" })]);
+    if (value?.version > this.topology.version) this.topology = value;
   }
 
   close() {
@@ -56,20 +53,28 @@ export class Router {
     for (const connection of this.#connections.values()) connection.close("the client is closing");
   }
 
-  #callAnyProcess(key, listCandidates, request) {
-    return this.retryCall(async (attempt) => {
-      const candidates = listCandidates();
-      const leader = this.#leaders.get(key);
-      const name = leader in this.topology.processes ? leader : candidates[attempt % candidates.length];
-      try {
-        const response = await this.callProcess(name, request);
-        this.#leaders.set(key, name);
-        return response;
-      } catch (error) {
-        this.#leaders.set(key, error.leader);
-        throw error;
-      }
-    });
+  async #callGatewayOnce(request, addressee) {
+    // In credentials from before gateways, the stores' addresses are those of the gateways.
+    const names = ["gateway", "store"].map((role) => this.listProcesses(role)).find((list) => list.length);
+    const index = this.#gatewayIndex;
+    try {
+      return await this.#sendRequest(this.topology.processes[names[index % names.length]], "gateway.bodega", request, addressee);
+    } catch (error) {
+      if (error.code === "unreachable" || error.code === "outcome_unknown") this.#gatewayIndex = index + 1;
+      throw error;
+    }
+  }
+
+  /** Blobs get a connection of their own, so that they delay no renewal. */
+  #sendRequest(process, serverName, request, addressee) {
+    if (this.#isClosed) throw new Error(`${request.type} was sent after close()`);
+    const address = process.member_address || process.address;
+    const key = `${address} ${Boolean(addressee)}`;
+    if (this.#connections.get(key)?.isClosed ?? true) {
+      this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials));
+    }
+    const timeoutSeconds = CALL_TIMEOUT_SECONDS + (request.wait_seconds ?? 0);
+    return this.#connections.get(key).sendRequest(request, timeoutSeconds, addressee);
   }
 
   /** Repeat `attemptCall(attempt)` while it fails with a retryable code or one of `extraCodes`. */
@@ -83,7 +88,7 @@ export class Router {
           error instanceof CallError && (RETRYABLE_CODES.has(error.code) || extraCodes.includes(error.code));
         if (!isRetryable || performance.now() > deadline) throw error;
         await sleep((error.retryAfterSeconds ?? RETRY_DELAY_SECONDS) * 1000);
-        // Repeated failures may mean that the group has moved to other processes.
+        // Repeated failures may mean that the gateways or stores have changed.
         if (attempt % 20 === 19) await this.refreshTopology();
       }
     }

@@ -18,7 +18,7 @@ export class Session {
 
   static async open(router, manifest) {
     const request = { type: "OpenSession", test_tag: Buffer.from(manifest.tags.test_tag, "base64") };
-    const response = await router.callGroup("ledger", request);
+    const response = await router.callGateway(request);
     return new Session(router, response.session_id, response.lease_seconds);
   }
 
@@ -54,9 +54,15 @@ export class Session {
 
   /** Return when one of `claimIds` has ended, or after WAIT_SECONDS. */
   async waitForClaims(shard, claimIds) {
-    const ascendingIds = new Uint8Array(BigUint64Array.from(new Set(claimIds)).sort().buffer);
-    const request = { type: "WatchClaims", claim_ids: ascendingIds, wake_on_done: true, wait_seconds: WAIT_SECONDS };
-    await this.#callShard(shard, request);
+    const claimIdBytes = new Uint8Array(BigUint64Array.from(new Set(claimIds)).buffer);
+    await this.#router.callGateway({
+      type: "WatchRecords",
+      watcher_id: this.#id,
+      claims: [[shard, claimIdBytes]],
+      wake_on_done: true,
+      freed_positions: new Uint8Array(),
+      wait_seconds: WAIT_SECONDS,
+    });
   }
 
   /** Submit `data` as the update of all won records of `claim`, and wait until their tags are done. */
@@ -66,7 +72,7 @@ export class Session {
     const verdict = await this.#router.retryCall(
       async (attempt) => {
         if (attempt > 0) await this.#router.refreshTopology();
-        return this.#router.callGroup("ledger", {
+        return this.#router.callGateway({
           type: "AcceptUpdate",
           session_id: this.#id,
           update_id: updateId,
@@ -85,17 +91,17 @@ export class Session {
 
   async close() {
     clearInterval(this.#renewalTimer);
-    await this.#router.callGroup("ledger", { type: "CloseSession", session_id: this.#id });
+    await this.#router.callGateway({ type: "CloseSession", session_id: this.#id });
   }
 
   #callShard(shard, request) {
-    return this.#router.callGroup(`shard-${shard}`, { ...request, shard });
+    return this.#router.callGateway({ ...request, shard });
   }
 
   async #renewLease() {
     const sentAt = performance.now();
     const request = { type: "RenewSession", session_id: this.#id, progress: this.#progress };
-    const response = await this.#router.callGroup("ledger", request);
+    const response = await this.#router.callGateway(request);
     this.#leaseDeadline = Math.max(this.#leaseDeadline, sentAt + response.lease_seconds * 1000);
   }
 }

@@ -77,7 +77,7 @@ async function evaluateBatch(router, tagManifest, texts) {
   const inputs = texts.map((text) => hash("sha256", text, "buffer"));
   const blindings = inputs.map((input) => oprf.blind(input));
   const elements = Buffer.concat(blindings.map(({ blinded }) => blinded));
-  const evaluated = await router.callRole("key-service", { type: "EvaluateElements", elements });
+  const evaluated = await router.callKeyService({ type: "EvaluateElements", elements });
   const cipher = createCipheriv("aes-128-ecb", Buffer.from(tagManifest.run_salt, "base64"), null);
   return inputs.map((input, index) => {
     const element = evaluated.subarray(index * ELEMENT_BYTES, (index + 1) * ELEMENT_BYTES);

@@ -7,15 +7,18 @@ import msgspec
 import pytest
 
 from bodega.client.fake_training import run_fake_training
+from bodega.protocol.gateway_messages import WatchRecords
 from bodega.protocol.ledger_messages import AcceptUpdate
-from bodega.protocol.shard_messages import ClaimTags, TagState, WatchClaims
+from bodega.protocol.shard_messages import ClaimTags, TagState
 from bodega.protocol.tags import compute_shards
 from bodega.simulation.deterministic.processes import compute_simulated_tags
-from bodega.transport.framing import HEADER
+from bodega.transport.framing import HEADER, FrameKind
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 
 
 def is_request_to_shard(frame, shard):
+    if HEADER.unpack_from(frame)[2] != FrameKind.REQUEST:
+        return False
     body = msgspec.msgpack.decode(frame[HEADER.size :])
     return isinstance(body, dict) and body.get("shard") == shard
 
@@ -175,7 +178,7 @@ async def test_freed_records_are_claimed_during_a_long_step_despite_a_full_hot_q
         await harness.wait_until(
             lambda: waiter.get_statistics().taken_over_record_count == 300, LEASE_SECONDS + 0.5
         )
-        assert not harness.list_requests(waiter, WatchClaims)[-1].wake_on_done
+        assert not harness.list_requests(waiter, WatchRecords)[-1].wake_on_done
         await harness.train_all(waiter, max_records=2000, batch_size=500)
     await harness.check_model(shared + own)
 

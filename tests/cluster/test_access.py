@@ -16,7 +16,7 @@ from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.process_messages import GetTopology
 from bodega.runtime.config_file import read_config_file
 from bodega.transport import certificates
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 from tests.cluster.commands import check_model, get_pids, get_status, run_command, train_texts, wait_until
 
@@ -31,7 +31,7 @@ async def count_refusals(router):
 
 def count_refusals_of(credentials):
     async def ask_processes():
-        router = Router(create_runtime(credentials.tls), credentials.topology)
+        router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
         try:
             return await count_refusals(router)
         finally:
@@ -68,7 +68,7 @@ def test_revocation_reaches_every_process_whether_or_not_it_is_running(create_cl
     assert not any("revocation" in problem.description for problem in get_status(cluster).problems)
 
     async def revoke_connected_member():
-        router = Router(create_runtime(online.tls), online.topology)
+        router = MemberRouter(create_runtime(online.tls), online.topology)
         assert await count_refusals(router) == 0
         await asyncio.to_thread(run_command, "member", "revoke", cluster.path, "online")
         async with asyncio.timeout(60):
@@ -94,7 +94,7 @@ def test_an_old_members_file_reuses_no_number_and_can_revoke_a_missing_member(st
     added = [cluster.add_member(name, tmp_path / f"{name}.toml") for name in ("first", "second")]
 
     async def open_session():
-        router = Router(create_runtime(missing.tls), missing.topology)
+        router = MemberRouter(create_runtime(missing.tls), missing.topology)
         await router.call_leader(OpenSession(missing.manifest.tags.test_tag))
         await router.close()
 

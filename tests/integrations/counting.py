@@ -13,7 +13,7 @@ from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.model import fetch_model
 from bodega.protocol.ledger_messages import CloseSession
 from bodega.protocol.manifest import Aggregation
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 from tests.cluster.commands import wait_until
 
@@ -55,7 +55,7 @@ class CountingRun:
         """Close the session from outside, and wait until its client knows."""
 
         async def close_session():
-            router = Router(create_runtime(self.credentials.tls), self.credentials.topology)
+            router = MemberRouter(create_runtime(self.credentials.tls), self.credentials.topology)
             await router.call_leader(CloseSession(task.session_id))
             await router.close()
 

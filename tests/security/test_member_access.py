@@ -27,7 +27,7 @@ from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.transport.blobs import upload_blob
 from bodega.transport.framing import HEADER, PROTOCOL_VERSION, FrameKind
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 TAGS = np.arange(20, dtype=np.uint64).reshape(-1, 2)
@@ -45,7 +45,7 @@ def run_with_members(start_new_cluster, tmp_path):
             members = []
             for name in ("the-owner", "the-other"):
                 credentials = cluster.add_member(name, tmp_path / f"{name}.toml")
-                router = Router(create_runtime(credentials.tls), credentials.topology)
+                router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
                 stack.push_async_callback(router.close)
                 members.append(
                     (
@@ -74,7 +74,6 @@ def test_member_is_confined_to_its_own_sessions_and_role(run_with_members):
         for request in (
             ledger.RenewSession(session_id, 1),
             ledger.CloseSession(session_id),
-            ledger.RelayRenewals([(1, ledger.RenewSession(session_id, 1))]),
             ClaimTags(0, session_id, TAGS.tobytes()),
             acceptance,
             msgspec.structs.replace(acceptance, session_id=other_session.session_id),  # Another's receipts.
@@ -121,10 +120,14 @@ def test_members_may_send_only_the_documented_requests():
 def test_input_past_a_limit_is_refused_under_a_memory_cap_while_others_are_served(run_with_members):
     async def run_scenario(cluster, owner, other):
         (router, session), (_, bystander) = owner, other
-        process = router.topology.processes[REGISTRY]
+        process = router.gateways.current.process
         await bystander.claim(0, TAGS)
-        server = psutil.Process(cluster.get_local_process(process).read_pid())
-        server.rlimit(resource.RLIMIT_AS, (server.memory_info().vms + MEMORY_HEADROOM_BYTES,) * 2)
+        servers = [
+            psutil.Process(cluster.get_local_process(info).read_pid())
+            for info in (process, router.topology.processes[REGISTRY])
+        ]
+        for server in servers:
+            server.rlimit(resource.RLIMIT_AS, (server.memory_info().vms + MEMORY_HEADROOM_BYTES,) * 2)
 
         async def send_frame(body, declared_length=None, version=PROTOCOL_VERSION):
             reader = asyncio.StreamReader()
@@ -147,6 +150,6 @@ def test_input_past_a_limit_is_refused_under_a_memory_cap_while_others_are_serve
             with pytest.raises(InputError):
                 await router.call_leader(request)
         assert set((await bystander.claim(0, TAGS)).states) == {TagState.WON}
-        assert server.is_running()
+        assert all(server.is_running() for server in servers)
 
     run_with_members(run_scenario)

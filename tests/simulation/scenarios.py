@@ -10,7 +10,6 @@ from bodega.node.layout import get_control_path
 from bodega.protocol.errors import (
     ConflictError,
     CorruptionError,
-    RequestRefusedError,
     RetryableError,
     SessionExpiredError,
 )
@@ -309,20 +308,6 @@ async def compact_ledger_while_shard_is_down(cluster):
     late_client = start_client(cluster, TEXTS)
     await cluster.wait_until(lambda: late_client.has_settled)
     assert get_verdicts(cluster, late_client) == []
-
-
-@register_scenario()
-async def ask_follower_with_full_queue(cluster):
-    """A refusal with a retry delay would keep the client away from the leader."""
-    follower = get_replicas(cluster, SHARD_GROUP)[1]
-
-    async def refuse_request(peer, request, handler):
-        raise RequestRefusedError("the queue is full", retry_after_seconds=0.5)
-
-    follower.server.registry._admission.run_request = refuse_request
-    member = await ScriptedMember(cluster).open_session()
-    member.router._leaders[SHARD_GROUP] = follower.name
-    await asyncio.wait_for(member.claim_texts(TEXTS), 1)
 
 
 # Crashes and disks

@@ -14,7 +14,7 @@ from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.simulation.deterministic.processes import ClientProfile, SimulatedClient, compute_simulated_tags
 from bodega.transport.blobs import upload_blob
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 
 SHARD_GROUP = "shard-0"
 
@@ -96,7 +96,7 @@ class ScriptedMember:
             cluster.network, peer, cluster.credentials, ClientProfile([]), cluster.recording
         )
         runtime = recorder.create_runtime(Endpoint(cluster.network, cluster.loop, peer), cluster.random)
-        self.router = Router(runtime, cluster.credentials.topology)
+        self.router = MemberRouter(runtime, cluster.credentials.topology)
         self.session_id = 0
 
     async def open_session(self):

@@ -33,10 +33,10 @@ from bodega.client.session import ClaimOutcome, Session, encode_offset_ranges
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
-from bodega.protocol.request import GroupRequest, ResponseT
+from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import encode_update
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 _POLL_SECONDS = 0.2
@@ -70,7 +70,7 @@ class ContenderConfig(msgspec.Struct):
     members: dict[int, Credentials]  # By client number.
 
 
-class _SuspendableRouter(Router):
+class _SuspendableRouter(MemberRouter):
     """Sends nothing while `is_running` is clear, and records when the lease was last renewed."""
 
     def __init__(self, credentials: Credentials) -> None:
@@ -79,11 +79,11 @@ class _SuspendableRouter(Router):
         self.is_running.set()
         self.requested_renewal_time = self.confirmed_renewal_time = -math.inf
 
-    async def call_leader(self, request: GroupRequest[ResponseT], *args: Any, **kwargs: Any) -> ResponseT:
+    async def call_gateway(self, request: Request[ResponseT], link_index: int = 0) -> ResponseT:
         await self.is_running.wait()
         renewal_time = time.monotonic() if type(request) in (OpenSession, RenewSession) else -math.inf
         self.requested_renewal_time = max(self.requested_renewal_time, renewal_time)
-        response = await super().call_leader(request, *args, **kwargs)
+        response = await super().call_gateway(request, link_index)
         self.confirmed_renewal_time = max(self.confirmed_renewal_time, renewal_time)
         return response
 
@@ -102,7 +102,7 @@ class _Contender(Session):
         self._lease_seconds = credentials.manifest.lease_seconds
         # These clients do not register, so that all of them ask in the same order.
         settings = msgspec.structs.replace(options.client, unique_first=False)
-        self._watcher = ClaimWatcher(self.router, self._backlog, settings)
+        self._watcher = ClaimWatcher(self.router, self._backlog)
         self._claimer = Claimer(self, self.router, self._backlog, self._watcher, settings)
         self._claimer.max_update_records = options.update_size
         self._update_count = 0

@@ -89,7 +89,8 @@ async def _measure_max_memory(testbed: Testbed, end_time: float) -> int:
 
 
 def _read_registry_memory(testbed: Testbed) -> int:
-    """Return the most anonymous memory of any local registry process. Mapped index files do not count."""
-    names = testbed.router.topology.get_process_names(ProcessRole.REGISTRY)
+    """Return the most anonymous memory of any local registry or gateway. Mapped index files do not count."""
+    topology = testbed.router.topology
+    names = topology.get_process_names(ProcessRole.REGISTRY) + topology.get_process_names(ProcessRole.GATEWAY)
     usages = [psutil.Process(pid).memory_info() for name, pid in testbed.pids.items() if name in names]
     return int(max((usage.rss - usage.shared for usage in usages), default=0))

@@ -20,7 +20,7 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.shard_messages import RegisterResult, RegisterTags, Sharing, TagState, WaitUntilSaved
 from bodega.protocol.tensors import encode_update
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 _FIRST_ID = 2**63  # Above the ids of the background load.
@@ -54,12 +54,11 @@ class JoinResult(msgspec.Struct):
 class _Joiner:
     def __init__(self, number: int, config: JoinerConfig) -> None:
         credentials = config.members[number]
-        self.router = Router(create_runtime(credentials.tls), credentials.topology)
+        self.router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
         self.session = Session(self.router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
         self._corpus = _FIRST_NEW_CORPUS + number
         self._shard_count = credentials.manifest.shard_count
         self._request_size = size = config.options.client.register_tag_count
-        self._hedge_delay_seconds = config.options.client.register_hedge_delay_seconds
         self._known_count = known_count = size // _KNOWN_PART_COUNT
         self._request_count = math.ceil(config.tag_count / self._shard_count / size)  # Per shard.
         self._request_numbers = [iter(range(self._request_count)) for _ in range(self._shard_count)]
@@ -108,7 +107,7 @@ class _Joiner:
             if plan.ignores_retry_delays:
                 reply = await self._call_without_delays(request, result)
             else:
-                reply = await self.router.call_leader(request, None, self._hedge_delay_seconds)
+                reply = await self.router.call_leader(request)
             sharing = np.frombuffer(reply.sharing, np.uint8)
             is_false_shared = (sharing == Sharing.SHARED.value) & (self._expected == Sharing.UNIQUE.value)
             result.tag_count += len(sharing)
@@ -116,13 +115,11 @@ class _Joiner:
             result.wrong_answer_count += int(np.count_nonzero((sharing != self._expected) & ~is_false_shared))
 
     async def _call_without_delays(self, request: RegisterTags, result: JoinResult) -> RegisterResult:
-        target = self.router.topology.replicas[request.group][0]
         while True:
             try:
-                return await self.router.call_process(target, request)
-            except RetryableError as error:
+                return await self.router.gateways.current.get_channel(is_bulk=True).start_call(request)
+            except RetryableError:
                 result.refusal_count += 1
-                target = error.leader or target
 
     def _iter_requests(self, shard: int) -> Iterator[RegisterTags]:
         known_count = self._known_count

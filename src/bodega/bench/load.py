@@ -21,7 +21,7 @@ from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
 from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, WaitUntilSaved
 from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import encode_update
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 _RECORDS_PER_SHARD_VISIT = 50_000  # A client walks its corpus shard by shard.
@@ -88,7 +88,7 @@ class _LoadSession:
     def __init__(
         self, options: BenchOptions, credentials: Credentials, stream_number: int, log: AnswerLog
     ) -> None:
-        self.router = Router(create_runtime(credentials.tls), credentials.topology)
+        self.router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
         self.session = Session(self.router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
         self._options = options
         self._log = log

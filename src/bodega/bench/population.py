@@ -22,11 +22,11 @@ from bodega.bench.testbed import Testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.client.session import Session
 from bodega.protocol.errors import OutcomeUnknownError, RetryableError, SessionExpiredError
+from bodega.protocol.gateway_messages import PingGateway
 from bodega.protocol.process_messages import GetTopology
-from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_tasks
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +34,7 @@ DEFAULT_SESSION_COUNT = 4000
 
 _CONNECT_TIMEOUT_SECONDS = 60.0
 _SETTLE_TIMEOUT_SECONDS = 180.0
-_MAX_CONCURRENT_HANDSHAKES = 100  # Per load process.
+_MAX_CONCURRENT_HANDSHAKES = 16  # Per load process.
 _PEAK_DURATION_FRACTION = 0.4
 _QUIET_DURATION_FRACTION = 0.7
 _RAMP_DURATION_FRACTION = 0.2
@@ -45,16 +45,16 @@ class Interval(NamedTuple):
     end_time: float
 
 
-async def connect_router(router: Router, process_names: list[str]) -> None:
-    """Connect to each shard's leader, as a client does when it registers, and to `process_names`."""
+async def connect_router(router: MemberRouter, process_names: list[str]) -> None:
+    """Open the connection for claims, and the one for bulk transfers if there are `process_names`."""
     await asyncio.gather(
-        *(router.call_leader(WaitUntilSaved(s, 0, 0.0)) for s in range(len(router.topology.replicas) - 1)),
-        *(router.call_process(name, GetTopology(), _CONNECT_TIMEOUT_SECONDS) for name in process_names),
+        router.call_gateway(PingGateway()),
+        *(router.call_process(name, GetTopology(), _CONNECT_TIMEOUT_SECONDS) for name in process_names[:1]),
     )
 
 
-async def open_sessions(sessions: list[tuple[Session, Router]], process_names: list[str]) -> None:
-    """Open a few sessions at a time, and connect each to every shard's leader and to `process_names`."""
+async def open_sessions(sessions: list[tuple[Session, MemberRouter]], process_names: list[str]) -> None:
+    """Open a few sessions at a time, and connect each as `connect_router` does."""
     remaining_sessions = iter(sessions)
 
     async def open_remaining_sessions() -> None:
@@ -62,8 +62,7 @@ async def open_sessions(sessions: list[tuple[Session, Router]], process_names: l
             await session.open()
             await connect_router(router, process_names)
 
-    task_count = math.ceil(_MAX_CONCURRENT_HANDSHAKES / len(sessions[0][1].topology.processes))
-    await asyncio.gather(*(open_remaining_sessions() for _ in range(task_count)))
+    await asyncio.gather(*(open_remaining_sessions() for _ in range(_MAX_CONCURRENT_HANDSHAKES)))
     # A real client's heap holds one session. Scanning thousands would add pauses that no client has.
     gc.freeze()
     gc.set_threshold(50_000)
@@ -91,8 +90,7 @@ class BackgroundLoad(SteadyLoad):
 
     async def reconnect_sessions(self) -> None:
         for load in self._sessions:
-            for name in load.router.topology.processes:
-                load.router.reset_connection(name)
+            load.router.gateways.close(OutcomeUnknownError("the scenario drops every connection"))
         await asyncio.gather(*(connect_router(load.router, []) for load in self._sessions))
 
     async def start_phase(self, claims_per_second: float) -> None:
@@ -140,7 +138,7 @@ class Population:
         record_count = sum(result.settled_record_count for result in results)
         self._peak_rate = record_count / (time.monotonic() - phase.start_time)
         cpu_seconds = self._testbed.read_cpu_seconds()
-        roles = (ProcessRole.REGISTRY, ProcessRole.STORE)
+        roles = (ProcessRole.REGISTRY, ProcessRole.STORE, ProcessRole.GATEWAY)
         self._peak_cost = sum(cpu_seconds[r] - start_cpu_seconds[r] for r in roles) / record_count * 1e6
 
         logger.info("background load at half of %.0f records/s", self._peak_rate)
@@ -221,7 +219,7 @@ def split_client_cpus(options: BenchOptions) -> tuple[BenchOptions, BenchOptions
 def count_workers(testbed: Testbed, options: BenchOptions, session_count: int) -> int:
     """Use more processes than CPUs if their connections would exceed the limit of open files."""
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    connection_count = session_count * len(testbed.router.topology.processes)
+    connection_count = session_count * 2 * len(testbed.router.topology.get_process_names(ProcessRole.GATEWAY))
     min_count = math.ceil(connection_count / max_open_files) if max_open_files > 0 else 1
     return min(max(options.choose_worker_count(), min_count), session_count)
 

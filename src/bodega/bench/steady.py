@@ -16,12 +16,13 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+from bodega.cluster.machines import SERVER_ROLES
 from bodega.cluster.model import fetch_model
 from bodega.cluster.status import survey_cluster
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.topology import ProcessRole
 from bodega.tagging.tagger import Tagger
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 logger = logging.getLogger(__name__)
@@ -123,7 +124,7 @@ async def run_steady(options: BenchOptions) -> dict[str, object]:
         violations, key_service_cost = await asyncio.gather(
             find_violations(testbed, logs), _measure_key_service(testbed)
         )
-        server_cpu_seconds = cpu_seconds[ProcessRole.REGISTRY] + cpu_seconds[ProcessRole.STORE]
+        server_cpu_seconds = sum(cpu_seconds[role] for role in SERVER_ROLES)
         millions = record_count / 1e6
         return {
             "records_per_second": records_per_second,
@@ -135,6 +136,7 @@ async def run_steady(options: BenchOptions) -> dict[str, object]:
             "server_cpu_seconds_per_million_newly_done": server_cpu_seconds / max(newly_done_count, 1) * 1e6,
             "updates_per_second": peak.sum_field("update_count") / peak.elapsed_seconds,
             "registry_cpu_seconds_per_million": cpu_seconds[ProcessRole.REGISTRY] / millions,
+            "gateway_cpu_seconds_per_million": cpu_seconds[ProcessRole.GATEWAY] / millions,
             "store_cpu_seconds_per_million": cpu_seconds[ProcessRole.STORE] / millions,
             "aggregator_cpu_seconds_per_million": cpu_seconds[ProcessRole.AGGREGATOR] / millions,
             "key_service_cpu_seconds_per_million": key_service_cost,
@@ -154,7 +156,7 @@ async def run_steady(options: BenchOptions) -> dict[str, object]:
 async def _measure_key_service(testbed: Testbed) -> float:
     """Return its CPU seconds per million records. The load is pre-tagged, so this tags a separate sample."""
     (credentials,) = testbed.create_members(1)
-    router = Router(create_runtime(credentials.tls), credentials.topology)
+    router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(router.close)
         tagger = await stack.enter_async_context(Tagger(credentials, router, 2))

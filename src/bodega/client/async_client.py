@@ -27,7 +27,7 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.runtime.environment import Runtime
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 
 DEFAULT_MAX_RECORDS = 4096
 
@@ -116,7 +116,7 @@ class AsyncClient:
         """
 
         async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
-            router = Router(runtime, credentials.topology)
+            router = MemberRouter(runtime, credentials.topology)
             resources.push_async_callback(router.close)
             return Engine(
                 credentials,

@@ -11,15 +11,15 @@ from collections.abc import Callable
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import RenewSession
-from bodega.transport.router import HEDGE_DELAY_SECONDS, Router
+from bodega.transport.router import Router
 
 LEASE_STATE_BYTES = 64
 
 # Fractions of the lease. The renewal process waits longer, so it renews only if the event loop did not.
 EVENT_LOOP_RENEWAL_FRACTION = 0.2
 PROCESS_RENEWAL_FRACTION = 0.3
-_RETRY_FRACTION = 0.15
-_HEDGE_FRACTION = 0.05
+_RETRY_FRACTION = 0.03
+_MIN_ATTEMPT_SECONDS = 0.3  # A renewal waits for the ledger's next tick.
 
 _SESSION_ID, _LEASE_SECONDS, _PROGRESS, _CONFIRMED_SEND_TIME, _LACKS_PROGRESS = range(5)
 
@@ -88,7 +88,6 @@ async def renew_lease(
     """
     loop = asyncio.get_running_loop()
     lease_seconds = lease.lease_seconds
-    hedge_delay_seconds = min(HEDGE_DELAY_SECONDS, _HEDGE_FRACTION * lease_seconds)
     refusal: asyncio.Future[BodegaError] = loop.create_future()
 
     async def attempt_renewal() -> None:
@@ -96,7 +95,7 @@ async def renew_lease(
         request = RenewSession(lease.session_id, lease.progress)
         try:
             with contextlib.suppress(OutcomeUnknownError):
-                observe_mark((await router.call_leader(request, lease_seconds, hedge_delay_seconds)).mark)
+                observe_mark((await router.call_leader(request, lease_seconds)).mark)
                 lease.confirm_renewal(send_time)
                 on_change()
         except NoProgressError:
@@ -106,16 +105,17 @@ async def renew_lease(
                 refusal.set_result(error)
 
     async with asyncio.TaskGroup() as attempts:
-        running_attempts: list[asyncio.Task[None]] = []
+        running_attempts: dict[asyncio.Task[None], float] = {}  # With their start times.
         while not refusal.done():
             delay_seconds = renewal_fraction * lease_seconds - lease.age_seconds
             if delay_seconds < 0.001:
                 delay_seconds = _RETRY_FRACTION * lease_seconds
                 if prepare_renewal():
-                    running_attempts = [attempt for attempt in running_attempts if not attempt.done()]
-                    for attempt in running_attempts[1:]:  # Only the oldest and the newest are of use.
-                        attempt.cancel()
-                    running_attempts.append(attempts.create_task(attempt_renewal()))
+                    running_attempts = {a: time for a, time in running_attempts.items() if not a.done()}
+                    for attempt, start_time in list(running_attempts.items())[1:]:
+                        if loop.time() - start_time >= _MIN_ATTEMPT_SECONDS:
+                            attempt.cancel()  # Only the oldest and the newest are of use.
+                    running_attempts[attempts.create_task(attempt_renewal())] = loop.time()
             await asyncio.wait([refusal], timeout=delay_seconds)
             on_change()  # The other process may have renewed.
         for attempt in running_attempts:

@@ -17,7 +17,7 @@ from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import check_identity
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 PathArgument: TypeAlias = str | os.PathLike[str]
@@ -27,7 +27,7 @@ _MAX_DEFAULT_TAGGING_WORKERS = 8
 
 @dataclasses.dataclass(frozen=True)
 class MemberCorpus:
-    router: Router
+    router: MemberRouter
     tagger: Tagger
     corpus: CachedCorpus
     state_directory: Path
@@ -52,11 +52,11 @@ def load_credentials(credentials: PathArgument | Credentials) -> Credentials:
 @contextlib.asynccontextmanager
 async def open_tagger(
     credentials: Credentials, worker_count: int | None
-) -> AsyncIterator[tuple[Router, Tagger]]:
+) -> AsyncIterator[tuple[MemberRouter, Tagger]]:
     """By default, tagging uses half of the cores, and at most 8."""
     if worker_count is None:
         worker_count = min(_MAX_DEFAULT_TAGGING_WORKERS, len(os.sched_getaffinity(0)) // 2)
-    router = Router(create_runtime(credentials.tls), credentials.topology)
+    router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
     try:
         check_identity(credentials.tls)
         async with Tagger(credentials, router, worker_count) as tagger:

@@ -22,7 +22,7 @@ from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.topology import Topology
 from bodega.runtime.subprocesses import start_module
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 logger = logging.getLogger(__name__)
@@ -95,7 +95,7 @@ class RenewalProcess:
 async def _renew_for_parent(config: _RenewalConfig, shared_memory: mmap.mmap) -> None:
     lease = LeaseState(time.monotonic, shared_memory)
     parent = psutil.Process(config.parent_pid)
-    router = Router(create_runtime(config.tls), config.topology)
+    router = MemberRouter(create_runtime(config.tls), config.topology)
 
     def is_parent_running() -> bool:
         return os.getppid() == config.parent_pid and parent.status() != psutil.STATUS_STOPPED

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS, MAX_WAIT_SECONDS
+from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
 
 
 class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,15 +36,7 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # While there is enough to claim, a shard's tags are registered once it has this many.
     min_register_tag_count: int = 1024
     max_registrations_in_flight: int = 8
-    # A busy shard queues a registration, so it is sent to another replica much later than a claim is.
-    register_hedge_delay_seconds: float = 2.0
 
-    # A watch's long poll doubles from the first to the second while its claims do not change.
-    min_watch_seconds: float = 0.5
-    max_watch_seconds: float = 8.0
-    # Each shard with queued records is asked this often for freed tags. Above about 25 s, a record that
-    # was never contested may be taken over late (journal/takeover-of-unasked-records.md).
-    freed_tag_poll_seconds: float = 15.0
     # No new records are claimed while this many are contested.
     max_contested_record_count: int = 2_000_000
 
@@ -63,12 +55,9 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
         limits = {
             "claim_tag_count": MAX_CLAIM_TAGS,
             "register_tag_count": MAX_REGISTER_TAGS,
-            "max_watch_seconds": MAX_WAIT_SECONDS,
-            "min_watch_seconds": self.max_watch_seconds,
             "max_claims_in_flight": math.inf,
             "max_registrations_in_flight": math.inf,
             "max_contested_record_count": math.inf,
-            "freed_tag_poll_seconds": math.inf,
         }
         for name, limit in limits.items():
             if not 0 < getattr(self, name) <= limit:

@@ -7,7 +7,6 @@ from bodega.protocol.errors import InputError
 
 # Imported by name, because some of these modules load Numba.
 _SETTINGS_TYPES = {
-    "admission": "bodega.node.admission:AdmissionSettings",
     "aggregator": "bodega.aggregation.settings:AggregatorSettings",
     "healing": "bodega.node.healing:HealingSettings",
     "index": "bodega.index.manifest:IndexSettings",

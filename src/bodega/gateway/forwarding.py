@@ -13,14 +13,16 @@ import msgspec
 from bodega.gateway.fair_queue import FairQueue, PacedQueue
 from bodega.gateway.leaders import LeaderTable
 from bodega.protocol.errors import (
+    AccessDeniedError,
     BodegaError,
     InputError,
     OutcomeUnknownError,
     RequestRefusedError,
     RetryableError,
+    UnreachableError,
     encode_error,
 )
-from bodega.protocol.gateway_messages import UnreachableError
+from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import Count, WaitSeconds
 from bodega.protocol.tags import TAG_BYTES
@@ -151,6 +153,8 @@ class Forwarder:
         envelope = _decode_envelope(body)
         if addressee is None and (kind != FrameKind.REQUEST or envelope.type in self._local_types):
             return False
+        if connection.peer.role != Role.MEMBER:
+            raise AccessDeniedError(f"role {connection.peer.role} may not send {envelope.type[:100]}")
         if self._held_byte_count > _MAX_HELD_BYTES and connection.call_count > 1 and len(frame) > 1024:
             self._refused_count += 1
             message = f"the gateway holds {self._held_byte_count} bytes of requests"

@@ -10,7 +10,9 @@ _UNREACHABLE_SECONDS = 2.25
 
 
 class LeaderTable:
-    def __init__(self) -> None:
+    def __init__(self, get_voters: Callable[[str], list[str]]) -> None:
+        self._get_voters = get_voters
+        self._lost_processes: set[str] = set()
         self.on_change: Callable[[str], None] = lambda group: None
         self._loop = asyncio.get_running_loop()
         self._start_time = self._loop.time()
@@ -33,9 +35,13 @@ class LeaderTable:
         return len(self._leaders)
 
     def is_unreachable(self, group: str) -> bool:
+        """An election is waited for, unless this gateway is cut off from the voters that could win it."""
+        if group in self._leaders:
+            return False
+        voters = self._get_voters(group)
         return (
-            group not in self._leaders
-            and self._loop.time() - self._loss_times.get(group, self._start_time) >= _UNREACHABLE_SECONDS
+            2 * len(self._lost_processes.intersection(voters)) > len(voters)
+            or self._loop.time() - self._loss_times.get(group, self._start_time) >= _UNREACHABLE_SECONDS
         )
 
     def is_isolated(self) -> bool:
@@ -46,9 +52,14 @@ class LeaderTable:
     def record_news(self, process_name: str, news: GroupNews) -> None:
         for shard, shard_news in news.shards.items():
             self._positions[shard] = shard_news.ledger_position
-        self.record_terms(process_name, news.terms, self._loop.time())
+        self._lost_processes.discard(process_name)
+        self._record_terms(process_name, news.terms, self._loop.time())
 
-    def record_terms(self, process_name: str, terms: dict[str, int], report_time: float) -> None:
+    def record_loss(self, process_name: str, silent_seconds: float = 0.0) -> None:
+        self._lost_processes.add(process_name)
+        self._record_terms(process_name, {}, self._loop.time() - silent_seconds)
+
+    def _record_terms(self, process_name: str, terms: dict[str, int], report_time: float) -> None:
         """Replace what the process leads. Of several that claim a group, the highest term wins."""
         previous_terms, self._terms[process_name] = self.get_terms(process_name), terms
         if terms == previous_terms:

@@ -66,7 +66,7 @@ class Notices:
         # A member that waits for a claim is woken within a second or so. One that has merely registered
         # records must search its queues, and is woken early enough for P4 with half of the time to spare.
         self._expiry_wakeups = StagedWakeups(_report_expiry, 0.01, 4, 5.0)
-        self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.1, 2, 15.0)
+        self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 15.0)
 
     @property
     def watcher_count(self) -> int:
@@ -102,7 +102,7 @@ class Notices:
     async def watch_records(self, peer: Peer, request: WatchRecords) -> RecordNotices:
         self._validate_request(request)
         watcher = self._get_watcher(peer.member_number, request.watcher_id)
-        self._replace_claims(watcher, request.claims)
+        self._replace_claims(watcher, dict(request.claims))
         watcher.wake_on_done = request.wake_on_done
         watcher.freed_positions = (
             np.frombuffer(request.freed_positions, "<u8") if request.freed_positions else None
@@ -137,9 +137,9 @@ class Notices:
             raise InputError(
                 f"freed_positions has {len(request.freed_positions)} bytes, expected {8 * shard_count}"
             )
-        if any(shard >= shard_count or len(ids) % 8 for shard, ids in request.claims.items()):
+        if any(shard >= shard_count or len(ids) % 8 for shard, ids in request.claims):
             raise InputError(f"claims must map shards below {shard_count} to arrays of uint64 values")
-        if sum(map(len, request.claims.values())) > 8 * limits.MAX_WATCHED_CLAIMS:
+        if sum(len(ids) for _, ids in request.claims) > 8 * limits.MAX_WATCHED_CLAIMS:
             raise InputError(f"claims has over {limits.MAX_WATCHED_CLAIMS} claim ids")
 
     def _get_watcher(self, member_number: int, watcher_id: int) -> _Watcher:

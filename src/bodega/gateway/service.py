@@ -26,7 +26,7 @@ _RETRY_SECONDS = 0.25
 class GatewayService:
     def __init__(self, context: ServiceContext) -> None:
         self._router = context.router
-        self._leaders = LeaderTable()
+        self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
         local_types: list[type] = [*self.get_handlers(), GetTopology, GetProcessStatus]
         self.forwarder = Forwarder(context.router, self._leaders, frozenset(t.__name__ for t in local_types))
@@ -61,12 +61,11 @@ class GatewayService:
                 await router.topology_changed.wait_until(lambda: router.topology is not topology)  # noqa: B023
 
     async def _follow_registry(self, name: str, wait_seconds: float) -> None:
-        loop = asyncio.get_running_loop()
         try:
             while True:
                 await self._poll_registry(name, wait_seconds)
         finally:
-            self._leaders.record_terms(name, {}, loop.time())
+            self._leaders.record_loss(name)
 
     async def _poll_registry(self, name: str, wait_seconds: float) -> None:
         loop, terms = asyncio.get_running_loop(), self._leaders.get_terms(name)
@@ -78,9 +77,9 @@ class GatewayService:
             news = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
         except BodegaError:
             if channel is None or channel.is_closed:
-                self._leaders.record_terms(name, {}, loop.time())
+                self._leaders.record_loss(name)
             elif loop.time() - channel.receive_time >= _POLL_TIMEOUT_SECONDS:
-                self._leaders.record_terms(name, {}, loop.time() - _POLL_TIMEOUT_SECONDS)
+                self._leaders.record_loss(name, _POLL_TIMEOUT_SECONDS)
             await asyncio.sleep(_RETRY_SECONDS)
             return
         self._leaders.record_news(name, news)

@@ -28,7 +28,7 @@ from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.tensors import Tensors, decode_tensors, encode_tensors
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 logger = logging.getLogger(__name__)
@@ -186,7 +186,7 @@ class BodegaStrategy(Strategy):
         return _create_array_record(asyncio.run(self._fetch_model(min_update_number)), self._array_names)
 
     async def _fetch_model(self, min_update_number: int) -> Tensors:
-        router = Router(create_runtime(self._credentials.tls), self._credentials.topology)
+        router = MemberRouter(create_runtime(self._credentials.tls), self._credentials.topology)
         try:
             async with asyncio.timeout(self._model_timeout_seconds):
                 version = None

@@ -8,13 +8,14 @@ from typing import Any, cast
 import msgspec
 
 from bodega.ledger import service as ledger_service
-from bodega.node.admission import Admission, AdmissionSettings
+from bodega.node.claim_backoff import ClaimBackoff
+from bodega.node.group_news import watch_groups
 from bodega.node.healing import Healer, HealingSettings
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
+from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.latency import LatencyHistogram
-from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.process_messages import (
     DeliverRaftPayload,
     ForceRecovery,
@@ -36,7 +37,7 @@ from bodega.transport.service import GroupService, ServiceContext
 class RegistryService:
     def __init__(self, context: ServiceContext) -> None:
         self._context = context
-        self._admission = Admission(context.config.get_settings("admission", AdmissionSettings))
+        self._backoff = ClaimBackoff()
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
         self.claim_latency = LatencyHistogram()
@@ -59,8 +60,8 @@ class RegistryService:
     def get_handlers(self) -> Handlers:
         return {
             **dict.fromkeys(ledger_service.REQUEST_TYPES, self._call_group),
-            **dict.fromkeys(shard_service.REQUEST_TYPES, self._admit_request),
-            AcceptUpdate: self._admit_request,
+            **dict.fromkeys(shard_service.REQUEST_TYPES, self._call_group),
+            WatchGroups: functools.partial(watch_groups, self.host, self._context.groups_changed),
             ClaimTags: self._claim_tags,
             GetStateDigest: self._compute_state_digest,
             ForceRecovery: self._force_recovery,
@@ -70,7 +71,7 @@ class RegistryService:
         return {DeliverRaftPayload: lambda _, request: self.host.receive_payload(request.payload)}
 
     def get_metrics(self) -> dict[str, float]:
-        return self._admission.get_metrics()
+        return {"claim_backoffs_total": self._backoff.backoff_count}
 
     def get_group_statuses(self) -> dict[str, GroupStatus]:
         statuses = {}
@@ -123,22 +124,12 @@ class RegistryService:
                 f"this replica of {group} found damaged data and is repairing"
             ) from None
 
-    async def _admit_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
-        """A follower redirects without queuing. A refusal would make the client come back to it.
-
-        During an election it waits first, so that clients learn the outcome at once and without polling.
-        """
-        if self.host.get_leader(request.group) != self._context.process_name:
-            await self.host.wait_for_live_leader(request.group)
-        if self.host.get_leader(request.group) != self._context.process_name:
-            return await self._call_group(peer, request)
-        return await self._admission.run_request(peer, request, self._call_group)
-
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        result = await self._admit_request(peer, request)
+        result = await self._call_group(peer, request)
         self.claim_latency.add_sample(loop.time() - start_time)
+        self._backoff.record_result(result, loop.time())
         return result
 
     async def _compute_state_digest(self, peer: Peer, request: GetStateDigest) -> StateDigest:

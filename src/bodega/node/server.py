@@ -59,6 +59,7 @@ class ServerProcess:
         }
         notification_handlers = self.registry.get_notification_handlers() if self.registry else {}
         self.rpc_server = RpcServer(runtime.network, handlers, notification_handlers)
+        self.rpc_server.accepts_members = info.role not in (ProcessRole.REGISTRY, ProcessRole.STORE)
         self.rpc_server.is_node_removed = lambda node: node in router.topology.removed_nodes
         if info.role == ProcessRole.GATEWAY:
             self.rpc_server.forward_request = cast("GatewayService", self.service).forwarder.forward_request

@@ -101,6 +101,12 @@ class OutcomeUnknownError(RetryableError):
     code = "outcome_unknown"
 
 
+class UnreachableError(OutcomeUnknownError):
+    """The gateway reaches no leader for the request. Another gateway may."""
+
+    code = "unreachable"
+
+
 class CorruptionError(BodegaError):
     """Stored data failed a checksum or is incomplete."""
 

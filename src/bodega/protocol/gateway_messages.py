@@ -2,15 +2,8 @@
 
 import msgspec
 
-from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.request import GATEWAYS, MEMBERS, Count, Request, WaitSeconds
 from bodega.protocol.shard_messages import FreedTags
-
-
-class UnreachableError(OutcomeUnknownError):
-    """The gateway reaches no leader for the request. Another gateway may."""
-
-    code = "unreachable"
 
 
 class PingGateway(Request[int]):
@@ -35,9 +28,9 @@ class WatchRecords(Request[RecordNotices]):
 
     roles = MEMBERS
     watcher_id: Count  # Random. A poll ends the earlier one of the same member and id.
-    claims: dict[Count, bytes]  # By shard: distinct uint64 claim ids.
+    claims: list[tuple[Count, bytes]]  # Shards with their distinct uint64 claim ids.
     wake_on_done: bool
-    # Empty, or one uint64 per shard: the `position` of its last FreedTags, or 2**64 - 1 for no interest.
+    # Empty, or one uint64 per shard: the `position` of its last FreedTags, at first 0.
     freed_positions: bytes
     wait_seconds: WaitSeconds
 
@@ -59,5 +52,5 @@ class WatchGroups(Request[GroupNews]):
 
     roles = GATEWAYS
     known_terms: dict[str, int]
-    claims: dict[Count, bytes]  # As in WatchRecords.
+    claims: dict[Count, bytes]  # By shard: uint64 claim ids.
     wait_seconds: WaitSeconds

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from bodega.protocol.history import START_MARK, HistoryMark
-from bodega.protocol.request import MEMBERS, OPERATORS, Count, GroupRequest, ResponseT, WaitSeconds
+from bodega.protocol.request import GATEWAYS, MEMBERS, OPERATORS, Count, GroupRequest, ResponseT, WaitSeconds
 from bodega.protocol.topology import format_shard_group
 
 MAX_COUNTED_UPDATES = 2**21
@@ -65,6 +65,7 @@ class LookUpTags(ShardRequest[LookupResult]):
     """Read each tag's state linearizably, without changing anything."""
 
     roles = MEMBERS
+    is_bulk = True
     tags: bytes
 
 
@@ -77,25 +78,8 @@ class RegisterTags(ShardRequest[RegisterResult]):
     """Record that the calling member holds the tags. DONE is exact; UNIQUE and SHARED are hints."""
 
     roles = MEMBERS
+    is_bulk = True
     tags: bytes
-
-
-class EndedClaims(msgspec.Struct):
-    claim_ids: bytes  # uint64
-
-
-class WatchClaims(ShardRequest[EndedClaims]):
-    """Wait for claims to end: each of a claim's tags has become done, or its session has expired.
-
-    Claim ids survive a change of leader. The reply lists the ended ones and is only a hint to claim
-    those tags again. An expiry is answered at once. Claims that ended by becoming done cut the wait
-    short only with `wake_on_done`.
-    """
-
-    roles = MEMBERS
-    claim_ids: bytes  # Distinct uint64 values in ascending order.
-    wake_on_done: bool
-    wait_seconds: WaitSeconds
 
 
 class FreedTags(msgspec.Struct):
@@ -111,7 +95,7 @@ class ListFreedTags(ShardRequest[FreedTags]):
     holder has registered. Positions start at 0 and survive a change of leader.
     """
 
-    roles = MEMBERS
+    roles = GATEWAYS
     position: Count
 
 

@@ -50,13 +50,13 @@ from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.batching import ClaimBatcher, PendingClaim, fail_claim
 from bodega.shard.claim_kernels import find_foreign_tag
+from bodega.shard.claim_outcomes import ClaimOutcomes
 from bodega.shard.claim_table import ClaimTable, SessionTail
 from bodega.shard.feed import LedgerFeed
 from bodega.shard.freed_tags import FreedTagFeed
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import AddHolder, ApplyEvents, EventEffects, GrantTags, encode_command
 from bodega.shard.storage import ShardStorage
-from bodega.shard.watch import ClaimWatchers
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
@@ -88,7 +88,7 @@ class ShardLeader:
         self._feed = feed
         seed = context.runtime.random.getrandbits(64)
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
-        self.watchers = ClaimWatchers(self._state, settings)
+        self.outcomes = ClaimOutcomes(self._state)
         self.freed_tags = FreedTagFeed(
             storage.release_log, storage.holders, self.claim_table, leadership, settings
         )
@@ -122,7 +122,6 @@ class ShardLeader:
             self._progress_signal.notify_waiters()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
-                tasks.create_task(self.watchers.run_wakeups())
                 tasks.create_task(self.claim_table.run_rebuilds())
                 await self._feed.run(self._state.progress, self._commit_events, self._leadership)
         finally:
@@ -130,7 +129,6 @@ class ShardLeader:
             self._has_ended = True
             self._feed.reset_term_state()
             self._batcher.close()
-            self.watchers.close()
             self.claim_table.close()
             self._progress_signal.notify_waiters()
             self._storage.done.disable_lookups()
@@ -138,7 +136,7 @@ class ShardLeader:
 
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)
-        self.watchers.apply_effects(effects)
+        self.outcomes.apply_effects(effects)
         self._expiring_session_ids.difference_update(effects.expired_sessions)
         self._progress_signal.notify_waiters()
 

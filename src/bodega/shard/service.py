@@ -16,6 +16,7 @@ from bodega.protocol.errors import (
     NotLeaderError,
     RequestRefusedError,
 )
+from bodega.protocol.gateway_messages import ShardNews
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.shard_messages import (
@@ -25,7 +26,6 @@ from bodega.protocol.shard_messages import (
     LookUpTags,
     RegisterTags,
     WaitUntilSaved,
-    WatchClaims,
 )
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
@@ -40,7 +40,6 @@ REQUEST_TYPES = (
     ClaimTags,
     LookUpTags,
     RegisterTags,
-    WatchClaims,
     ListFreedTags,
     WaitUntilSaved,
     CountDoneTags,
@@ -92,6 +91,19 @@ class ShardService:
     def applied_index(self) -> int:
         return self._storage.state.progress.applied_index
 
+    @property
+    def is_leading(self) -> bool:
+        return self._leader is not None
+
+    def collect_news(self, claim_ids: list[int]) -> ShardNews:
+        storage = self._storage
+        expired_ids, done_ids = (
+            self._leader.outcomes.find_ended_claims(claim_ids) if self._leader else ([], [])
+        )
+        return ShardNews(
+            storage.state.progress.ledger_position, storage.release_log.stop_position, expired_ids, done_ids
+        )
+
     def apply_command(self, index: int, command: bytes) -> None:
         effects = self._storage.state.apply_command(index, decode_command(command))
         if effects is not None:
@@ -100,6 +112,8 @@ class ShardService:
             )
             if self._leader is not None:
                 self._leader.apply_effects(effects)
+                if effects.expired_sessions:
+                    self._context.groups_changed.notify_waiters()
 
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
         return self._storage.is_checkpoint_due(log_byte_count)
@@ -120,11 +134,13 @@ class ShardService:
         self._leader = ShardLeader(
             self._context, self._shard, self._settings, self._storage, leadership, self._counters, self._feed
         )
+        self._context.groups_changed.notify_waiters()
         try:
             with unwrap_exception_group():
                 await self._leader.run()
         finally:
             self._leader = None
+            self._context.groups_changed.notify_waiters()
 
     async def close(self) -> None:
         await self._storage.close()
@@ -148,8 +164,6 @@ class ShardService:
                 return await leader.register_tags(peer, request)
             case LookUpTags():
                 return await leader.lookup_tags(request)
-            case WatchClaims():
-                return await leader.watchers.watch_claims(request)
             case ListFreedTags():
                 return await leader.freed_tags.list_freed_tags(request.position)
             case WaitUntilSaved():
@@ -173,7 +187,6 @@ class ShardService:
             "open_claim_tag_count": state.open_tag_count,
             "open_claim_count": len(state.claim_owners),
             "session_count": len(state.sessions),
-            "watcher_count": self._leader.watchers.watcher_count if self._leader else 0,
             "claim_table_bytes": self._leader.claim_table.memory_bytes if self._leader else 0,
             **self._counters,
             **{f"done_index_{name}": value for name, value in storage.done.get_metrics().items()},

@@ -30,11 +30,6 @@ class ShardSettings(msgspec.Struct, frozen=True):
     min_stale_feed_seconds: float = 4.0  # Resign after this long without an answer from the ledger.
     max_stale_feed_seconds: float = 16.0  # The timeout doubles up to here while resigning does not help.
 
-    wake_interval_seconds: float = 0.01  # Between two stages of a wake-up.
-    min_wake_count: int = 4  # Watchers per stage.
-    max_wake_spread_seconds: float = 5.0  # Stages grow so that every watcher wakes within this time.
-    max_remembered_releases: int = 262_144  # Ids of released claims, kept for watchers that come late.
-
     # Freed tags are listed for this long, but only this many and the rest of the oldest one's session.
     freed_tag_retention_seconds: float = 120.0
     max_retained_freed_tags: int = 2_000_000

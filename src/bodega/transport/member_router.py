@@ -17,8 +17,8 @@ from bodega.protocol.errors import (
     OutcomeUnknownError,
     RequestRefusedError,
     RetryableError,
+    UnreachableError,
 )
-from bodega.protocol.gateway_messages import UnreachableError
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
@@ -73,9 +73,12 @@ class MemberRouter(Router):
                     self.update_topology(await self.call_process(name, GetTopology()))
                     return
 
-    async def call_gateway(self, request: Request[ResponseT], link: GatewayLink | None = None) -> ResponseT:
-        """Retry until a gateway answers, by itself or for a group's leader. Start with `link`, if given."""
-        link = link or self.gateways.current
+    async def call_gateway(self, request: Request[ResponseT], link_index: int = 0) -> ResponseT:
+        """Retry until a gateway answers, by itself or for a group's leader.
+
+        The gateway in use has `link_index` 0. A higher one starts with one of the next gateways.
+        """
+        link = self.gateways.links[link_index % min(len(self.gateways.links), _MAX_ASKED_GATEWAY_COUNT)]
         failure_count = asked_count = 0  # `asked_count` is positive while looking for a gateway with a route.
         while not self._is_closed:
             try:
@@ -126,12 +129,9 @@ class MemberRouter(Router):
         reply.add_done_callback(check_reachability)
         return reply
 
-    def drop_connections(self, error: BodegaError) -> None:
-        self.gateways.close(error)
-
     async def close(self) -> None:
         self._is_closed = True
-        self.drop_connections(OutcomeUnknownError("the router was closed"))
+        self.gateways.close(OutcomeUnknownError("the router was closed"))
         await super().close()
         if self._check_timer is not None:
             self._check_timer.cancel()

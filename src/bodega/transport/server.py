@@ -168,9 +168,9 @@ class ServerConnection(FramedConnection):
                 if not server.accepts_members:  # A member with an older topology then asks for the new one.
                     raise RequestRefusedError("this process serves members only through a gateway")
                 self._check_capacity()
-                if server.forward_request is not None and server.forward_request(self, kind, call_id, body):
-                    return
-            elif kind == FrameKind.FORWARDED_REQUEST and peer.role == Role.GATEWAY:
+            if server.forward_request is not None and server.forward_request(self, kind, call_id, body):
+                return
+            if kind == FrameKind.FORWARDED_REQUEST and peer.role == Role.GATEWAY:
                 prefix, encoded_request = split_prefix(body)
                 peer, kind = self._authorize_member(_decode_peer(prefix)), FrameKind.REQUEST
             request = server.decode_request(encoded_request)

@@ -8,6 +8,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.runtime.environment import Runtime
+from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 from bodega.transport.server import Handlers
 
@@ -22,6 +23,8 @@ class ServiceContext:
     router: Router  # Its topology follows the ledger.
     node_directory: Path  # Configuration. It survives the loss of data_directory.
     data_directory: Path  # This process's own. It exists, and may be empty or old.
+    # Notified when a group's service starts or stops leading, and when a shard's leader applies an expiry.
+    groups_changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
 
 
 class Service(Protocol):
@@ -38,6 +41,9 @@ class Service(Protocol):
 
 class GroupService(Protocol):
     """The request-handling side of a replicated state machine: the ledger or a shard."""
+
+    @property
+    def is_leading(self) -> bool: ...
 
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         """Raise NotLeaderError when not leading; the process adds the leader's name."""

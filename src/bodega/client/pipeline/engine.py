@@ -13,7 +13,6 @@ from bodega.client.model_cache import ModelCache
 from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
-from bodega.client.pipeline.freed_tags import FreedTagPoller
 from bodega.client.pipeline.record_queue import BlockStore
 from bodega.client.pipeline.registrar import Registrar
 from bodega.client.pipeline.watcher import ClaimWatcher
@@ -27,7 +26,7 @@ from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.tags import TagArray
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +40,7 @@ class Engine:
         self,
         credentials: Credentials,
         corpus: Corpus,
-        router: Router,
+        router: MemberRouter,
         settings: ClientSettings,
         tagger: Tagger | None,
         spill_directory: Path | None,
@@ -69,7 +68,7 @@ class Engine:
         )
         self.changed = self._backlog.changed
         self._registrar = Registrar(router, self._backlog, settings, self.history)
-        self._watcher = ClaimWatcher(router, self._backlog, settings)
+        self._watcher = ClaimWatcher(router, self._backlog)
         self._claimer: Claimer | None = None
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
         self._max_update_records = 0
@@ -274,7 +273,6 @@ class Engine:
                 tasks.create_task(self._read_tags())
                 tasks.create_task(self._registrar.run())
                 tasks.create_task(self._watcher.run())
-                tasks.create_task(FreedTagPoller(self._router, self._backlog, self.settings).run())
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self.history.run())
                 tasks.create_task(self._outage_monitor.run())

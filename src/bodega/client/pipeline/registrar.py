@@ -62,7 +62,7 @@ class Registrar:
     async def _register_entries(self, call: ShardCall) -> None:
         backlog, shard, entries = self._backlog, call.shard, call.entries
         request = RegisterTags(shard, entries["tag"].tobytes())
-        result = await self._router.call_leader(request, None, self._settings.register_hedge_delay_seconds)
+        result = await self._router.call_leader(request)
         self._history.observe_mark(result.mark)
         self.calls.remove_call(call)
         self._is_idle[shard] = True

@@ -1,109 +1,153 @@
-"""The contested part of the cold queue: records wait here until the claim that holds them ends."""
+"""The cold queue's one stream of notices from the gateway.
+
+Contested records wait here until the claim that holds them ends. Records that were never asked for stay in
+the backlog, and are searched for the tags that expiries have freed.
+"""
 
 import asyncio
+import dataclasses
 
 import numpy as np
 import numpy.typing as npt
 
 from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
 from bodega.client.pipeline.record_queue import Entries, decode_entries
-from bodega.client.settings import ClientSettings
+from bodega.protocol.gateway_messages import RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
-from bodega.protocol.shard_messages import WatchClaims
-from bodega.runtime.waiting import ChangeSignal
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
+
+_WAIT_SECONDS = 25.0
+# A tag may be done long before the rest of its claim is, so an idle client claims again after this long.
+_IDLE_WAIT_SECONDS = 8.0
+_MIN_POLL_SECONDS = 0.5  # A poll that lacks newer claims is replaced no sooner than this.
+_MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer may be on its way.
 
 
+@dataclasses.dataclass
 class _ContestedRecords:
-    def __init__(self) -> None:
-        self.entries = bytearray()
-        self.claim_ids = bytearray()  # One uint64 per entry.
-        self.is_watch_stale = False  # The running watch lacks some claims, or wake_on_done.
-        self.changed = ChangeSignal()
-
-    def mark_watch_stale(self) -> None:
-        self.is_watch_stale = True
-        self.changed.notify_waiters()
-
-    def copy_claim_ids(self) -> npt.NDArray[np.uint64]:
-        return np.frombuffer(bytes(self.claim_ids), "<u8")
+    entries: bytearray = dataclasses.field(default_factory=bytearray)
+    claim_ids: bytearray = dataclasses.field(default_factory=bytearray)  # One uint64 per entry.
+    distinct_claim_ids: set[int] = dataclasses.field(default_factory=set)
 
 
 class ClaimWatcher:
-    """Runs one long poll per shard that has contested records, whichever session is open."""
+    """Runs whichever session is open."""
 
-    def __init__(self, router: Router, backlog: Backlog, settings: ClientSettings) -> None:
+    def __init__(self, router: MemberRouter, backlog: Backlog) -> None:
+        self.record_count = 0  # Of contested records.
         self._router = router
         self._backlog = backlog
-        self._settings = settings
-        self._shards = [_ContestedRecords() for _ in range(backlog.shard_count)]
+        self._watcher_id = router.runtime.random.getrandbits(52)
+        self._contested: dict[int, _ContestedRecords] = {}  # By shard, if it has any.
+        self._freed_positions = np.zeros(backlog.shard_count, "<u8")
+        self._search_lock = asyncio.Lock()
+        self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
-        self.record_count = 0
+        self._is_poll_stale = False  # The newest poll lacks some claims, or wake_on_done.
+        self._incomplete_count = 0  # Of consecutive replies. Each is followed by a poll of another gateway.
 
     def add_entries(self, shard: int, entries: Entries, claim_ids: npt.NDArray[np.uint64]) -> None:
-        contested = self._shards[shard]
+        contested = self._contested.setdefault(shard, _ContestedRecords())
         contested.entries += entries.tobytes()
         contested.claim_ids += claim_ids.tobytes()
-        contested.mark_watch_stale()
+        known_count = len(contested.distinct_claim_ids)
+        contested.distinct_claim_ids.update(claim_ids.tolist())
         self.record_count += len(entries)
+        if len(contested.distinct_claim_ids) > known_count:
+            self._mark_poll_stale()
 
     def set_client_idle(self, is_idle: bool) -> None:
-        """An idle client also wants to hear at once of claims that ended by becoming done."""
-        if is_idle and not self._is_client_idle:
-            for contested in self._shards:
-                if contested.entries:
-                    contested.mark_watch_stale()
+        """An idle client also needs to hear at once of claims that ended by becoming done."""
+        if is_idle and not self._is_client_idle and self._contested:
+            self._mark_poll_stale()
         self._is_client_idle = is_idle
 
     async def run(self) -> None:
+        changed = self._backlog.changed
         async with asyncio.TaskGroup() as tasks:
-            for shard in range(len(self._shards)):
-                tasks.create_task(self._watch_shard(shard))
+            while True:
+                await changed.wait_until(
+                    lambda: (
+                        len(self._polls) < _MAX_POLL_COUNT
+                        and (self._contested or self._has_unasked_records())
+                    )
+                )
+                request = self._build_request()
+                poll = tasks.create_task(self._poll_gateway(request))
+                poll.add_done_callback(self._finish_poll)
+                self._polls.append(poll)
+                await asyncio.wait([poll], timeout=_MIN_POLL_SECONDS)
+                await changed.wait_until(lambda: poll.done() or self._is_stale(request))  # noqa: B023
 
-    async def _watch_shard(self, shard: int) -> None:
-        contested, settings = self._shards[shard], self._settings
-        wait_seconds = settings.min_watch_seconds
-        while True:
-            await contested.changed.wait_until(lambda: contested.entries)
-            if contested.is_watch_stale:
-                contested.is_watch_stale = False
-                wait_seconds = settings.min_watch_seconds
-            claim_ids = np.unique(contested.copy_claim_ids())
-            ended_ids = await self._poll_claims(shard, claim_ids[:MAX_WATCHED_CLAIMS], wait_seconds)
-            if ended_ids is None:
-                continue
-            if wait_seconds == settings.max_watch_seconds and self._is_client_idle and not len(ended_ids):
-                ended_ids = claim_ids  # A tag may be done long before the rest of its claim is.
-            self._free_entries(shard, np.append(ended_ids, claim_ids[MAX_WATCHED_CLAIMS:]))
-            wait_seconds = min(2 * wait_seconds, settings.max_watch_seconds)
+    def _mark_poll_stale(self) -> None:
+        self._is_poll_stale = True
+        self._backlog.changed.notify_waiters()
 
-    async def _poll_claims(
-        self, shard: int, claim_ids: npt.NDArray[np.uint64], wait_seconds: float
-    ) -> npt.NDArray[np.uint64] | None:
-        """Return the ended claims, or None if the poll became stale.
+    def _is_stale(self, request: WatchRecords) -> bool:
+        return self._is_poll_stale or (not request.freed_positions and self._has_unasked_records())
 
-        The shortest poll is never abandoned, so constant change cannot starve the watch. A longer one
-        follows a quiet period of about its own length, which bounds the abandoned polls on the server.
-        """
-        contested = self._shards[shard]
-        request = WatchClaims(shard, claim_ids.tobytes(), self._is_client_idle, wait_seconds)
-        may_abandon = wait_seconds > self._settings.min_watch_seconds
-        async with asyncio.TaskGroup() as tasks:
-            poll = tasks.create_task(self._router.call_leader(request))
-            poll.add_done_callback(lambda _: contested.changed.notify_waiters())
-            await contested.changed.wait_until(
-                lambda: poll.done() or (may_abandon and contested.is_watch_stale)
-            )
-            poll.cancel()
-        return None if poll.cancelled() else np.frombuffer(poll.result().claim_ids, "<u8")
+    def _has_unasked_records(self) -> bool:
+        return bool(self._backlog.total_counts[Stage.UNIQUE] or self._backlog.total_counts[Stage.SHARED])
 
-    def _free_entries(self, shard: int, ended_ids: npt.NDArray[np.uint64]) -> None:
-        if not len(ended_ids):
+    def _finish_poll(self, poll: asyncio.Task[None]) -> None:
+        self._polls.remove(poll)
+        self._backlog.changed.notify_waiters()
+
+    def _build_request(self) -> WatchRecords:
+        self._is_poll_stale = False
+        claims, remaining_count = {}, MAX_WATCHED_CLAIMS
+        for shard, contested in self._contested.items():
+            if claim_ids := sorted(contested.distinct_claim_ids)[:remaining_count]:
+                claims[shard] = np.array(claim_ids, "<u8").tobytes()
+                remaining_count -= len(claim_ids)
+        return WatchRecords(
+            self._watcher_id,
+            list(claims.items()),
+            self._is_client_idle,
+            self._freed_positions.tobytes() if self._has_unasked_records() else b"",
+            _IDLE_WAIT_SECONDS if self._is_client_idle or not remaining_count else _WAIT_SECONDS,
+        )
+
+    async def _poll_gateway(self, request: WatchRecords) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + 0.9 * request.wait_seconds  # The gateway's clock may run faster.
+        notices = await self._router.call_gateway(request, self._incomplete_count)
+        self._incomplete_count = self._incomplete_count + 1 if notices.is_incomplete else 0
+        self._router.note_topology_version(notices.topology_version)
+        for shard, claim_ids in notices.ended_claim_ids.items():
+            self._free_entries(shard, claim_ids)
+        has_timed_out = loop.time() >= deadline or notices.is_incomplete
+        claims = dict(request.claims)
+        is_truncated = sum(map(len, claims.values())) == 8 * MAX_WATCHED_CLAIMS
+        for shard, contested in list(self._contested.items()):
+            if has_timed_out and self._is_client_idle and request.wake_on_done:
+                self._free_entries(shard, list(contested.distinct_claim_ids))
+            elif is_truncated:
+                watched_ids = np.frombuffer(claims.get(shard, b""), "<u8").tolist()
+                self._free_entries(shard, list(contested.distinct_claim_ids.difference(watched_ids)))
+        await self._search_backlog(notices)
+
+    def _free_entries(self, shard: int, ended_ids: list[int]) -> None:
+        contested = self._contested.get(shard)
+        if contested is None or contested.distinct_claim_ids.isdisjoint(ended_ids):
             return
-        contested = self._shards[shard]
-        entries, claim_ids = decode_entries(contested.entries), contested.copy_claim_ids()
-        has_ended = np.isin(claim_ids, ended_ids)
+        entries, claim_ids = decode_entries(contested.entries), np.frombuffer(contested.claim_ids, "<u8")
+        has_ended = np.isin(claim_ids, np.array(ended_ids, "<u8"))
         contested.entries = bytearray(entries.compress(~has_ended).tobytes())
         contested.claim_ids = bytearray(claim_ids[~has_ended].tobytes())
+        contested.distinct_claim_ids.difference_update(ended_ids)
+        if not contested.entries:
+            del self._contested[shard]
         self.record_count -= int(np.count_nonzero(has_ended))
         self._backlog.append_entries(Stage.FREED, shard, entries.compress(has_ended))
+
+    async def _search_backlog(self, notices: RecordNotices) -> None:
+        async with self._search_lock:
+            for shard, freed in notices.freed_tags.items():
+                if freed.position > self._freed_positions[shard]:
+                    self._freed_positions[shard] = freed.position
+                    if freed.fingerprints:
+                        await self._backlog.free_matching_entries(
+                            shard, create_fingerprint_matcher(freed.fingerprints)
+                        )

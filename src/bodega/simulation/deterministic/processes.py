@@ -31,7 +31,7 @@ from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.calls import Call, RecordedRequest
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 
 _MAX_CLOCK_OFFSET_SECONDS = 1e5
 _MAX_CLOCK_DRIFT = 0.002
@@ -210,7 +210,7 @@ class SimulatedProber(SimulatedClient):
     """Looks tags up on every replica, so that one that wrongly believes it leads gets to answer."""
 
     async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
-        router = Router(self.create_runtime(endpoint, generator), self._credentials.topology)
+        router = MemberRouter(self.create_runtime(endpoint, generator), self._credentials.topology)
         tags = compute_simulated_tags(self.profile.texts)
         shards = compute_shards(tags, self._credentials.manifest.shard_count)
 

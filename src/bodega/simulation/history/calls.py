@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from bodega.protocol import ledger_messages, shard_messages
-from bodega.protocol.errors import BodegaError, ErrorBody, OutcomeUnknownError, encode_error
+from bodega.protocol.errors import BodegaError, ErrorBody, OutcomeUnknownError, decode_error, encode_error
 from bodega.protocol.request import Request, get_response_type
 
 RecordedRequest = (
@@ -26,7 +26,6 @@ RecordedRequest = (
     | shard_messages.ClaimTags
     | shard_messages.LookUpTags
     | shard_messages.RegisterTags
-    | shard_messages.WatchClaims
     | shard_messages.WaitUntilSaved
 )
 
@@ -45,7 +44,9 @@ class Call(msgspec.Struct, omit_defaults=True):
 
     @property
     def is_unknown(self) -> bool:
-        return self.end is None or (self.error is not None and self.error.code == OutcomeUnknownError.code)
+        return self.end is None or (
+            self.error is not None and isinstance(decode_error(self.error), OutcomeUnknownError)
+        )
 
     @property
     def effect_deadline(self) -> float:

@@ -1,0 +1,34 @@
+"""Answers a gateway's subscription: which groups this process leads, and what has happened to claims."""
+
+from typing import cast
+
+import numpy as np
+
+from bodega.protocol.gateway_messages import GroupNews, WatchGroups
+from bodega.protocol.identity import Peer
+from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
+from bodega.raft.host import ReplicaHost
+from bodega.runtime.waiting import ChangeSignal
+from bodega.shard.service import ShardService
+from bodega.transport.service import GroupService
+
+
+async def watch_groups(
+    host: ReplicaHost, changed: ChangeSignal, peer: Peer, request: WatchGroups
+) -> GroupNews:
+    claims = {shard: np.frombuffer(data, "<u8").tolist() for shard, data in request.claims.items()}
+    news = GroupNews({}, {})
+
+    def collect_news() -> bool:
+        news.terms, news.shards = {}, {}
+        for group, status in host.get_status().items():
+            service = cast(GroupService | None, host.get_state_machine(group))
+            if status.role == "leader" and service is not None and getattr(service, "is_leading", True):
+                news.terms[group] = status.term
+                if group != LEDGER_GROUP:
+                    shard = parse_shard_group(group)
+                    news.shards[shard] = cast(ShardService, service).collect_news(claims.get(shard, []))
+        return news.terms != request.known_terms or any(s.expired_claim_ids for s in news.shards.values())
+
+    await changed.wait_until(collect_news, request.wait_seconds)
+    return news

@@ -1,0 +1,45 @@
+import pytest
+
+from bodega.shard import claim_outcomes
+from tests.shard.shard_harness import run_scenario
+
+
+async def create_claim(harness, numbers):
+    session = await harness.open_session()
+    await harness.claim_tags(session, numbers)
+    return session, len(harness.log)
+
+
+def find_ended_claims(harness, claim_ids):
+    news = harness.leader.collect_news(claim_ids)
+    return news.expired_claim_ids, news.done_claim_ids
+
+
+def test_claim_ends_when_all_of_its_tags_are_done_or_its_session_expires(tmp_path):
+    async def scenario(harness):
+        session, claim_id = await create_claim(harness, [1, 2])
+        other_session, other_claim_id = await create_claim(harness, [3])
+        claim_ids = [claim_id, other_claim_id, 10**6]  # The last is ahead of this replica's log.
+        await harness.accept_update(session, (0, 1))
+        assert find_ended_claims(harness, claim_ids) == ([], [])
+        await harness.accept_update(session, (1, 2))
+        assert find_ended_claims(harness, claim_ids) == ([], [claim_id])
+        await harness.expire_session(other_session)
+        assert find_ended_claims(harness, claim_ids) == ([other_claim_id], [claim_id])
+
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize(("changes_leader", "max_remembered_count"), [(True, 9), (False, 0)])
+def test_forgotten_outcome_counts_as_an_expiry(tmp_path, monkeypatch, changes_leader, max_remembered_count):
+    monkeypatch.setattr(claim_outcomes, "_MAX_REMEMBERED_EXPIRIES", max_remembered_count)
+
+    async def scenario(harness):
+        session, claim_id = await create_claim(harness, [1])
+        await harness.expire_session(session)
+        if changes_leader:
+            await harness.change_leader()
+            await harness.wait_until_saved()
+        assert find_ended_claims(harness, [claim_id]) == ([claim_id], [])
+
+    run_scenario(tmp_path, scenario)

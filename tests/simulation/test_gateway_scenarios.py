@@ -1,0 +1,195 @@
+"""Fixed scenarios for gateways and the members behind them, on whole servers."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, RequestRefusedError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import CloseSession, GetLedgerSummary, ReadEvents, RevokeMember
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.simulation.deterministic.network import Endpoint
+from bodega.transport.channel import Channel, FutureCall
+from bodega.transport.framing import FrameKind, encode_frame, encode_prefix
+from tests.simulation.scripting import (
+    SHARD_GROUP,
+    ScriptedMember,
+    count_lost_leases,
+    create_texts,
+    isolate_node,
+    start_client,
+)
+from tests.simulation.test_consensus_scenarios import check_scenario
+
+TEXTS = create_texts("record", 20)
+
+
+def use_gateway(member, node):
+    gateways = member.router.gateways
+    gateways.select_link(next(link for link in gateways.links if link.process.node == node))
+
+
+async def measure_longest_claim(cluster, member, seconds):
+    longest_seconds, end_time = 0.0, cluster.scheduler.now + seconds
+    while (start_time := cluster.scheduler.now) < end_time:
+        await member.claim_texts([f"{member.name} {start_time}"])
+        longest_seconds = max(longest_seconds, cluster.scheduler.now - start_time)
+        await asyncio.sleep(0.05)
+    return longest_seconds
+
+
+@pytest.mark.parametrize("scope", ["gateway", "node"])
+@pytest.mark.parametrize("fault", ["kill", "power loss", "pause", "cut off"])
+def test_member_stalls_under_three_seconds_and_keeps_its_lease(fault, scope):
+    async def run_faults(cluster):
+        await asyncio.sleep(5)  # The preferred leaders take over.
+        leader_node = cluster.find_leader(SHARD_GROUP).peer.name
+        member = ScriptedMember(cluster)
+        node = leader_node if scope == "node" else next(n for n in cluster.nodes if n != leader_node)
+        use_gateway(member, node)
+        await member.open_session()
+        async with member.keep_renewing():
+            claiming = asyncio.create_task(measure_longest_claim(cluster, member, 12))
+            await asyncio.sleep(1)
+            if fault == "cut off":
+                isolate_node(cluster, node)
+            for server in cluster.get_node_servers(node):
+                if fault != "cut off" and (scope == "node" or server.config.is_gateway):
+                    if fault == "pause":
+                        server.set_paused(True)
+                    else:
+                        server.kill(loses_power=fault == "power loss")
+            assert await claiming < 3
+            assert member.router.gateways.current.process.node != node
+            assert await count_lost_leases(cluster) == 0
+        await member.router.close()
+
+    check_scenario(run_faults, lease_seconds=6.0)
+
+
+def test_member_that_reaches_only_a_minority_loses_its_records():
+    async def run_faults(cluster):
+        holder = start_client(cluster, TEXTS, batch_size=1, delay_seconds_per_record=1000)
+        await asyncio.sleep(3)
+        minority_node, *other_nodes = cluster.nodes
+        isolate_node(cluster, minority_node)
+        cluster.network.blocked_links |= {(holder.name, node) for node in other_nodes}
+        waiter = start_client(cluster, TEXTS)
+        await cluster.wait_until(lambda: waiter.has_settled, 30)
+        holder.kill()
+
+    check_scenario(run_faults)
+
+
+def test_member_that_reaches_one_server_trains_through_it():
+    async def run_faults(cluster):
+        client = start_client(cluster, TEXTS)
+        cluster.network.blocked_links |= {(client.name, node) for node in cluster.nodes[:-1]}
+        await cluster.wait_until(lambda: client.has_settled, 20)
+
+    check_scenario(run_faults, shard_count=3)
+
+
+def test_takeover_is_noticed_although_the_gateway_cannot_reach_the_shard():
+    async def run_faults(cluster):
+        await asyncio.sleep(10)
+        holder = await ScriptedMember(cluster).open_session()
+        await holder.claim_texts(TEXTS)
+        async with holder.keep_renewing():
+            waiter = start_client(cluster, TEXTS)
+            await asyncio.sleep(3)
+            (gateway,) = [
+                server
+                for server in cluster.servers.values()
+                if server.config.is_gateway and server.server.service.get_metrics()["watcher_count"]
+            ]
+            leader = cluster.find_leader(SHARD_GROUP).name
+            gateway.server.service._leaders.record_loss(leader)
+            gateway.server.service._leaders.record_news = lambda name, news: None
+            gateway.server.service._notices.record_news = lambda shard, news: None
+        await cluster.wait_until(lambda: waiter.has_settled, cluster.shape.lease_seconds + 30)
+        gateway.kill()
+
+    check_scenario(run_faults)
+
+
+def test_claims_that_wait_for_the_feed_delay_no_other_claim():
+    async def run_faults(cluster):
+        await asyncio.sleep(5)
+        bystander = await ScriptedMember(cluster).open_session()
+        await measure_longest_claim(cluster, bystander, 1)
+        cluster.network.filter_frame = lambda source, destination, frame: b"ReadEvents" not in frame
+        await asyncio.sleep(1.1)
+        joiners = [ScriptedMember(cluster) for _ in range(30)]
+        for joiner in joiners:
+            use_gateway(joiner, bystander.router.gateways.current.process.node)
+            joiner.router.runtime.observe_call = None
+        await asyncio.gather(*(joiner.open_session() for joiner in joiners))
+        claims = [
+            asyncio.create_task(joiner.router.call_leader(ClaimTags(0, joiner.session_id, bytes(16 * 16384))))
+            for joiner in joiners
+        ]
+        assert await measure_longest_claim(cluster, bystander, 2) < 0.2
+        for claim in claims:
+            claim.cancel()
+        await asyncio.gather(*(joiner.router.close() for joiner in joiners))
+        await asyncio.sleep(1.5)  # Their claims are refused, so the history needs none of them.
+
+    check_scenario(run_faults, lease_seconds=30.0)
+
+
+def test_call_is_sent_once_however_long_the_gateway_reports_progress():
+    async def run_faults(cluster):
+        member = await ScriptedMember(cluster).open_session()
+        shard = cluster.find_leader(SHARD_GROUP).server.registry.host.get_state_machine(SHARD_GROUP)
+        handle_request = shard.handle_request
+
+        async def handle_slowly(peer, request):
+            await asyncio.sleep(12)
+            return await handle_request(peer, request)
+
+        shard.handle_request = handle_slowly
+        assert await member.look_up_texts(TEXTS) == {TagState.UNCLAIMED}
+        del shard.handle_request
+        assert sum(isinstance(call.request, LookUpTags) for call in cluster.recording.history) == 1
+        assert sum(link.is_connected for link in member.router.gateways.links) == 1
+
+    check_scenario(run_faults)
+
+
+def test_only_gateways_speak_for_members_and_for_nobody_else():
+    async def run_faults(cluster):
+        member = await ScriptedMember(cluster).open_session()
+        owner = member.router.runtime.network.peer
+        ledger = cluster.router.topology.processes[cluster.find_leader(LEDGER_GROUP).name]
+
+        async def call_ledger(sender, request, forwarded_peer=None):
+            channel = Channel(Endpoint(cluster.network, cluster.loop, sender), ledger)
+            with contextlib.ExitStack() as cleanup:
+                cleanup.callback(channel.close, OutcomeUnknownError("closed"))
+                if forwarded_peer is None:
+                    return await channel.start_call(request)
+                call, body = (
+                    FutureCall(cluster.loop, request),
+                    encode_frame(FrameKind.REQUEST, 0, request)[10:],
+                )
+                channel.start_encoded_call(
+                    call, FrameKind.FORWARDED_REQUEST, encode_prefix(forwarded_peer), body
+                )
+                return await call.future
+
+        gateway, close = Peer(Role.GATEWAY, "server-1"), CloseSession(member.session_id)
+        with pytest.raises(RequestRefusedError, match="only through a gateway"):
+            await call_ledger(owner, close)
+        with pytest.raises(AccessDeniedError, match="role gateway may not send"):
+            await call_ledger(gateway, ReadEvents(0, 0, 0.0))
+        with pytest.raises(AccessDeniedError, match="may not speak for role operator"):
+            await call_ledger(gateway, GetLedgerSummary(), Peer(Role.OPERATOR, "operator"))
+        await cluster.router.call_leader(RevokeMember(owner.member_number))
+        await asyncio.sleep(1)
+        with pytest.raises(AccessDeniedError, match="revoked"):  # As from a gateway that has not heard of it.
+            await call_ledger(gateway, close, owner)
+
+    check_scenario(run_faults)
