@@ -34,7 +34,8 @@ async def run_fake_training(
     hooks = hooks or TrainingHooks()
 
     async def train_task(task: AsyncTask) -> Tensors:
-        check_fake_model(await task.load_model())
+        weights = await task.load_model()
+        check_fake_model(weights)
         hooks.on_task_start(task)
         delta = create_fake_model()
         async for batch in task.iter_batches(batch_size):
@@ -43,7 +44,7 @@ async def run_fake_training(
             batch_delta = compute_fake_delta(client.credentials.fake_trainer_seed, batch.texts)
             delta[FAKE_TENSOR_NAME] += batch_delta[FAKE_TENSOR_NAME]
             hooks.on_batch(task, batch)
-        return delta
+        return {FAKE_TENSOR_NAME: delta[FAKE_TENSOR_NAME].astype(weights[FAKE_TENSOR_NAME].dtype, copy=False)}
 
     async def submit_task(task: AsyncTask, delta: Tensors) -> None:
         hooks.on_submit(task)
@@ -56,11 +57,13 @@ async def run_fake_training(
 
 
 def check_fake_model(weights: Tensors) -> None:
+    """The tensor may also be F64, which the simulator uses to cover the momentum of `mean`."""
+
     def describe_tensors(tensors: Tensors) -> list[str]:
         return [f"{name}: {tensor.dtype}{list(tensor.shape)}" for name, tensor in tensors.items()]
 
     found, expected = describe_tensors(weights), describe_tensors(create_fake_model())
-    if found != expected:
+    if found != expected and found != [expected[0].replace("int64", "float64")]:
         raise InputError(
             f"the cluster's model is not the fake trainer's: it has {found[:3]}, expected {expected}; "
             "pass --trainer module:function to train it"

@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import assign_consecutive_ports, create_local_machines
 from bodega.cluster.model import download_newest_model
@@ -20,10 +21,10 @@ from bodega.node.registry import RegistryService
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.ledger_messages import GetModelVersion, ListUpdates
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ListModelVersions, ListUpdates
+from bodega.protocol.manifest import Aggregation, TagScheme
 from bodega.protocol.process_messages import GetStateDigest
-from bodega.protocol.tensors import decode_tensors
+from bodega.protocol.tensors import decode_tensors, encode_tensors
 from bodega.raft.interface import StateMachine
 from bodega.runtime.environment import Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
@@ -39,6 +40,7 @@ from bodega.simulation.deterministic.processes import (
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.checker import check_history, check_training
+from bodega.simulation.history.mean_model import check_weights
 from bodega.simulation.history.report import CheckReport
 from bodega.transport.router import Router
 
@@ -70,6 +72,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     aggregator_count: int = 1
     lease_seconds: float = 4.0
     progress_timeout_seconds: float = 3600.0
+    aggregation: Aggregation = Aggregation.SUM
     settings: dict[str, dict[str, Any]] = msgspec.field(default_factory=lambda: SMALL_SETTINGS)
 
 
@@ -94,7 +97,12 @@ class SimulatedCluster:
         self.nodes = [machine.name for machine in machines]
         for number in range(1, shape.aggregator_count + 1):
             machines.append(msgspec.structs.replace(aggregator, name=f"aggregator-{number}"))
+        model_path = None
+        if shape.aggregation == Aggregation.MEAN:
+            model = {name: tensor.astype(float) for name, tensor in create_fake_model().items()}
+            (model_path := directory / "model.safetensors").write_bytes(encode_tensors(model))
         options = ClusterOptions(
+            model_path=model_path,
             machines=assign_consecutive_ports(machines, first_port=1),
             shard_count=shape.shard_count,
             tag_scheme=TagScheme.SHARED_KEY,
@@ -181,6 +189,11 @@ class SimulatedCluster:
             process.kill()
         await asyncio.sleep(self.network.conditions.max_reorder_seconds)  # Frames that are still in flight.
 
+        if self.shape.aggregation == Aggregation.MEAN:  # A deferred update's weight is not final.
+            summary = await self.router.call_leader(GetLedgerSummary(), SETTLE_TIMEOUT_SECONDS)
+            await self.router.call_leader(
+                GetModelVersion(summary.accepted_update_count, wait_seconds=30.0), SETTLE_TIMEOUT_SECONDS
+            )
         listing = Call(OPERATOR.name, request := ListUpdates(0, max_count=2**20), self.scheduler.now)
         updates = await self.router.call_leader(request, SETTLE_TIMEOUT_SECONDS)
         listing.set_outcome(self.scheduler.now, updates)
@@ -195,6 +208,9 @@ class SimulatedCluster:
         check_training(
             report, updates, self.recording.trained_texts, required_texts, model, _FAKE_TRAINER_SEED
         )
+        if self.shape.aggregation == Aggregation.MEAN:
+            versions = await self.router.call_leader(ListModelVersions(0, 2**20), SETTLE_TIMEOUT_SECONDS)
+            check_weights(report, updates, versions)
         for group in self.router.topology.replicas:
             await self._check_replicas_agree(group)
         return report

@@ -9,6 +9,7 @@ import shutil
 import msgspec
 
 from bodega.client.settings import ClientSettings
+from bodega.protocol.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.network import NetworkConditions
@@ -30,6 +31,7 @@ def choose_shape(seed: int) -> ClusterShape:
         shard_count=generator.choice((1, 2, 2, 3)),
         aggregator_count=generator.choice((1, 2)),
         lease_seconds=generator.choice((2.0, 4.0, 8.0)),
+        aggregation=Aggregation.MEAN if seed // 16 % 3 == 2 else Aggregation.SUM,
     )
     if generator.random() < 0.5:
         return shape

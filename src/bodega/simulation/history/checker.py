@@ -7,9 +7,10 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.fake_trainer import compute_fake_delta, create_fake_model
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.simulation.history.calls import Call
+from bodega.simulation.history.mean_model import is_mean_of_deltas
 from bodega.simulation.history.report import CheckReport, Promise
 from bodega.simulation.history.sessions import check_sessions, check_verdicts
 from bodega.simulation.history.tags import TagChecker
@@ -65,6 +66,14 @@ def check_training(
         Promise.P3, len(required_texts), missing_count, f"{missing_count} records were not trained"
     )
 
+    if any(update.weight for update in accepted_updates):
+        deltas = [
+            compute_fake_delta(fake_trainer_seed, trained_texts.get(update.update_id, ()))[FAKE_TENSOR_NAME]
+            for update in accepted_updates
+        ]
+        is_mean = is_mean_of_deltas(model[FAKE_TENSOR_NAME], accepted_updates, deltas)
+        report.require(Promise.P1, is_mean, "the model is not the weighted mean of the accepted updates")
+        return
     delta = compute_fake_delta(fake_trainer_seed, list(train_counts))
     is_exact = all(
         np.array_equal(model[name], initial + delta[name]) for name, initial in create_fake_model().items()
