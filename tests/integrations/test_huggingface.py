@@ -11,7 +11,8 @@ from transformers import TrainerCallback, TrainingArguments
 
 import bodega
 from bodega.integrations.huggingface import train_task
-from tests.integrations.counting import RECORD_COUNT
+from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
+from tests.integrations.counting import RECORD_COUNT, open_counting_cluster
 from tests.integrations.counting_model import CountingModel
 
 ONCE_EACH = [1] * RECORD_COUNT
@@ -148,3 +149,61 @@ def test_options_that_repeat_or_discard_steps_are_refused(counting_run, create_a
         optimizers = (torch.optim.AdamW(model.parameters()), None)
         with pytest.raises(bodega.InputError, match="does not take optimizers"):
             train_task(task, model, create_arguments(), encode_row, optimizers=optimizers)
+
+
+@pytest.fixture(scope="module")
+def fractional_cluster(tmp_path_factory):
+    """Fractions in the shared cluster's counters would make later differences inexact."""
+    with open_counting_cluster(tmp_path_factory.mktemp("fractional")) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"warmup_steps": 1},
+        {"warmup_steps": 0.03, "gradient_accumulation_steps": 8},
+        {"warmup_steps": 500, "lr_scheduler_type": "cosine"},
+        {"warmup_steps": 2, "lr_scheduler_type": "constant_with_warmup", "max_steps": 1},
+    ],
+    ids=str,
+)
+def test_every_step_of_a_warmup_changes_the_model(fractional_cluster, create_arguments, options):
+    counting_run = fractional_cluster.start_run()
+    with counting_run.create_client() as client:
+        train_remaining_records(client, create_arguments(**{"lr_scheduler_type": "linear"} | options))
+    counts = counting_run.fetch_counts()
+    assert min(counts) > 0.1
+    assert max(counts) == pytest.approx(1, abs=1e-4)
+
+
+def test_tasks_have_different_random_draws(counting_run, create_arguments):
+    model, draws = LabelledModel(), []
+    model.register_forward_pre_hook(lambda *_: draws.append(torch.rand(1, dtype=torch.float64).item()))
+    with counting_run.create_client() as client:
+        train_remaining_records(client, create_arguments(), model)
+    assert len(set(draws)) == len(draws) >= RECORD_COUNT / 4
+
+
+@pytest.mark.parametrize("options", [{}, {"max_steps": 1}, {"dataloader_drop_last": True}], ids=str)
+def test_each_window_is_trained_once(counting_run, create_arguments, options):
+    def split_row(row):
+        return [encode_row(row)] * (1 + row["id"] % 6)
+
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(22):
+            assert train_task(task, LabelledModel(), create_arguments(**options), split_row=split_row).accepted
+    assert counting_run.fetch_counts() == [1 + index % 6 for index in range(RECORD_COUNT)]
+
+
+def test_optimizer_prepared_by_accelerate(counting_run):
+    accelerator, model = Accelerator(cpu=True), CountingModel()
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(22):
+            load_weights(task, model)
+            optimizer = accelerator.prepare(torch.optim.SGD(model.parameters(), lr=1))
+            for (ids,) in iter_steps(TaskDataset(task, lambda row: row["id"]), optimizer, batch_size=4):
+                accelerator.backward(model(ids)["loss"])
+                optimizer.step()
+            submit_weights(task, model)
+    assert counting_run.fetch_counts() == ONCE_EACH

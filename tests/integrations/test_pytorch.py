@@ -207,3 +207,56 @@ def test_bfloat16_tied_and_frozen_weights_and_buffers(tmp_path, start_new_cluste
     for name, array in published.items():
         expected = model.state_dict()[name].float()
         torch.testing.assert_close(torch.tensor(array.astype("float32")), expected, atol=0.02, rtol=0.02)
+
+
+def split_row(row):
+    return [row["id"]] * (row["id"] % 4)
+
+
+@pytest.mark.parametrize("event", ["drop_last", "stop", "skipped_step"])
+def test_record_counts_when_all_of_its_windows_are_trained(counting_run, event):
+    torch.manual_seed(0)
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(22):
+            load_weights(task, model)
+            optimizer = torch.optim.SGD(model.parameters(), lr=1)
+            dataset = TaskDataset(task, split_row=split_row)
+            steps = iter_steps(dataset, optimizer, batch_size=5, shuffle=True, drop_last=event == "drop_last")
+            for step_index, batches in enumerate(steps):
+                compute_gradients(model, batches)
+                if (event, step_index) != ("skipped_step", 1):
+                    optimizer.step()
+                if event == "stop":
+                    task.stop()
+            submit_weights(task, model)
+        assert client.get_statistics().declined_record_count == len(range(0, RECORD_COUNT, 4))
+    assert counting_run.fetch_counts() == [index % 4 for index in range(RECORD_COUNT)]
+
+
+def test_partly_trained_record_is_refused_unless_the_lease_is_lost(counting_run):
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        load_weights(task, model)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        steps = iter_steps(TaskDataset(task, split_row=lambda row: [row["id"]] * 2), optimizer, batch_size=3)
+        compute_gradients(model, next(steps))
+        optimizer.step()
+        with pytest.raises(bodega.InputError, match="only some windows of 1 records"):
+            submit_weights(task, model)
+        counting_run.expire_session(task)
+        assert list(steps) == []
+        assert submit_weights(task, model).rejection == "session_expired"
+    assert counting_run.fetch_counts() == [0] * RECORD_COUNT
+
+
+def test_step_at_learning_rate_zero_is_refused(counting_run):
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        dataset, optimizer = start_task(next(client.iter_tasks()), model)
+        torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: step)
+        steps = iter_steps(dataset, optimizer, batch_size=4)
+        compute_gradients(model, next(steps))
+        with pytest.raises(bodega.InputError, match="learning rate 0"):
+            optimizer.step()

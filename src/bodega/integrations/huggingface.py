@@ -77,6 +77,7 @@ def _validate_options(args: TrainingArguments, rank_count: int, trainer_options:
 class _TaskTrainer(Trainer):
     """Each batch carries its dataset indexes from the collator to `training_step`, past any prefetching."""
 
+    model: Any
     data_collator: Any
     train_dataset: Any
     _signature_columns: Any

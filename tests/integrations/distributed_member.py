@@ -1,0 +1,72 @@
+"""A member for torchrun. A step adds 1 to the counter of each of its windows, whichever rank has it."""
+
+import itertools
+import sys
+
+import torch
+from transformers import TrainingArguments
+
+import bodega
+from bodega.integrations.huggingface import train_task
+from bodega.integrations.pytorch import DistributedClient, TaskDataset, iter_steps, load_weights, submit_weights
+from tests.integrations.counting_model import CountingModel
+
+
+class LabelledModel(CountingModel):
+    accepts_loss_kwargs = True  # Trainer then multiplies the loss by the number of ranks.
+
+    def forward(self, input_ids, labels, **_):
+        return super().forward(input_ids)
+
+
+def split_row(row):
+    return [{"input_ids": torch.tensor([row["id"]]), "labels": torch.tensor([0])}] * (1 + row["id"] % 3)
+
+
+def train_steps(task, module, model):
+    load_weights(task, model)
+    optimizer = torch.optim.SGD(model.parameters(), lr=torch.distributed.get_world_size())
+    dataset = TaskDataset(task, split_row=split_row)
+    for batches in iter_steps(dataset, optimizer, batch_size=2, accumulation_steps=2, shuffle=True):
+        for batch in batches:
+            module(**batch)["loss"].backward()
+        optimizer.step()
+    return submit_weights(task, model)
+
+
+def main(framework, credentials_path, records_path, directory):
+    args = TrainingArguments(
+        directory,
+        num_train_epochs=1,
+        per_device_train_batch_size=2,
+        gradient_accumulation_steps=2,
+        optim="sgd",
+        learning_rate=1,
+        lr_scheduler_type="constant",
+        max_grad_norm=0,
+        save_strategy="no",
+        use_cpu=True,
+    )
+    model = LabelledModel()
+    parallel_model = torch.nn.parallel.DistributedDataParallel(model) if framework == "pytorch" else None
+    with DistributedClient(credentials_path, [records_path], directory) as client:
+        unwrapped_model = LabelledModel()
+        try:
+            train_steps(next(client.iter_tasks(8)), unwrapped_model, unwrapped_model)
+        except bodega.InputError as error:
+            print(error)
+        # A task of one record has fewer windows than ranks, or an odd number of them.
+        for max_records in itertools.chain([1] * 8, itertools.repeat(13)):
+            if (task := next(client.iter_tasks(max_records), None)) is None:
+                break
+            if parallel_model:
+                assert train_steps(task, parallel_model, parallel_model).accepted
+            else:
+                assert train_task(task, model, args, split_row=split_row).accepted
+        if client.client:
+            print(f"sessions: {client.client.get_statistics().session_count}.")
+    torch.distributed.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,27 @@
+"""One member on two CPU ranks under torchrun."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.extras import REPOSITORY_PATH, require_modules
+
+require_modules("torch", "transformers", "accelerate")
+
+
+@pytest.mark.parametrize("framework", ["pytorch", "huggingface"])
+def test_each_window_is_trained_once(counting_cluster, counting_run, tmp_path, framework):
+    records_path = tmp_path / "records.jsonl"
+    rows = [{"text": f"{framework} {index}", "id": index} for index in range(RECORD_COUNT)]
+    records_path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+    command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
+    command += ["-m", "tests.integrations.distributed_member", framework]
+    command += [counting_cluster.cluster.path.parent / "member.toml", records_path, tmp_path]
+    output = subprocess.check_output(command, cwd=REPOSITORY_PATH, text=True)
+    assert output.count("the ranks have different weights") == 2
+    assert "sessions: 1." in output
+    assert counting_run.fetch_counts() == [1 + index % 3 for index in range(RECORD_COUNT)]

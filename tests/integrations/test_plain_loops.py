@@ -1,0 +1,177 @@
+"""Loops over `iter_batches` with a PyTorch optimizer are exact, or refused before anything is sent."""
+
+# ruff: noqa: E402
+import contextlib
+import itertools
+
+import numpy as np
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch")
+
+import torch
+from torch.utils.data import DataLoader, IterableDataset
+
+import bodega
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.counting_model import CountingModel
+
+
+class Learner:
+    def __init__(self):
+        self.model = CountingModel()
+        self.optimizer = torch.optim.SGD(self.model.parameters(), lr=1)
+
+    def compute_gradient(self, rows):
+        self.model([int(row["id"]) for row in rows])["loss"].backward()
+
+    def apply_gradient(self):
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+
+    def train_rows(self, rows):
+        self.compute_gradient(rows)
+        self.apply_gradient()
+
+
+class RowStream(IterableDataset):
+    def __init__(self, task):
+        self.task = task
+
+    def __iter__(self):
+        for batch in self.task.iter_batches(4):
+            yield from batch.rows
+
+
+def train_each_batch(task, learner):
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+
+
+def train_through_loader(task, learner, batch_size=4, **options):
+    for rows in DataLoader(RowStream(task), batch_size, collate_fn=list, **options):
+        learner.train_rows(rows)
+
+
+def accumulate_and_mark(task, learner):
+    task_indexes = []
+    for batch in task.iter_batches(4, auto_mark=False):
+        learner.compute_gradient(batch.rows)
+        task_indexes += batch.task_indexes
+        if len(task_indexes) >= 12 or len(batch) < 4:
+            learner.apply_gradient()
+            task.mark_trained(task_indexes)
+            task_indexes = []
+
+
+def skip_and_mark(task, learner):
+    for step, batch in enumerate(task.iter_batches(4)):
+        if step == 2:
+            batch.mark_untrained()
+        else:
+            learner.train_rows(batch.rows)
+
+
+def break_after_step(task, learner):
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+        break
+
+
+def slice_batches(task, learner):
+    for batch in itertools.islice(task.iter_batches(4), 2):
+        learner.train_rows(batch.rows)
+
+
+def accumulate(task, learner, accumulation_steps=4):
+    for step, batch in enumerate(task.iter_batches(4), 1):
+        learner.compute_gradient(batch.rows)
+        if step % accumulation_steps == 0:
+            learner.apply_gradient()
+
+
+def accumulate_without_any_step(task, learner):
+    accumulate(task, learner, accumulation_steps=100)
+
+
+def drop_last_with_step_in_every_batch(task, learner):
+    train_through_loader(task, learner, batch_size=3, drop_last=True)
+
+
+def collect_and_stop_at_max_steps(task, learner):
+    rows = [row for batch in task.iter_batches(4) for row in batch.rows]
+    for batch_rows in itertools.islice(DataLoader(rows, 4, collate_fn=list), 2):
+        learner.train_rows(batch_rows)
+
+
+def continue_after_exception(task, learner):
+    for step, batch in enumerate(task.iter_batches(4)):
+        with contextlib.suppress(torch.OutOfMemoryError):
+            if step == 2:
+                raise torch.OutOfMemoryError
+            learner.train_rows(batch.rows)
+
+
+def warm_up_from_zero(task, learner):
+    for step, batch in enumerate(task.iter_batches(4)):
+        learner.optimizer.param_groups[0]["lr"] = min(step, 1)
+        learner.train_rows(batch.rows)
+
+
+def read_in_forked_worker(task, learner):
+    train_through_loader(task, learner, num_workers=1, multiprocessing_context="fork", timeout=60)
+
+
+def read_in_spawned_worker(task, learner):
+    train_through_loader(task, learner, num_workers=1, multiprocessing_context="spawn", timeout=60)
+
+
+def train_all_tasks(counting_run, train_task):
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(23):
+            learner = Learner()
+            train_task(task, learner)
+            task.submit({"counts": learner.model.counts.detach().numpy()})
+
+
+@pytest.mark.parametrize(
+    "train_task", [train_each_batch, accumulate_and_mark, skip_and_mark]
+)
+def test_unambiguous_loop_is_exact(counting_run, train_task):
+    train_all_tasks(counting_run, train_task)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+@pytest.mark.parametrize(
+    ("train_task", "message"),
+    [
+        (break_after_step, "left during a batch"),
+        (slice_batches, "left during a batch"),
+        (accumulate, "no step .* batches of 19 records"),
+        (accumulate_without_any_step, "no step .* batches of 23 records"),
+        (train_through_loader, "no step .* batches of 3 records"),
+        (drop_last_with_step_in_every_batch, "DataLoader with drop_last"),
+        (collect_and_stop_at_max_steps, "no step .* batches of 23 records"),
+        (continue_after_exception, "no step .* batches of 4 records"),
+        (warm_up_from_zero, "no step .* batches of 4 records"),
+        (read_in_forked_worker, "not in a DataLoader worker"),
+        (read_in_spawned_worker, "not in a DataLoader worker"),
+    ],
+)
+def test_ambiguous_loop_is_refused(counting_run, train_task, message):
+    with pytest.raises(bodega.InputError, match=message):
+        train_all_tasks(counting_run, train_task)
+    assert counting_run.fetch_counts() == [0] * RECORD_COUNT
+
+
+def test_loop_without_optimizer_is_covered_although_the_process_had_one(counting_run):
+    Learner().train_rows([{"id": 0}])
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(23):
+            counts = np.zeros(RECORD_COUNT, np.float32)
+            for batch in task.iter_batches(4):
+                counts[[row["id"] for row in batch.rows]] += 1
+            task.submit({"counts": counts})
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
