@@ -8,7 +8,13 @@ from transformers import TrainingArguments
 
 import bodega
 from bodega.integrations.huggingface import train_task
-from bodega.integrations.pytorch import DistributedClient, TaskDataset, iter_steps, load_weights, submit_weights
+from bodega.integrations.pytorch import (
+    DistributedClient,
+    TaskDataset,
+    iter_steps,
+    load_weights,
+    submit_weights,
+)
 from tests.integrations.counting_model import CountingModel
 
 

@@ -192,7 +192,9 @@ def test_each_window_is_trained_once(counting_run, create_arguments, options):
 
     with counting_run.create_client() as client:
         for task in client.iter_tasks(22):
-            assert train_task(task, LabelledModel(), create_arguments(**options), split_row=split_row).accepted
+            assert train_task(
+                task, LabelledModel(), create_arguments(**options), split_row=split_row
+            ).accepted
     assert counting_run.fetch_counts() == [1 + index % 6 for index in range(RECORD_COUNT)]
 
 

@@ -136,9 +136,7 @@ def train_all_tasks(counting_run, train_task):
             task.submit({"counts": learner.model.counts.detach().numpy()})
 
 
-@pytest.mark.parametrize(
-    "train_task", [train_each_batch, accumulate_and_mark, skip_and_mark]
-)
+@pytest.mark.parametrize("train_task", [train_each_batch, accumulate_and_mark, skip_and_mark])
 def test_unambiguous_loop_is_exact(counting_run, train_task):
     train_all_tasks(counting_run, train_task)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
