@@ -12,9 +12,9 @@ float_dtypes = pytest.mark.parametrize("dtype", [get_dtype(name) for name in FLO
 both_rules = pytest.mark.parametrize("is_mean", [False, True])
 
 
-def create_rounds(shares, round_count=1, first_round=0, has_pending_tasks=False):
+def create_rounds(shares, round_count=1, first_round=0):
     return [
-        UpdateWeight(share, round_index, progress, (1 - progress) * has_pending_tasks, 0)
+        UpdateWeight(share, round_index, progress, 0)
         for round_index in range(first_round, first_round + round_count)
         for share, progress in zip(shares, np.cumsum(shares).tolist(), strict=True)
     ]
@@ -43,17 +43,11 @@ def test_float_sum_and_mean(dtype, size):
 @pytest.mark.parametrize("dtype", [np.float32, ml_dtypes.bfloat16, np.int64])
 @pytest.mark.parametrize("version_length", [1, 3, 8])
 def test_result_does_not_depend_on_where_versions_end(dtype, version_length):
-    weights = create_rounds([0.125] * 8, 4, has_pending_tasks=True)[:-3]
+    weights = create_rounds([0.125] * 8, 4)[:-3]
     deltas = np.random.default_rng(0).integers(-3, 9, len(weights)).tolist()
     expected = fold_deltas(np.ones(2, dtype), deltas, weights).astype(float)
     actual = fold_deltas(np.ones(2, dtype), deltas, weights, version_length).astype(float)
     np.testing.assert_allclose(actual, expected, rtol=1e-5)
-
-
-def test_lookahead_predicts_the_end_of_the_round_and_is_taken_out_again():
-    weights = create_rounds([0.25] * 4, has_pending_tasks=True)
-    assert fold_deltas(np.zeros(1), [2, 6, 4], weights[:3]) == pytest.approx(3.9, abs=0.2)
-    assert fold_deltas(np.zeros(1), [2, 6, 4, 0], weights, version_length=3) == pytest.approx(3)
 
 
 def test_momentum_starts_in_the_second_round_and_a_member_alone_has_none():
@@ -72,7 +66,7 @@ def test_clip_factor_scales_deltas_and_buffer_values():
 
 
 def test_buffer_is_the_mean_of_the_first_round_and_stays_between_the_values():
-    weights = create_rounds([0.25] * 4, 5, has_pending_tasks=True)
+    weights = create_rounds([0.25] * 4, 5)
     variances = [0.01, 0.03, 0.02, 0.02] + [1e-30] * 16
     values = np.ones(1, np.float32)
     assert fold_deltas(values, variances[:4], weights[:4], 1, {"t"}) == pytest.approx(0.02)
@@ -92,7 +86,7 @@ def test_updates_without_a_recorded_weight_are_averaged():
 def test_finite_updates_saturate(dtype, is_mean):
     limit = float(ml_dtypes.finfo(dtype).max)
     values = np.array([limit, -np.inf], dtype)
-    weights = create_rounds([0.25] * 4, 3, has_pending_tasks=True)[:-1] if is_mean else None
+    weights = create_rounds([0.25] * 4, 3)[:-1] if is_mean else None
     assert fold_deltas(values, [limit] * 11, weights).astype(float).tolist() == [limit, -np.inf]
     for version_length in (1, 11):
         assert np.isfinite(fold_deltas(values, [limit] * 6 + [-limit] * 5, weights, version_length)[0])

@@ -30,7 +30,6 @@ Array: TypeAlias = NDArray[Any]
 
 _BLOCK_ELEMENTS = 2**15  # Keeps temporary arrays in the L2 cache.
 # Names in the state. Master weights have their tensor's own name.
-_LOOKAHEAD_FACTORS_NAME = "bodega.lookahead_factors"
 _ROUND_SUM_PREFIX = "bodega.round_sum."
 _MOMENTUM_PREFIX = "bodega.momentum."
 _REMAINDER_PREFIX = "bodega.remainder."
@@ -52,8 +51,7 @@ def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) ->
         return [None] * len(updates)
     record_count = sum(update.record_count for update in updates if update.weight is None)
     return [
-        update.weight or UpdateWeight(update.record_count / record_count, 0, 1.0, 0.0, 0)
-        for update in updates
+        update.weight or UpdateWeight(update.record_count / record_count, 0, 1.0, 0) for update in updates
     ]
 
 
@@ -62,9 +60,8 @@ class UpdateAccumulator:
 
     def __init__(self, model: Tensors, state: Tensors) -> None:
         """`state` is empty for the initial model. Neither argument is modified."""
-        factors = state.get(_LOOKAHEAD_FACTORS_NAME, (0.0, 0.0))
         self._floats = {
-            name: _FloatTensor(name, values, state, (float(factors[0]), float(factors[1])))
+            name: _FloatTensor(name, values, state)
             for name, values in model.items()
             if values.dtype.kind not in "biu"
         }
@@ -103,14 +100,10 @@ class UpdateAccumulator:
     def compute_version(self) -> tuple[Tensors, Tensors]:
         """Return the next model and its state. This uses up the accumulator."""
         state: Tensors = {}
-        factors = (0.0, 0.0)
         with np.errstate(over="ignore", under="ignore", invalid="ignore"):
             if self._last_weight is not None:
                 self._apply_totals(self._last_weight)
-                factors = outer_step.compute_lookahead_factors(self._last_weight)
-            if any(factors):
-                state[_LOOKAHEAD_FACTORS_NAME] = np.array(factors)
-            model = {name: tensor.compute_values(state, factors) for name, tensor in self._floats.items()}
+            model = {name: tensor.compute_values(state) for name, tensor in self._floats.items()}
             model |= {name: tensor.compute_values(state) for name, tensor in self._integers.items()}
         return model, state
 
@@ -129,7 +122,7 @@ class UpdateAccumulator:
 
 
 class _FloatTensor:
-    def __init__(self, name: str, values: Array, state: Tensors, factors: tuple[float, float]) -> None:
+    def __init__(self, name: str, values: Array, state: Tensors) -> None:
         self._name = name
         self._dtype = values.dtype
         self._state_dtype = np.dtype(np.float64 if values.itemsize == 8 else np.float32)
@@ -140,7 +133,6 @@ class _FloatTensor:
         self._total = np.zeros(values.size, total_dtype)
         self._round_sum = state.get(_ROUND_SUM_PREFIX + name)
         self._momentum = state.get(_MOMENTUM_PREFIX + name)
-        self._add_lookahead(-factors[0], -factors[1])
 
     def add_delta(self, delta: Array, factor: float | None) -> None:
         _add_product(self._total, delta, factor)
@@ -165,11 +157,11 @@ class _FloatTensor:
             total *= beta
             self._round_sum, self._momentum = None, self._saturate(total) if beta else None
 
-    def compute_values(self, state: Tensors, factors: tuple[float, float]) -> Array:
+    def compute_values(self, state: Tensors) -> Array:
         """Add this tensor's part to `state`."""
-        self._round_sum = self._store(state, _ROUND_SUM_PREFIX, self._round_sum)
-        self._momentum = self._store(state, _MOMENTUM_PREFIX, self._momentum)
-        self._add_lookahead(*factors)
+        for prefix, array in ((_ROUND_SUM_PREFIX, self._round_sum), (_MOMENTUM_PREFIX, self._momentum)):
+            if array is not None and array.any():
+                state[prefix + self._name] = array.astype(self._state_dtype, copy=False)
         values = np.empty(self._weights.size, self._state_dtype)
         for block in _iter_blocks(values):
             weights = self._weights[block]
@@ -182,17 +174,6 @@ class _FloatTensor:
         if self._state_dtype != self._dtype:
             state[self._name] = values
         return values.astype(self._dtype, copy=False)
-
-    def _store(self, state: Tensors, prefix: str, values: Array | None) -> Array | None:
-        if values is None or not values.any():
-            return None
-        stored_values = state[prefix + self._name] = values.astype(self._state_dtype, copy=False)
-        return stored_values
-
-    def _add_lookahead(self, round_sum_factor: float, momentum_factor: float) -> None:
-        for values, factor in ((self._round_sum, round_sum_factor), (self._momentum, momentum_factor)):
-            if values is not None and factor:
-                _add_product(self._weights, values, factor)
 
     def _saturate(self, values: Array) -> Array:
         """In place. A NaN, which only opposite overflows produce, becomes the lower limit."""

@@ -1,31 +1,32 @@
 """The coefficients of the `mean` rule: rounds of FedAvg with Nesterov momentum, without a barrier.
 
 With D the sum of share * delta over a round, and M the momentum at its start, the round adds
-(1 + beta) * D + beta * M to the weights, and leaves the momentum beta * (D + M).
-
-A member that finishes early in a round must not start from weights that lack most of it: it would repeat
-the work of the others, and the model would overshoot. So a version holds the weights plus a *look-ahead*:
-the step that the running tasks are expected to add, estimated from the round's updates so far. The
-look-ahead is taken out again before the next update is added. journal/aggregation-rule.md has the figures.
+(1 + beta) * D + beta * M to the weights, and leaves the momentum beta * (D + M). Each update adds its
+share of that at once. ledger/weighting.py keeps the momentum stable by reducing the shares of late updates.
 """
+
+import math
 
 from bodega.protocol.weights import UpdateWeight
 
-MOMENTUM = 0.7
+MAX_MOMENTUM = 0.7
 
 
 def get_momentum(weight: UpdateWeight) -> float:
-    """Return beta. The first round has none: if one task nearly converges, that round reaches the optimum."""
-    return min(MOMENTUM, round(1 - weight.share**0.5, 1)) if weight.round_index else 0.0
+    """Return beta.
 
-
-def compute_lookahead_factors(weight: UpdateWeight) -> tuple[float, float]:
-    """Return the factors of D and of M in the look-ahead of a version that ends with this update."""
-    beta = get_momentum(weight)
-    return weight.extrapolation * (1 + beta), weight.pending_share * beta
+    The first round has none: if one task nearly converges, that round reaches the optimum. Momentum
+    multiplies the step by up to 1 / (1 - beta), which must not exceed the square root of the member count,
+    by which averaging has reduced the noise. So a member alone has none either. Rounding lets most
+    consecutive updates share one beta.
+    """
+    return min(MAX_MOMENTUM, round(1 - math.sqrt(weight.share), 1)) if weight.round_index else 0.0
 
 
 def compute_buffer_fraction(weight: UpdateWeight) -> float:
-    """Return how far a buffer moves toward the update's value. The first round gives the exact mean."""
+    """Return how far a buffer moves toward the update's value.
+
+    The first round gives the exact mean. After it, the buffer follows about the last half round.
+    """
     window = weight.round_progress if weight.round_index == 0 else max(0.5, weight.share)
     return weight.buffer_clip_factor * weight.share / window

@@ -13,11 +13,12 @@ import msgspec
 
 from bodega.protocol.weights import UpdateWeight
 
+# An update whose base version lacks part of an earlier round repeats that part of its step. With a full
+# share it would make the model overshoot and oscillate wherever one task nearly converges.
+LATENESS_PENALTY = 11.0
 CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of the median.
 MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
 
-# An update whose base version lacks a whole earlier round partly repeats that round's step.
-_LATE_UPDATE_DIVISOR = 9.0
 _MAX_SAMPLE_COUNT = 31
 _SAMPLE_LIFETIME_ROUNDS = 8  # Members that have left stop setting the median.
 _MAX_PEAK_COUNT = 4096
@@ -98,22 +99,20 @@ class Weighting(msgspec.Struct):
         )
         peak = self.peaks[peak_index]
         concurrent_count = self._estimate_records(peak.reported_count - own_count, peak.task_count - 1)
-        running_count = self._estimate_records(self.reported_count - own_count, len(self.tasks) - 1)
         self.end_task(session_id, update_id)
 
         stale_record_count = self.record_count - (base_weight.total_record_count if base_weight else 0)
+        lateness = self._compute_lateness(base_weight) if stale_record_count else 0.0
+        share = record_count / max(
+            (record_count + concurrent_count) * (1 + LATENESS_PENALTY * lateness),
+            record_count + stale_record_count,
+        )
         self.record_count += record_count
-        round_record_count = record_count + max(concurrent_count, stale_record_count)
-        lag = self.round_index - (base_weight.predicted_round_count if base_weight else 0.0)
-        divisor = 1 + (_LATE_UPDATE_DIVISOR - 1) * min(lag, 1.0) if lag > 0 and stale_record_count else 1.0
-        share = record_count / max(round_record_count, divisor * (record_count + concurrent_count))
-        weight = UpdateWeight(share, self.round_index, self.round_progress + share, 0.0, self.record_count)
+        self.round_progress += share
+        weight = UpdateWeight(share, self.round_index, self.round_progress, self.record_count)
         if weight.ends_round:
             self.round_index += 1
             self.round_progress = 0.0
-        else:
-            self.round_progress = weight.round_progress
-            weight.pending_share = min(1 - weight.round_progress, running_count / round_record_count)
         return weight
 
     def compute_clip_factors(self, sample: Sample) -> tuple[float, float]:
@@ -135,6 +134,14 @@ class Weighting(msgspec.Struct):
         return len(self.samples) < MIN_SAMPLE_COUNT and any(
             task.member_number not in self.samples for task in self.tasks.values()
         )
+
+    def _compute_lateness(self, base_weight: UpdateWeight | None) -> float:
+        """Return 0 if the base version has all earlier rounds, up to 1 if it lacks a whole one."""
+        base_round_count = 0.0
+        if base_weight is not None:
+            base_round_count = base_weight.round_index + min(base_weight.round_progress, 1.0)
+        missing_fraction = min(max(self.round_index - base_round_count, 0.0), 1.0)
+        return missing_fraction * missing_fraction
 
     def _estimate_records(self, reported_count: int, task_count: int) -> float:
         """Scale what `task_count` tasks have reported by the fraction that recent tasks really trained."""

@@ -1,0 +1,166 @@
+"""Held-out loss of the `mean` rule beside synchronous FedAvg and DiLoCo, at equal records.
+
+A discrete-event simulation drives the ledger's weighting and the aggregator's folding. It prints the
+final loss, and the rebound: the largest rise of the loss, as a fraction of its fall from the start.
+"""
+
+import argparse
+import bisect
+import heapq
+import json
+import math
+from pathlib import Path
+
+import numpy as np
+from problems import PROBLEMS, RECORD_COUNT, create_problem
+
+from bodega.aggregation import outer_step
+from bodega.aggregation.folding import UpdateAccumulator
+from bodega.ledger import weighting
+from bodega.ledger.weighting import Sample, Task, Weighting
+
+SCENARIOS = {
+    "staggered": "members start within one task's duration",
+    "together": "members start at once, and their speeds differ by 1%",
+    "spread": "speeds differ tenfold, and 10% of the tasks are lost with their member, whom another replaces",
+    "mixed": "speeds differ tenfold, and tasks have a quarter to four times the records",
+}
+
+
+def parse_arguments(arguments=None):
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--problem", choices=PROBLEMS, default="least-squares")
+    parser.add_argument("--data-directory", type=Path, default=Path("data"))
+    parser.add_argument("--rule", choices=["mean", "fedavg", "diloco"], default="mean")
+    parser.add_argument(
+        "--scenario", choices=SCENARIOS, default="staggered", help=str(SCENARIOS).replace("%", "%%")
+    )
+    parser.add_argument("--members", type=int, default=32)
+    parser.add_argument("--records", type=int, default=RECORD_COUNT)
+    parser.add_argument("--task-records", type=int, default=128)
+    parser.add_argument("--prefetch", type=float, default=0.0, help="age of a loaded version, in tasks")
+    parser.add_argument("--outlier", type=float, default=1.0, help="multiplies the deltas of member 1")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--momentum", type=float, default=outer_step.MAX_MOMENTUM)
+    parser.add_argument("--lateness-penalty", type=float, default=weighting.LATENESS_PENALTY)
+    return parser.parse_args(arguments)
+
+
+def run_synchronous(problem, rows, arguments):
+    rate, beta = (0.7, 0.9) if arguments.rule == "diloco" else (1.0, 0.0)
+    weights = problem.initial_weights
+    momentum = dict.fromkeys(weights, 0.0)
+    for round_rows in rows.split(arguments.task_records * arguments.members):
+        results = [problem.train_weights(weights, task) for task in round_rows.split(arguments.task_records)]
+        weights = weights.copy()
+        for name, values in weights.items():
+            mean = np.mean([result[name] for result in results], 0) - values
+            momentum[name] = beta * momentum[name] + mean
+            step = mean if name in problem.buffer_names else rate * (mean + beta * momentum[name])
+            weights[name] = (values + step).astype(values.dtype)
+        yield weights
+
+
+class AsynchronousRun:
+    """Every update is published as a version of its own."""
+
+    def __init__(self, problem, rows, arguments):
+        self.problem, self.rows, self.arguments = problem, rows, arguments
+        self.random = np.random.default_rng(arguments.seed)
+        self.weighting = Weighting()
+        self.events = []  # Of (time, member, task). No task means that the member starts one.
+        self.durations = {}
+        self.state = {}
+        self.weights = [None]  # By update number.
+        self.versions = [(-math.inf, 0, 0, problem.initial_weights)]  # Time, updates, records and weights.
+        self.issued_count = 0
+        self.must_wait = {}  # By member: whether it waits for its own update, as the client does.
+
+    def iter_versions(self):
+        for _ in range(self.arguments.members):
+            self.add_member(self.random.random() if self.arguments.scenario == "staggered" else 0.0)
+        while self.events:
+            time, member, task = heapq.heappop(self.events)
+            if task is None:
+                self.start_task(time, member)
+            elif self.arguments.scenario == "spread" and self.random.random() < 0.1:
+                self.weighting.end_task(member)
+                self.issued_count -= task[0]
+                self.add_member(time)
+            else:
+                yield self.finish_task(time, member, *task)
+                heapq.heappush(self.events, (time, member, None))
+
+    def add_member(self, time):
+        member = len(self.durations) + 1
+        is_spread = self.arguments.scenario in ("spread", "mixed")
+        self.durations[member] = 10 ** self.random.random() if is_spread else 1.0
+        heapq.heappush(self.events, (time, member, None))
+
+    def start_task(self, time, member):
+        arguments = self.arguments
+        size = 4.0 ** (member % 3 - 1) if arguments.scenario == "mixed" else 1.0
+        record_count = min(int(size * arguments.task_records), len(self.rows) - self.issued_count)
+        if not record_count:
+            return
+        self.issued_count += record_count
+        del self.versions[: bisect.bisect_right(self.versions, (time - arguments.prefetch, math.inf)) - 1]
+        base = self.versions[-1 if self.must_wait.get(member) else 0]
+        self.weighting.start_task(member, Task("", member, record_count))
+        jitter = self.random.lognormal(0, 0.01 if arguments.scenario == "together" else 0.2)
+        end_time = time + self.durations[member] * size * jitter
+        heapq.heappush(self.events, (end_time, member, (record_count, base[1], base[3])))
+
+    def finish_task(self, time, member, record_count, base_update_number, base_weights):
+        _, update_count, accepted_count, weights = self.versions[-1]
+        rows = self.rows[accepted_count : accepted_count + record_count]
+        update = self.problem.train_weights(base_weights, rows)
+        squares = {False: 0.0, True: 0.0}
+        for name, values in update.items():
+            is_buffer = name in self.problem.buffer_names
+            if not is_buffer:
+                values -= base_weights[name]
+            if values.dtype.kind == "f":
+                values *= self.arguments.outlier if member == 1 else 1
+                squares[is_buffer] += np.square(values, dtype=float).sum()
+        sample = Sample(record_count, math.sqrt(squares[False]), math.sqrt(squares[True]))
+        weight = self.weighting.add_update(
+            update_number=update_count + 1,
+            session_id=member,
+            update_id="",
+            member_number=member,
+            sample=sample,
+            base_update_number=base_update_number,
+            base_weight=self.weights[base_update_number],
+        )
+        self.weights.append(weight)
+        weight.clip_factor, weight.buffer_clip_factor = self.weighting.compute_clip_factors(sample)
+        self.must_wait[member] = weight.share > 0.1
+        accumulator = UpdateAccumulator(weights, self.state)
+        accumulator.add_update(update, weight, self.problem.buffer_names)
+        weights, self.state = accumulator.compute_version()
+        self.versions.append((time, update_count + 1, accepted_count + record_count, weights))
+        return weights
+
+
+def measure_losses(arguments):
+    outer_step.MAX_MOMENTUM, weighting.LATENESS_PENALTY = arguments.momentum, arguments.lateness_penalty
+    problem = create_problem(arguments.problem, arguments.data_directory, arguments.records)
+    rows = problem.rows[np.random.default_rng(arguments.seed).permutation(len(problem.rows))]
+    task_count = math.ceil(len(rows) / arguments.task_records)
+    if arguments.rule == "mean":
+        versions = AsynchronousRun(problem, rows, arguments).iter_versions()
+    else:
+        versions, task_count = run_synchronous(problem, rows, arguments), task_count // arguments.members
+    stride = max(1, task_count // (16 if arguments.problem in ("text", "recurrent") else 1024))
+    losses = [problem.compute_loss(problem.initial_weights)]
+    for index, weights in enumerate(versions, 1):
+        if index % stride == 0:
+            losses.append(problem.compute_loss(weights))
+    losses.append(problem.compute_loss(weights))
+    rebound = np.max(losses - np.minimum.accumulate(losses)) / max(losses[0] - min(losses), 1e-9)
+    return {"initial_loss": round(losses[0], 4), "loss": round(losses[-1], 4), "rebound": round(rebound, 3)}
+
+
+if __name__ == "__main__":
+    print(json.dumps(measure_losses(parse_arguments())))
