@@ -7,8 +7,11 @@ MAX_TEST_WORKERS ?= 8
 EXTRAS_BIN := .venv-extras/bin
 EXTRAS_INSTALLED := .venv-extras/.installed
 NODE_INSTALLED := examples/node-client/node_modules/.package-lock.json
+# The tests that use the libraries most. The others would double the time of .ci/run.
+LOWEST_TESTS ?= tests/cli tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
+	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
 
-.PHONY: demo test test-extras lint environment
+.PHONY: demo test test-extras test-lowest lint environment
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -21,6 +24,17 @@ test-extras: $(EXTRAS_INSTALLED) $(NODE_INSTALLED)
 	$(EXTRAS_BIN)/mypy --cache-dir .venv-extras/mypy-cache src/bodega/integrations
 	BODEGA_REQUIRE_EXTRAS=1 $(EXTRAS_BIN)/pytest -n auto --maxprocesses 4 --dist loadfile tests/integrations
 
+# The wheel, installed without a compiler and with the lowest versions that pyproject.toml allows.
+test-lowest: $(INSTALLED)
+	rm -rf .venv-lowest
+	$(PYTHON) -m venv .venv-lowest
+	$(BIN)/pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir .venv-lowest .
+	$(BIN)/python .ci/print_lowest_versions.py > .venv-lowest/constraints.txt
+	.venv-lowest/bin/pip install --quiet --disable-pip-version-check --only-binary :all: \
+		-c .venv-lowest/constraints.txt .venv-lowest/*.whl $$(grep -E '^(pytest|hypothesis|rbcl|zstandard)' requirements-dev.txt)
+	cd .venv-lowest && bin/bodega demo
+	.venv-lowest/bin/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal $(LOWEST_TESTS)
+
 lint: $(INSTALLED)
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
@@ -30,7 +44,7 @@ lint: $(INSTALLED)
 environment: $(INSTALLED)
 
 $(INSTALLED): pyproject.toml requirements-dev.txt | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check -r requirements-dev.txt -e .
+	$(BIN)/pip install --quiet --disable-pip-version-check --only-binary :all: -r requirements-dev.txt -e .
 	touch $@
 
 $(BIN)/pip:
