@@ -54,7 +54,9 @@ def measure_client(directory, arguments):
     if arguments.skip_reads:
         from bodega.client.tag_cache.cached_corpus import CachedCorpus
 
-        CachedCorpus.read_records = lambda _, indexes: types.SimpleNamespace(texts=["x"] * len(indexes))
+        CachedCorpus.read_records = lambda _, indexes: types.SimpleNamespace(
+            texts=["x"] * len(indexes), check_records=lambda _: None
+        )
     milestones = {}
     settings = bodega.ClientSettings(**json.loads(arguments.settings))
     source = [directory / "records.jsonl"]

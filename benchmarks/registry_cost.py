@@ -59,7 +59,7 @@ class IdCorpus:
             yield self._tags[start : start + WINDOW_RECORD_COUNT]
 
     def read_records(self, record_indexes):
-        return SimpleNamespace(texts=[""] * len(record_indexes), rows=[])
+        return SimpleNamespace(texts=[""] * len(record_indexes), rows=[], check_records=lambda _: None)
 
 
 def generate_record_ids(member, job):

@@ -28,6 +28,7 @@ import psutil
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.tagging.keys import compute_digests
 
 FORMATS = "jsonl,jsonl.gz,jsonl.zst,parquet,arrow,csv,tsv,txt"
 MANIFEST = TagManifest(TagScheme.SHARED_KEY, bytes(32), "18.0.0", bytes(32), bytes(16))
@@ -40,9 +41,12 @@ class RandomTagger:
         self.text_count = 0
         self._random = np.random.default_rng(0)
 
-    async def compute_record_keys(self, texts: list[bytes]) -> bytes:
-        self.text_count += len(texts)
-        return self._random.bytes(16 * len(texts))
+    def hash_texts(self, texts: list[bytes]) -> bytes:
+        return compute_digests(texts)
+
+    async def compute_keys_from_hashes(self, hashes: bytes) -> bytes:
+        self.text_count += len(hashes) // 32
+        return self._random.bytes(len(hashes) // 2)
 
 
 def iter_row_groups(record_count: int) -> Iterator[list[dict[str, Any]]]:

@@ -42,7 +42,7 @@ class TaggedCorpus:
 
     def read_records(self, record_indexes):
         texts = list(map(str, self._record_ids[record_indexes].tolist()))
-        return types.SimpleNamespace(texts=texts, rows=texts)
+        return types.SimpleNamespace(texts=texts, rows=texts, check_records=lambda _: None)
 
     def count_distinct_records(self) -> int:
         return len(np.unique(self._record_ids))

@@ -48,7 +48,9 @@ class MemoryCorpus:
         if self.read_error:
             raise self.read_error
         texts = [self.texts[index] for index in record_indexes]
-        return SimpleNamespace(texts=texts, rows=[{"text": text} for text in texts])
+        return SimpleNamespace(
+            texts=texts, rows=[{"text": text} for text in texts], check_records=lambda _: None
+        )
 
 
 class Harness:

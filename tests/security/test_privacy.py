@@ -95,10 +95,10 @@ def test_servers_see_no_record_hash_or_foreign_secret(create_cluster, tmp_path):
 
 
 def test_planted_unkeyed_tags_are_found_in_traffic_and_on_disk(create_cluster, tmp_path, monkeypatch):
-    async def compute_unkeyed_hashes(tagger, texts):
+    def compute_unkeyed_hashes(tagger, texts):
         return b"".join(hashlib.sha256(text).digest()[:16] for text in texts)
 
-    monkeypatch.setattr(Tagger, "compute_record_keys", compute_unkeyed_hashes)
+    monkeypatch.setattr(Tagger, "hash_texts", compute_unkeyed_hashes)
     monkeypatch.setattr(Tagger, "compute_test_tag", lambda tagger: asyncio.sleep(0, manifest.tags.test_tag))
     monkeypatch.setattr(
         "bodega.client.tag_cache.cached_corpus.derive_tags",

@@ -35,10 +35,20 @@ def compute_expected_tags(texts, manifest=MANIFEST):
 class FakeTagger:
     def __init__(self):
         self.calls = []
+        self._texts_by_hash = {}
 
     @property
     def text_count(self):
         return sum(map(len, self.calls))
+
+    def hash_texts(self, texts):
+        hashes = [hashlib.sha256(text).digest() for text in texts]
+        self._texts_by_hash.update(zip(hashes, texts, strict=True))
+        return b"".join(hashes)
+
+    async def compute_keys_from_hashes(self, hashes):
+        texts = [self._texts_by_hash[hashes[start : start + 32]] for start in range(0, len(hashes), 32)]
+        return await self.compute_record_keys(texts)
 
     async def compute_record_keys(self, texts):
         self.calls.append(texts)

@@ -218,7 +218,7 @@ def test_many_files_use_a_bounded_number_of_descriptors(tmp_path):
         check_corpus(corpus, texts)
         assert corpus.read_records(np.arange(100)).texts == texts[:100]
         assert corpus.locate_records([300]) == [(str(paths[300]), 1)]
-        assert psutil.Process().num_fds() <= initial_count + MAX_OPEN_FILES + 3
+        assert psutil.Process().num_fds() <= initial_count + MAX_OPEN_FILES + 4
     assert psutil.Process().num_fds() <= initial_count
 
 
@@ -283,7 +283,7 @@ def test_closing_the_iterator_stops_a_blocked_tagger(source_path, tmp_path):
 
 
 def test_tagger_error_reaches_the_consumer(source_path, tmp_path):
-    class RefusingTagger:
+    class RefusingTagger(FakeTagger):
         async def compute_record_keys(self, texts):
             raise QuotaExceededError("quota")
 

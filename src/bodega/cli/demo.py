@@ -16,6 +16,8 @@ from bodega.cli.signals import run_until_signalled
 from bodega.cli.simulate import report_summary
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import iter_texts
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
 from bodega.simulation.demo import generate_demo_corpus, simulate_demo
 from bodega.simulation.processes.runner import ScheduleRunner
 
@@ -29,7 +31,12 @@ _VISIBLE_EVENT_COUNT = 8
 def run_demo(files: tuple[Path, ...], as_json: bool, **source_options: Any) -> None:
     """Run the main job on a temporary cluster, one client per FILE, kill processes, and check the model."""
     options = SourceOptions(**source_options)
-    client_texts = [list(iter_texts([path], options)) for path in files] or generate_demo_corpus()
+    # The demo is a workload, which compares texts exactly, so a new run's normalization is applied here.
+    client_texts = [list(iter_texts([path], options, Normalization.LINES)) for path in files]
+    for path, texts in zip(files, client_texts, strict=True):
+        if not texts:
+            raise InputError(f"source {path} has no valid record")
+    client_texts = client_texts or generate_demo_corpus()
     view = _ProgressView(len(set().union(*client_texts)))
     console = Console(stderr=True)
     console.print(f"Starting 3 servers, a key service and {len(client_texts)} clients.", highlight=False)

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import click
 
 from bodega.cli.options import PATH
-from bodega.client.sources.options import SourceFormat
+from bodega.client.sources.options import DEFAULT_TEXT_FIELD, SourceFormat
 
 CommandT = TypeVar("CommandT", bound=Callable[..., Any])
 
@@ -24,7 +24,12 @@ def add_format_options(command: CommandT) -> CommandT:
     """Add the fields of SourceOptions."""
     decorators = [
         click.option(
-            "--text-field", default="text", show_default=True, help="The field that holds the text."
+            "--text-field",
+            multiple=True,
+            metavar="FIELD",
+            callback=lambda _context, _option, paths: paths or DEFAULT_TEXT_FIELD,
+            help="The field, or dotted path, that identifies a record. Repeat it for several fields, "
+            "in the same order on every member.  [default: text]",
         ),
         click.option("--encoding", default="utf-8", show_default=True, help="The encoding of text files."),
         click.option(

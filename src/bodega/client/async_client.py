@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import numbers
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from types import NoneType
 from typing import Self
@@ -51,7 +51,7 @@ class AsyncClient:
         source: Source,
         state_directory: PathArgument | None = None,
         *,
-        text_field: str = "text",
+        text_field: str | Sequence[str] = "text",
         encoding: str = "utf-8",
         format: str | None = None,
         skip_invalid: bool = False,

@@ -86,7 +86,7 @@ class Batch:
 
     @property
     def texts(self) -> list[str]:
-        """Each record's text after NFC."""
+        """Each record's text after NFC, or the JSON of a record of several fields, a list or an object."""
         self.was_read = True
         return self._chunk.texts[self._chunk_slice]
 
@@ -122,7 +122,7 @@ class EntryGroups(NamedTuple):
 
 
 class TaskRecords:
-    """Does no I/O. Only the trainer's calls touch it, so the synchronous client uses it without the loop.
+    """Only the trainer's calls touch it, so the synchronous client uses it without the loop.
 
     `report_progress` is called when records become trained or declined.
     """
@@ -173,6 +173,7 @@ class TaskRecords:
         stop = min(start + batch_size, self._chunk_indexes.stop)
         if self._chunk is None or stop <= start:
             return None
+        self._chunk.check_records(slice(start - self._chunk_indexes.start, stop - self._chunk_indexes.start))
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         if auto_mark:
             self._marks += _UNFINISHED_BYTE * (stop - start)

@@ -12,11 +12,14 @@ from bodega.protocol.tags import TagArray
 class RecordBatch(Protocol):
     @property
     def texts(self) -> list[str]:
-        """Each record's text after NFC."""
+        """Each record's text after NFC, or the JSON of a structured record."""
 
     @property
     def rows(self) -> Sequence[dict[str, Any]]:
         """Each record with all of its fields; decoded on first use."""
+
+    def check_records(self, selection: slice) -> None:
+        """Raise InputError if one of these records has left the source since it was read."""
 
 
 class Corpus(Protocol):

@@ -77,7 +77,8 @@ async def open_member_corpus(
     with lock_state_directory(root, source) as directory:
         async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
             corpus = await asyncio.to_thread(
-                CachedCorpus, source, options, tagger, credentials.manifest.tags, directory
+                CachedCorpus, source, options, tagger, credentials.manifest.tags, directory, state_root=root
             )
             with contextlib.closing(corpus):
                 yield MemberCorpus(router, tagger, corpus, directory)
+                await asyncio.to_thread(corpus.warn_of_unread_data)

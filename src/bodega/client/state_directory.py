@@ -1,4 +1,4 @@
-"""Chooses the directory of a run's tag cache. A cache serves one running client at a time."""
+"""Gives each running client a slot of the state directory: the directory itself, or a subdirectory."""
 
 import contextlib
 import fcntl
@@ -13,6 +13,8 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
+
+TAG_CACHE_NAME = "tag-cache"
 
 _SLOT_PREFIX = "concurrent-"
 _LOCK_FILE_NAME = "client.lock"  # Holds a digest of the source that the slot was last used for.
@@ -40,7 +42,9 @@ def lock_state_directory(root: Path, source: object) -> Iterator[Path]:
         except OSError as error:
             raise InputError(f"cannot use state_directory {root}: {error}") from error
         if slot != root:
-            logger.info("%s serves another client, so this one caches its tags in %s", root, slot)
+            logger.info(
+                "%s serves another client, so this one shares its tags and keeps its state in %s", root, slot
+            )
         yield slot
 
 
@@ -51,10 +55,14 @@ def _compute_source_digest(source: object) -> bytes:
     return hashlib.sha256(repr([os.path.abspath(name) for name in names]).encode()).hexdigest().encode()
 
 
+def list_slot_directories(root: Path) -> list[Path]:
+    return [root, *sorted(root.glob(f"{_SLOT_PREFIX}*"))]
+
+
 def _iter_slots(root: Path, source_digest: bytes) -> Iterator[Path]:
-    for lock_path in [*root.glob(_LOCK_FILE_NAME), *sorted(root.glob(f"{_SLOT_PREFIX}*/{_LOCK_FILE_NAME}"))]:
-        if lock_path.read_bytes() == source_digest:
-            yield lock_path.parent
+    for slot in list_slot_directories(root):
+        if (slot / _LOCK_FILE_NAME).exists() and (slot / _LOCK_FILE_NAME).read_bytes() == source_digest:
+            yield slot
     yield root
     for number in itertools.count(1):
         yield root / f"{_SLOT_PREFIX}{number}"

@@ -81,7 +81,7 @@ def derive_tags(record_keys: bytes, run_salt: bytes) -> TagArray:
 
 def compute_digests(texts: Sequence[bytes]) -> bytes:
     """Return the OPRF inputs. RFC 9497 limits an input to 65,535 bytes, and a record may be longer."""
-    return b"".join([hashlib.sha256(text).digest() for text in texts])
+    return b"".join([state.digest() for state in map(hashlib.sha256, texts)])
 
 
 def compute_local_record_keys(scheme: TagScheme, tag_key: bytes, texts: Sequence[bytes]) -> bytes:

@@ -19,6 +19,7 @@ from bodega.tagging.normalization import check_unicode_version, encode_test_reco
 from bodega.tagging.oprf import RECORD_KEY_BYTES, BlindedBatch, load_suite
 from bodega.transport.router import Router
 
+_DIGEST_BYTES = 32
 _WAITING_BATCH_COUNT = 4  # Beyond one per thread, to cover the round trip and the key service's queue.
 _MAX_EXTRA_ELEMENTS = 17  # The test record, and ristretto255's check elements.
 
@@ -52,23 +53,32 @@ class Tagger:
         return self._key_client.wait_reason
 
     async def compute_record_keys(self, texts: Sequence[bytes]) -> bytes:
-        """Return 16 bytes per normalized UTF-8 text, checked against the manifest.
+        """Return 16 bytes per normalized text."""
+        return await self.compute_keys_from_hashes(await asyncio.to_thread(self.hash_texts, texts))
+
+    def hash_texts(self, texts: Sequence[bytes]) -> bytes:
+        """Return a collision-resistant hash of each normalized text: all that tagging needs. Blocks."""
+        if self._manifest.scheme == TagScheme.SHARED_KEY:
+            return compute_local_record_keys(TagScheme.SHARED_KEY, self._shared_key, texts)
+        return compute_digests(texts)
+
+    async def compute_keys_from_hashes(self, hashes: bytes) -> bytes:
+        """Return 16 bytes per hash from `hash_texts`, checked against the manifest.
 
         Waits out an unreachable key service. Raises TagKeyMismatchError or QuotaExceededError if that
         is the answer of every key service process. Calls may run concurrently.
         """
         if self._manifest.scheme == TagScheme.SHARED_KEY:
-            return await asyncio.to_thread(
-                compute_local_record_keys, TagScheme.SHARED_KEY, self._shared_key, texts
-            )
+            return hashes
         elements_per_record = 2 if self._manifest.scheme == TagScheme.X25519 else 1
         batches, start = [], 0
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
-                while start < len(texts):
+                while start < len(hashes):
                     await self._batch_slots.acquire()
-                    end = start + self._key_client.batch_size // elements_per_record - _MAX_EXTRA_ELEMENTS
-                    batches.append(tasks.create_task(self._tag_batch(texts[start:end])))
+                    record_count = self._key_client.batch_size // elements_per_record - _MAX_EXTRA_ELEMENTS
+                    end = start + record_count * _DIGEST_BYTES
+                    batches.append(tasks.create_task(self._tag_batch(hashes[start:end])))
                     batches[-1].add_done_callback(lambda _: self._batch_slots.release())
                     start = end
         return b"".join(batch.result() for batch in batches)
@@ -80,10 +90,10 @@ class Tagger:
             self._test_tag = derive_tags(record_key, self._manifest.run_salt).tobytes()
         return self._test_tag
 
-    async def _tag_batch(self, texts: Sequence[bytes]) -> bytes:
+    async def _tag_batch(self, digests: bytes) -> bytes:
         loop = asyncio.get_running_loop()
         while True:
-            batch = await loop.run_in_executor(self._executor, self._blind_texts, texts)
+            batch = await loop.run_in_executor(self._executor, self._blind_digests, digests)
             process_name, answer = await self._key_client.evaluate_elements(batch.elements)
             try:
                 return await loop.run_in_executor(self._executor, self._finalize_answer, batch, answer)
@@ -93,9 +103,9 @@ class Tagger:
                 )
                 self._key_client.exclude_process(process_name, TagKeyMismatchError(message))
 
-    def _blind_texts(self, texts: Sequence[bytes]) -> BlindedBatch:
+    def _blind_digests(self, digests: bytes) -> BlindedBatch:
         """The test record follows the texts. It checks this client's normalization and hashing too."""
-        digests = compute_digests([*texts, encode_test_record(self._manifest.normalization)])
+        digests += compute_digests([encode_test_record(self._manifest.normalization)])
         return load_suite(self._manifest.scheme).blind_digests(self._manifest.public_key, digests)
 
     def _finalize_answer(self, batch: BlindedBatch, answer: bytes) -> bytes:

@@ -1,6 +1,11 @@
-"""Parquet and Arrow IPC (file and stream format). A record's line is its row number."""
+"""Parquet and Arrow IPC (file and stream format). A record's line is its row number.
+
+Dictionary, delta and run-length encodings make a file's size no bound on the size of its rows. So rows are
+decoded in slices that start at one row and double while they stay within BLOCK_BYTES.
+"""
 
 import io
+import mmap
 from collections.abc import Iterator
 from itertools import repeat
 from typing import Any
@@ -8,85 +13,152 @@ from typing import Any
 import pyarrow
 import pyarrow.parquet
 
-from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.payloads import (
-    BLOCK_BYTES,
-    BLOCK_ROW_COUNT,
-    InvalidRecordError,
-    PayloadBlock,
-    find_text_field,
-)
-from bodega.client.sources.streams import InvalidFileError, encode_rows
+from bodega.client.sources.identity import InvalidRecordError, find_field
+from bodega.client.sources.options import SourceFormat, SourceOptions
+from bodega.client.sources.payloads import BLOCK_BYTES, PayloadBlock
+from bodega.client.sources.streams import InvalidFileError, RowEncoder
 
 _ARROW_FILE_MAGIC = b"ARROW1"
+_PARQUET_MAGIC = b"PAR1"
+_MAX_SLICE_ROW_COUNT = 256  # Bounds the memory of the slice in which long rows follow short ones.
 
 
-def read_parquet(file: io.BufferedReader, options: SourceOptions) -> Iterator[PayloadBlock]:
-    return _read_batches(_iter_parquet_batches(file), options)
-
-
-def read_arrow(file: io.BufferedReader, options: SourceOptions) -> Iterator[PayloadBlock]:
-    return _read_batches(_iter_arrow_batches(file), options)
-
-
-def _iter_parquet_batches(file: io.BufferedReader) -> Iterator[tuple[Any, float | None]]:
-    # With `buffer_size` and without `pre_buffer`, memory use is independent of the row group size.
-    parquet_file = pyarrow.parquet.ParquetFile(file, buffer_size=BLOCK_BYTES, pre_buffer=False)
-    metadata = parquet_file.metadata
-    row_count = 0
-    for group_index in range(metadata.num_row_groups):
-        group = metadata.row_group(group_index)
-        batch_size = min(
-            max(BLOCK_BYTES * group.num_rows // max(group.total_byte_size, 1), 1), BLOCK_ROW_COUNT
-        )
-        for batch in parquet_file.iter_batches(batch_size, [group_index], use_threads=False):
-            row_count += batch.num_rows
-            yield batch, row_count / metadata.num_rows
-
-
-def _iter_arrow_batches(file: io.BufferedReader) -> Iterator[tuple[Any, float | None]]:
-    if file.peek().startswith(_ARROW_FILE_MAGIC):
-        reader = pyarrow.ipc.open_file(file)
-        for index in range(reader.num_record_batches):
-            yield reader.get_batch(index), (index + 1) / reader.num_record_batches
-    else:
-        for batch in pyarrow.ipc.open_stream(file):
-            yield batch, None
-
-
-def _read_batches(
-    batches: Iterator[tuple[Any, float | None]], options: SourceOptions
+def read_columnar(
+    file: io.BufferedReader, source_format: SourceFormat, options: SourceOptions
 ) -> Iterator[PayloadBlock]:
-    line = 1
+    reader = _ColumnarReader(file, options)
+    slices = reader.iter_parquet() if source_format is SourceFormat.PARQUET else reader.iter_arrow()
     try:
-        for batch, fraction_read in batches:
-            names = batch.schema.names
-            names[names.index(find_text_field(names, options.text_field))] = options.text_field
-            # Python's datetime types cannot hold nanoseconds.
-            columns = [
-                column.cast(pyarrow.string())
-                if pyarrow.types.is_temporal(column.type) and name != options.text_field
-                else column
-                for name, column in zip(names, batch.columns, strict=True)
-            ]
-            converted = pyarrow.RecordBatch.from_arrays(columns, names)
-            for start in range(0, batch.num_rows, BLOCK_ROW_COUNT):
-                rows = _convert_rows(converted.slice(start, BLOCK_ROW_COUNT))
-                for block in encode_rows(enumerate(rows, line)):
-                    block.fraction_read = fraction_read
-                    yield block
-                line += len(rows)
-    except (InvalidRecordError, pyarrow.ArrowException) as error:
-        raise InvalidFileError(line, str(error)) from None
+        yield from reader.encode_slices(slices)
+    except (InvalidRecordError, pyarrow.ArrowException, OSError) as error:
+        raise InvalidFileError(reader.row_count + 1, str(error).strip()) from None
 
 
-def _convert_rows(batch: Any) -> list[dict[str, Any] | str]:
-    """Return each row, or the reason to reject it."""
-    try:
-        columns = [column.to_pylist() for column in batch.columns]
-    except (ValueError, OverflowError) as error:
-        if batch.num_rows == 1:
-            return [f"a value cannot be converted ({error})"]
-        return [row for index in range(batch.num_rows) for row in _convert_rows(batch.slice(index, 1))]
-    names = batch.schema.names
-    return list(map(dict, map(zip, repeat(names), zip(*columns, strict=True))))
+class _ColumnarReader:
+    def __init__(self, file: io.BufferedReader, options: SourceOptions) -> None:
+        self.row_count = 0
+        self._file = file
+        self._paths = options.field_paths
+        self._slice_row_count = 1
+        self._fraction_read: float | None = None
+        self._names: list[str] = []
+        self._selected_indexes: set[int] = set()
+        self._target_types: dict[int, Any] = {}  # By column index.
+
+    def iter_parquet(self) -> Iterator[Any]:
+        # With `buffer_size` and without `pre_buffer`, memory use is independent of the row group size.
+        parquet_file = pyarrow.parquet.ParquetFile(
+            self._file, buffer_size=BLOCK_BYTES, pre_buffer=False, page_checksum_verification=True
+        )
+        metadata = parquet_file.metadata
+        last_group = metadata.row_group(metadata.num_row_groups - 1) if metadata.num_row_groups else None
+        has_pages = last_group is not None and last_group.num_columns
+        last_offset = last_group.column(last_group.num_columns - 1).data_page_offset if has_pages else 0  # type: ignore[union-attr]
+        self._check_single_file(last_offset, _PARQUET_MAGIC)
+        self._adopt_schema(parquet_file.schema_arrow)
+        for batch in parquet_file.iter_batches(1, use_threads=False):
+            self._fraction_read = (self.row_count + batch.num_rows) / metadata.num_rows
+            yield batch
+            parquet_file.reader.set_batch_size(self._slice_row_count)  # Applies to the next batch.
+
+    def iter_arrow(self) -> Iterator[Any]:
+        for batch in self._iter_arrow_batches():
+            start = 0
+            while start < batch.num_rows:
+                rows = batch.slice(start, self._slice_row_count)
+                start += rows.num_rows
+                yield rows
+
+    def _iter_arrow_batches(self) -> Iterator[Any]:
+        if self._file.peek().startswith(_ARROW_FILE_MAGIC):
+            reader = pyarrow.ipc.open_file(self._file)
+            if batch_count := reader.num_record_batches:
+                reader.get_batch(batch_count - 1)
+            self._check_single_file(self._file.tell() if batch_count else 0, _ARROW_FILE_MAGIC)
+            self._adopt_schema(reader.schema)
+            for index in range(batch_count):
+                self._fraction_read = (index + 1) / batch_count
+                yield reader.get_batch(index)
+            return
+        if self._file.peek().startswith(b"FEA1"):
+            raise InvalidRecordError("the file is Feather version 1; save it as version 2 or as Parquet")
+        while True:  # A stream ends at its marker, and another may follow.
+            stream = pyarrow.ipc.open_stream(self._file)
+            self._adopt_schema(stream.schema)
+            yield from stream
+            if not self._file.peek():
+                return
+
+    def _check_single_file(self, last_data_offset: int, magic: bytes) -> None:
+        """Of concatenated files, pyarrow applies the last one's footer to the first one's data."""
+        with mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+            junction = content.find(2 * magic, last_data_offset)
+        if junction >= 0:
+            raise InvalidRecordError("the file consists of several concatenated files; pass them separately")
+
+    def _adopt_schema(self, schema: Any) -> None:
+        self._names, self._selected_indexes = schema.names, set()
+        for path in self._paths:
+            name, rest = find_field(schema.names, path)
+            self._selected_indexes.add(index := schema.names.index(name))
+            self._names[index] = path if rest is None else name
+        target_types = map(_replace_temporal_types, schema.types)
+        self._target_types = {
+            index: target for index, target in enumerate(target_types) if target != schema.types[index]
+        }
+
+    def encode_slices(self, slices: Iterator[Any]) -> Iterator[PayloadBlock]:
+        encoder = RowEncoder()
+        for rows in slices:
+            start_byte_count = encoder.byte_count
+            encoder.add_rows(enumerate(self._convert_rows(rows), self.row_count + 1))
+            self.row_count += rows.num_rows
+            fitting_count = BLOCK_BYTES * rows.num_rows // max(encoder.byte_count - start_byte_count, 1)
+            self._slice_row_count = max(
+                min(2 * self._slice_row_count, fitting_count, _MAX_SLICE_ROW_COUNT), 1
+            )
+            if encoder.byte_count >= BLOCK_BYTES:
+                yield encoder.take_block(self._fraction_read)
+        yield encoder.take_block(self._fraction_read)
+
+    def _convert_rows(self, rows: Any) -> list[dict[str, Any] | str]:
+        """Return each row, or the reason to reject it."""
+        try:
+            columns = list(map(self._convert_column, range(rows.num_columns), rows.columns))
+        except (ValueError, OverflowError, KeyError) as error:
+            if rows.num_rows == 1:
+                return [f"a value cannot be converted ({error})"]
+            return [row for index in range(rows.num_rows) for row in self._convert_rows(rows.slice(index, 1))]
+        return list(map(dict, map(zip, repeat(self._names), zip(*columns, strict=True))))
+
+    def _convert_column(self, index: int, column: Any) -> Any:
+        if index in self._target_types:
+            column = column.cast(self._target_types[index])
+        if index in self._selected_indexes and pyarrow.types.is_nested(column.type):
+            return column.to_pylist(maps_as_pydicts="strict")  # As the same record has it in JSON.
+        return column.to_pylist()
+
+
+def _replace_temporal_types(data_type: Any) -> Any:
+    """Replace them with strings at any depth: Python's types hold neither nanoseconds nor every year."""
+
+    def replace_in_field(field: Any) -> Any:
+        return field.with_type(_replace_temporal_types(field.type))
+
+    types = pyarrow.types
+    if types.is_temporal(data_type) and not types.is_interval(data_type):
+        return pyarrow.string()
+    if types.is_struct(data_type):
+        return pyarrow.struct(map(replace_in_field, data_type))
+    if types.is_map(data_type):
+        key_field, item_field = map(replace_in_field, (data_type.key_field, data_type.item_field))
+        return pyarrow.map_(key_field, item_field, data_type.keys_sorted)
+    if types.is_list(data_type) or types.is_fixed_size_list(data_type):
+        return pyarrow.list_(replace_in_field(data_type.value_field), getattr(data_type, "list_size", -1))
+    if types.is_large_list(data_type):
+        return pyarrow.large_list(replace_in_field(data_type.value_field))
+    if types.is_dictionary(data_type):
+        return pyarrow.dictionary(
+            data_type.index_type, _replace_temporal_types(data_type.value_type), data_type.ordered
+        )
+    return data_type

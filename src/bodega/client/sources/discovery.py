@@ -1,24 +1,24 @@
 """Expansion of paths, directories and globs into an ordered list of files."""
 
 import glob
-import logging
 import os
+import re
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 import msgspec
 import xxhash
 
+from bodega.client.sources.compression import COMPRESSIONS
+from bodega.client.sources.directory_layouts import select_data_names
 from bodega.client.sources.options import SourceFormat, SourceOptions
+from bodega.client.state_directory import TAG_CACHE_NAME
 from bodega.protocol.errors import InputError
 
-logger = logging.getLogger(__name__)
-
-_COMPRESSIONS = {".gz": "gzip", ".gzip": "gzip", ".zst": "zstd", ".zstd": "zstd"}
 _FORMATS = {
     ".jsonl": SourceFormat.JSON_LINES,
     ".ndjson": SourceFormat.JSON_LINES,
-    ".json": SourceFormat.JSON_LINES,
+    ".json": SourceFormat.JSON,
     ".csv": SourceFormat.CSV,
     ".tsv": SourceFormat.TSV,
     ".parquet": SourceFormat.PARQUET,
@@ -27,8 +27,8 @@ _FORMATS = {
     ".feather": SourceFormat.ARROW,
     ".txt": SourceFormat.TEXT_LINES,
 }
-_IGNORED_PREFIXES = (".", "~$", "__MACOSX", "_SUCCESS")  # Hidden, lock and marker files.
-_DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_dict.json", "state.json")  # Of `save_to_disk`.
+_ARCHIVE_EXTENSIONS = (".tar", ".tgz", ".tbz2", ".txz", ".zip", ".7z", ".rar")
+_WILDCARD = re.compile(r"[*?[]")
 
 
 class SourceFile(msgspec.Struct, frozen=True, gc=False):
@@ -37,100 +37,129 @@ class SourceFile(msgspec.Struct, frozen=True, gc=False):
     compression: str | None
     byte_count: int
     change_time_ns: int
-    # Of inode, size, mtime and ctime. Every write advances ctime, and no system call can set it.
-    signature: int
+    signature: int  # See `compute_signature`.
 
 
-def discover_files(
-    patterns: Iterable[str | os.PathLike[str]], options: SourceOptions, excluded_directory: str | None
-) -> list[SourceFile]:
-    """Keep the order of `patterns`, sort within each, and list a file that is named twice once."""
-    files: dict[str, SourceFile] = {}
-    for pattern in [os.fspath(pattern) for pattern in patterns]:
+def compute_signature(status: os.stat_result) -> int:
+    """Every write advances ctime, and no system call can set it."""
+    fields = (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+    return xxhash.xxh3_64_intdigest(b"%d %d %d %d" % fields)
+
+
+def anchor_pattern(pattern: str) -> str:
+    """Return an absolute path or glob that matches the same files."""
+    pattern = os.path.expanduser(pattern)
+    if os.path.isabs(pattern) or os.path.lexists(pattern):
+        return os.path.abspath(pattern)
+    return os.path.join(glob.escape(os.getcwd()), pattern)
+
+
+class FileFinder:
+    """Directories and globs never match the client's own files under `state_root`."""
+
+    def __init__(self, options: SourceOptions, state_root: str | None) -> None:
+        self.warnings: list[str] = []
+        self._options = options
+        self._state_root = state_root
+        self._data_names: dict[str, frozenset[str]] = {}  # By directory that a glob has passed through.
+
+    def find_files(self, pattern: str) -> list[SourceFile]:
+        """Return the files in name order."""
         try:
-            paths = list(_expand_pattern(os.path.expanduser(pattern), options, excluded_directory))
-            if not paths:
-                raise InputError(
-                    f"source {pattern!r} has no file with one of the extensions {', '.join(_FORMATS)}; "
-                    "pass --format to read other files"
-                )
-            for path in paths:
-                files.setdefault(path, _describe_file(path, options))
+            files = list(map(self._describe_file, self._expand_pattern(os.path.expanduser(pattern))))
         except OSError as error:
             raise InputError(f"cannot read source {error.filename}: {error.strerror}") from error
-    return list(files.values())
+        if not files:
+            raise InputError(
+                f"source {pattern!r} has no data file with one of the extensions {', '.join(_FORMATS)}; "
+                "extract archives, and pass --format to read other files"
+            )
+        return files
 
+    def _expand_pattern(self, pattern: str) -> Iterator[str]:
+        is_literal = os.path.lexists(pattern)
+        matches = [pattern] if is_literal else sorted(glob.glob(pattern, recursive=True))
+        if not matches:
+            raise InputError(
+                f"source {pattern!r} does not exist and matches no file "
+                "(in Python, strings are paths; pass record texts as bodega.Texts(texts))"
+            )
+        glob_root = os.path.abspath(os.path.dirname(_WILDCARD.split(pattern)[0]))
+        root = os.path.abspath(pattern) if is_literal else glob_root
+        for path in map(os.path.abspath, matches):
+            if self._is_state_path(path, root) or not self._is_data_path(path, root):
+                continue
+            if os.path.isdir(path):
+                yield from self._walk_directory(path, root)
+            else:
+                yield path
 
-def _expand_pattern(pattern: str, options: SourceOptions, excluded_directory: str | None) -> Iterator[str]:
-    matches = [pattern] if os.path.lexists(pattern) else sorted(glob.glob(pattern, recursive=True))
-    if not matches:
-        raise InputError(
-            f"source {pattern!r} does not exist and matches no file "
-            "(in Python, strings are paths; pass record texts as bodega.Texts(texts))"
+    def _is_state_path(self, path: str, root: str) -> bool:
+        if self._state_root is None or not _is_within(path, self._state_root):
+            return False
+        is_source_in_state_root = _is_within(root, self._state_root)
+        return not is_source_in_state_root or TAG_CACHE_NAME in path[len(self._state_root) :].split(os.sep)
+
+    def _is_data_path(self, path: str, root: str) -> bool:
+        """Apply the rules for a directory's entries to each component that a wildcard has matched."""
+        directory, name = os.path.split(path)
+        if len(path) <= len(root):
+            return True
+        if not self._is_data_path(directory, root):
+            return False
+        if directory not in self._data_names:
+            names = os.listdir(directory)
+            selected_names = select_data_names(directory, names, is_whole=False)
+            hidden_names = [name for name in names if name.startswith(".")]  # Only a literal dot matches.
+            self._data_names[directory] = frozenset([*selected_names, *hidden_names])
+        return name in self._data_names[directory]
+
+    def _walk_directory(self, directory: str, root: str) -> Iterator[str]:
+        with os.scandir(directory) as scan:
+            entries = {entry.name: entry for entry in scan}
+        ignored_names = []
+        for name in select_data_names(directory, sorted(entries), is_whole=True):
+            entry = entries[name]
+            if entry.is_dir():
+                is_loop = entry.is_symlink() and _is_within(
+                    os.path.realpath(directory), os.path.realpath(entry)
+                )
+                if not is_loop and not self._is_state_path(entry.path, root):
+                    yield from self._walk_directory(entry.path, root)
+            elif self._options.format or _split_extensions(name)[0] in _FORMATS:
+                yield entry.path
+            else:
+                ignored_names.append(name)
+        if ignored_names:
+            self.warnings.append(
+                f"ignoring {len(ignored_names)} files with unknown extensions in {directory}, "
+                f"such as {ignored_names[0]}; pass --format to read them"
+            )
+
+    def _describe_file(self, path: str) -> SourceFile:
+        extension, compression = _split_extensions(path)
+        if extension in _ARCHIVE_EXTENSIONS:
+            raise InputError(f"{path} is a {extension[1:]} archive; extract it and pass its directory")
+        source_format = self._options.format or _FORMATS.get(extension)
+        if source_format is None:
+            raise InputError(
+                f"{path} has an unknown extension; pass --format, one of {', '.join(SourceFormat)}"
+            )
+        status = os.stat(path)
+        if not stat.S_ISREG(status.st_mode):
+            raise InputError(f"{path} is not a regular file; save piped input to a file first")
+        signature = compute_signature(status)
+        return SourceFile(
+            path, SourceFormat(source_format), compression, status.st_size, status.st_ctime_ns, signature
         )
-    for path in map(os.path.abspath, matches):
-        if os.path.isdir(path):
-            yield from _walk_directory(path, options, excluded_directory)
-        elif not (excluded_directory and path.startswith(excluded_directory + os.sep)):
-            yield path
 
 
-def _walk_directory(directory: str, options: SourceOptions, excluded_directory: str | None) -> Iterator[str]:
-    if excluded_directory and (directory + os.sep).startswith(excluded_directory + os.sep):
-        return
-    with os.scandir(directory) as scan:
-        entries = sorted(scan, key=lambda entry: entry.name)
-    has_arrow_file = any(entry.name.endswith(".arrow") for entry in entries)
-    ignored_names = []
-    for entry in entries:
-        if entry.name.startswith(_IGNORED_PREFIXES) or (
-            has_arrow_file and entry.name in _DATASET_METADATA_NAMES
-        ):
-            continue
-        if entry.name.endswith(".lock"):
-            continue
-        if entry.is_dir():
-            if not (entry.is_symlink() and _is_ancestor(entry.path, directory)):
-                yield from _walk_directory(entry.path, options, excluded_directory)
-        elif options.format or _split_extensions(entry.name)[0] in _FORMATS:
-            yield entry.path
-        else:
-            ignored_names.append(entry.name)
-    if ignored_names:
-        logger.warning(
-            "ignoring %d files with unknown extensions in %s, such as %s; pass --format to read them",
-            len(ignored_names),
-            directory,
-            ignored_names[0],
-        )
-
-
-def _is_ancestor(link: str, directory: str) -> bool:
-    return (os.path.realpath(directory) + os.sep).startswith(os.path.realpath(link) + os.sep)
+def _is_within(path: str, directory: str) -> bool:
+    return os.path.join(path, "").startswith(os.path.join(directory, ""))
 
 
 def _split_extensions(path: str) -> tuple[str, str | None]:
     """Return the format's extension and the compression."""
     stem, extension = os.path.splitext(path.lower())
-    compression = _COMPRESSIONS.get(extension)
+    compression = COMPRESSIONS.get(extension)
     return (os.path.splitext(stem)[1] if compression else extension), compression
-
-
-def _describe_file(path: str, options: SourceOptions) -> SourceFile:
-    extension, compression = _split_extensions(path)
-    source_format = SourceFormat(options.format) if options.format else _FORMATS.get(extension)
-    if source_format is None:
-        raise InputError(f"{path} has an unknown extension; pass --format, one of {', '.join(SourceFormat)}")
-    status = os.stat(path)
-    if not stat.S_ISREG(status.st_mode):
-        raise InputError(f"{path} is not a regular file; save piped input to a file first")
-    identity = (
-        source_format,
-        compression,
-        status.st_ino,
-        status.st_size,
-        status.st_mtime_ns,
-        status.st_ctime_ns,
-    )
-    signature = xxhash.xxh3_64_intdigest(msgspec.json.encode(identity))
-    return SourceFile(path, source_format, compression, status.st_size, status.st_ctime_ns, signature)

@@ -1,11 +1,9 @@
-"""Records in files. Uncompressed UTF-8 JSON Lines is read in place; every other format is spooled."""
+"""Records in files. Uncompressed UTF-8 JSON is read in place; every other format is spooled."""
 
-import io
+import logging
 import os
-import time
-import zlib
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import accumulate, compress
 from typing import Any
@@ -15,19 +13,12 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
-from bodega.client.sources.delimited import read_delimited
-from bodega.client.sources.discovery import SourceFile
-from bodega.client.sources.json_lines import read_json_lines
-from bodega.client.sources.options import SourceFormat, SourceOptions
-from bodega.client.sources.payloads import (
-    MAX_RECORD_BYTES,
-    OVERSIZED_REASON,
-    InvalidRecordError,
-    PayloadBlock,
-    PayloadDecoder,
-    normalize_texts,
-)
-from bodega.client.sources.plain_text import read_text_file, read_text_lines
+from bodega.client.sources.changes import ChangeDetector, create_change_error, describe_unread_files
+from bodega.client.sources.discovery import FileFinder, SourceFile, anchor_pattern
+from bodega.client.sources.identity import InvalidRecordError
+from bodega.client.sources.options import JSON_FORMATS, SourceFormat, SourceOptions
+from bodega.client.sources.parsing import check_file, iter_payload_blocks
+from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock, PayloadDecoder
 from bodega.client.sources.range_reads import read_ranges
 from bodega.client.sources.records import (
     INDEX_ENTRY_DTYPE,
@@ -37,14 +28,16 @@ from bodega.client.sources.records import (
     SourcePosition,
     compute_checksums,
 )
-from bodega.client.sources.streams import InvalidFileError, open_binary
+from bodega.client.sources.validation import check_options
 from bodega.protocol.errors import CorruptionError, InputError
+from bodega.protocol.manifest import Normalization
+
+logger = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
 # Increment when a file would be read differently. That invalidates the index, but not the keys.
-_PARSER_VERSION = 2
-_FINE_TIMESTAMP_RESOLUTION_NS = 20_000_000  # Two ticks of a 100 Hz kernel clock.
-_COARSE_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # FAT.
+_PARSER_VERSION = 3
+_MAX_PRECHECKED_FILES = 1000  # Their first bytes are checked before any record is trained: about 50 ms.
 
 
 class FileBatch:
@@ -63,16 +56,34 @@ class FileBatch:
 
 
 class FileSource:
-    def __init__(self, files: list[SourceFile], options: SourceOptions) -> None:
-        self._files = files
+    def __init__(
+        self,
+        patterns: Sequence[str],
+        options: SourceOptions,
+        normalization: Normalization,
+        state_root: str | None,
+    ) -> None:
+        """Keep the order of `patterns`, and read a file that is named twice once."""
+        self._patterns = list(map(anchor_pattern, patterns))  # The trainer may change the working directory.
         self._options = options
-        self._decoders = [PayloadDecoder(options.text_field, is_json=is_json) for is_json in (False, True)]
-        self._is_json = np.array([file.format is SourceFormat.JSON_LINES for file in files])
+        self._normalization = normalization
+        self._state_root = state_root
+        finder = FileFinder(options, state_root)
+        files = list(
+            {file.path: file for pattern in patterns for file in finder.find_files(pattern)}.values()
+        )
+        for warning in finder.warnings:
+            logger.warning("%s", warning)
+        check_options(files, options)
+        self._files = files
+        self._decoders = [PayloadDecoder(options.field_paths, is_json=is_json) for is_json in (False, True)]
+        self._is_json = np.array([file.format in JSON_FORMATS for file in files])
         self._is_in_place = self._is_json & [not file.compression for file in files] & options.is_utf8
+        self._change_detector = ChangeDetector(files, self._is_in_place, options)
         signatures = accumulate(
-            (file.signature for file in files),
-            lambda prefix, signature: xxhash.xxh3_64_intdigest(signature.to_bytes(8), seed=prefix),
-            initial=xxhash.xxh3_64_intdigest(msgspec.json.encode(options), seed=_PARSER_VERSION),
+            (f"{file.format} {file.compression} {file.signature}".encode() for file in files),
+            lambda prefix, signature: xxhash.xxh3_64_intdigest(signature, seed=prefix),
+            initial=xxhash.xxh3_64_intdigest(msgspec.json.encode((options, normalization)), _PARSER_VERSION),
         )
         self._fingerprints = np.fromiter(signatures, np.uint64)[1:]
         self._descriptors: OrderedDict[int, int] = OrderedDict()  # By file index, least recently used first.
@@ -86,38 +97,41 @@ class FileSource:
         return int(self._fingerprints[last_file_index]) if last_file_index < len(self._files) else None
 
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
+        for source_file in self._files[start.file_index + 1 : start.file_index + _MAX_PRECHECKED_FILES]:
+            check_file(source_file, self._options)
         total_bytes = max(sum(file.byte_count for file in self._files), 1)
         finished_bytes = sum(file.byte_count for file in self._files[: start.file_index])
         for file_index in range(start.file_index, len(self._files)):
             source_file = self._files[file_index]
             start_line = start.line if file_index == start.file_index else 0
-            for payload_block, byte_position in self._iter_payload_blocks(source_file):
-                progress.fraction_read = max(
-                    (finished_bytes + byte_position) / total_bytes, progress.fraction_read
-                )
-                yield self._validate_block(payload_block, file_index, start_line, progress)
+            has_record, progress.first_rejection = start_line > 0, None
+            for payload_block in iter_payload_blocks(source_file, self._options):
+                read_bytes = finished_bytes + (payload_block.fraction_read or 0) * source_file.byte_count
+                progress.fraction_read = max(read_bytes / total_bytes, progress.fraction_read)
+                block = self._validate_block(payload_block, file_index, start_line, progress)
+                has_record |= len(block) > 0
+                yield block
+            # With one record per file, skipping the record is skipping the file.
+            if not has_record and source_file.format is not SourceFormat.TEXT_FILE:
+                if progress.first_rejection:
+                    raise InputError(f"{progress.first_rejection}; the file has no valid record")
+                logger.warning("%s has no records", source_file.path)
             finished_bytes += source_file.byte_count
         progress.fraction_read = 1.0
 
-    def _iter_payload_blocks(self, source_file: SourceFile) -> Iterator[tuple[PayloadBlock, float]]:
-        _wait_for_timestamp_tick(source_file.change_time_ns)
-        line = 0
-        try:
-            with open(source_file.path, "rb") as file:
-                for block in _parse_file(file, source_file, self._options):
-                    line = block.lines[-1] if len(block.lines) else line
-                    if block.fraction_read is not None:
-                        yield block, block.fraction_read * source_file.byte_count
-                    elif file.closed:  # A text wrapper closes the file when it is released.
-                        yield block, source_file.byte_count
-                    else:
-                        yield block, min(file.tell(), source_file.byte_count)
-        except InvalidFileError as error:
-            raise InputError(f"{source_file.path}:{error.line}: {error}") from None
-        except (OSError, EOFError, zlib.error, UnicodeError) as error:
-            raise InputError(
-                f"{source_file.path}:{line + 1}: cannot read from this line on: {error}"
-            ) from error
+    def check_records(self, entries: IndexEntries) -> None:
+        self._change_detector.check_records(entries)
+
+    def describe_unread_data(self) -> list[str]:
+        finder = FileFinder(self._options, self._state_root)
+        current_files: list[SourceFile] = []
+        messages = []
+        for pattern in self._patterns:
+            try:
+                current_files += finder.find_files(pattern)
+            except InputError as error:
+                messages.append(f"the source changed during the run: {error}")
+        return messages + describe_unread_files(self._files, current_files)
 
     def _validate_block(
         self, block: PayloadBlock, file_index: int, start_line: int, progress: ScanProgress
@@ -136,14 +150,14 @@ class FileSource:
         decoder = self._decoders[bool(self._is_json[file_index])]
         try:
             _check_size(max(lengths, default=0))
-            texts = decoder.decode_texts(payloads)
+            texts = decoder.decode_identities(payloads, self._normalization)
         except InvalidRecordError:
             texts = []
             is_valid = [True] * len(payloads)
             for index, payload in enumerate(payloads):
                 try:
-                    _check_size(len(payload))
-                    texts.append(decoder.decode_text(payload))
+                    _check_size(len(payload) - payload.endswith(b"\n"))
+                    texts += decoder.decode_identities([payload], self._normalization)
                 except InvalidRecordError as error:
                     is_valid[index] = False
                     rejections.append((int(entries["line"][index]), str(error)))
@@ -152,7 +166,7 @@ class FileSource:
         entries["checksum"] = compute_checksums(payloads)
         name = self.get_name(file_index)
         return RecordBlock(
-            list(map(str.encode, normalize_texts(texts))),
+            texts,
             [b""] * len(payloads) if self._is_in_place[file_index] else payloads,
             entries,
             progress.reject_records(name, rejections, entries["line"], self._options.skip_invalid),
@@ -161,27 +175,29 @@ class FileSource:
     def read_batch(
         self, entries: IndexEntries, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
     ) -> FileBatch:
+        self.check_records(entries)
         file_indexes = entries["file_index"]
         offsets = entries["offset"] + np.where(self._is_in_place[file_indexes], 0, spool_offsets)
         payloads = self._read_payloads(file_indexes, entries["length"], offsets, spool_descriptor)
         is_changed = compute_checksums(payloads) != entries["checksum"]
         if is_changed.any():
             entry = entries[is_changed][0]
-            location = f"{self.get_name(entry['file_index'])}:{entry['line']}"
+            path, line = self.get_name(entry["file_index"]), entry["line"]
             if not self._is_in_place[entry["file_index"]]:
                 raise CorruptionError(
-                    f"the cached copy of {location} fails its checksum; restart to rebuild it"
+                    f"the cached copy of {path}:{line} fails its checksum; restart to rebuild it"
                 )
-            raise InputError(f"{location}: the file has changed since it was tagged; restart to tag it again")
+            raise create_change_error(path, line)
 
         is_json = self._is_json[file_indexes].tolist()
         if len(set(is_json)) == 1:
             texts = self._decoders[is_json[0]].decode_texts(payloads)
         else:
             texts = [
-                self._decoders[flag].decode_text(data) for flag, data in zip(is_json, payloads, strict=True)
+                self._decoders[flag].decode_texts([data])[0]
+                for flag, data in zip(is_json, payloads, strict=True)
             ]
-        return FileBatch(normalize_texts(texts), payloads, is_json, self._decoders)
+        return FileBatch(texts, payloads, is_json, self._decoders)
 
     def _read_payloads(
         self,
@@ -226,31 +242,3 @@ class FileSource:
 def _check_size(byte_count: int) -> None:
     if byte_count > MAX_RECORD_BYTES:
         raise InvalidRecordError(OVERSIZED_REASON)
-
-
-def _wait_for_timestamp_tick(change_time_ns: int) -> None:
-    """Return once any further write would change the file's ctime, and therefore its signature."""
-    is_coarse = change_time_ns % 10**9 == 0
-    resolution_ns = _COARSE_TIMESTAMP_RESOLUTION_NS if is_coarse else _FINE_TIMESTAMP_RESOLUTION_NS
-    age_ns = time.time_ns() - change_time_ns
-    if abs(age_ns) < resolution_ns:
-        time.sleep((resolution_ns - age_ns) / 1e9)
-
-
-def _parse_file(
-    file: io.BufferedReader, source_file: SourceFile, options: SourceOptions
-) -> Iterator[PayloadBlock]:
-    if source_file.format in (SourceFormat.PARQUET, SourceFormat.ARROW):
-        from bodega.client.sources import columnar  # Importing pyarrow costs start-up time and memory.
-
-        if source_file.format is SourceFormat.PARQUET:
-            return columnar.read_parquet(file, options)
-        return columnar.read_arrow(file, options)
-    stream = open_binary(file, source_file.compression, options)
-    if source_file.format is SourceFormat.JSON_LINES:
-        return read_json_lines(stream, options)
-    if source_file.format is SourceFormat.TEXT_LINES:
-        return read_text_lines(stream, options)
-    if source_file.format is SourceFormat.TEXT_FILE:
-        return read_text_file(stream, options)
-    return read_delimited(stream, options, source_file.format)

@@ -1,48 +1,68 @@
-"""JSON Lines. Only LF ends a line; the CR of a CRLF is JSON whitespace."""
+"""JSON files. In JSON Lines, only LF ends a line; the CR of a CRLF is JSON whitespace."""
 
 import codecs
+import io
+import re
 from collections.abc import Callable, Iterator
 from itertools import compress
 from typing import BinaryIO
 
 import numpy as np
 
+from bodega.client.sources.json_values import VALUES_START, read_json_values
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import BLOCK_BYTES, MAX_RECORD_BYTES, UNDECODABLE_REASON, PayloadBlock
-from bodega.client.sources.streams import open_text
+from bodega.client.sources.streams import InvalidFileError, open_text
+
+_CR_BETWEEN_OBJECTS = re.compile(rb'[^\n]*?\}[ \t]*\r\s*\{[ \t]*"')
 
 
-def read_json_lines(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
+def read_json(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
     read_utf8 = _create_utf8_reader(stream, options)
-    line, offset = 1, 0
-    while data := read_utf8(BLOCK_BYTES, False):
-        data += read_utf8(MAX_RECORD_BYTES + 1, True)
-        payloads = data.split(b"\n")
-        offset_after = offset + len(data)
-        if len(payloads[-1]) > MAX_RECORD_BYTES:  # The truncated line is rejected for its size.
-            while remainder := read_utf8(BLOCK_BYTES, True):
-                offset_after += len(remainder)
-                if remainder.endswith(b"\n"):
-                    break
-        elif not payloads[-1]:
-            payloads.pop()
-        strides = np.fromiter(map(len, payloads), np.int64, len(payloads)) + 1
-        offsets = offset + np.cumsum(strides) - strides
-        lines = np.arange(line, line + len(payloads), dtype=np.int64)
-        line, offset = line + len(payloads), offset_after
+    data = read_utf8(BLOCK_BYTES, False)
+    if VALUES_START.match(data):
+        return map(_reject_invalid_utf8, read_json_values(data, lambda size: read_utf8(size, False)))
+    if _CR_BETWEEN_OBJECTS.match(data.partition(b"\n")[0]):
+        raise InvalidFileError(1, "the lines end with a carriage return (CR); convert the line endings to LF")
+    return _read_lines(data, read_utf8)
 
-        is_record = np.frombuffer(data + b"\n", np.uint8)[offsets - offsets[0]] == ord("{")
+
+def _read_lines(data: bytes, read_utf8: Callable[[int, bool], bytes]) -> Iterator[PayloadBlock]:
+    """A payload includes its LF."""
+    line, offset = 1, 0
+    while data:
+        payloads = io.BytesIO(data).readlines()  # It uses memchr, and `bytes.split` a loop.
+        if not data.endswith(b"\n"):
+            payloads[-1] += read_utf8(MAX_RECORD_BYTES + 1, True)
+        lengths = np.fromiter(map(len, payloads), np.int64, len(payloads))
+        starts = np.cumsum(lengths) - lengths
+        lines, offsets = np.arange(line, line + len(payloads), dtype=np.int64), offset + starts
+        line, offset = line + len(payloads), int(offsets[-1] + lengths[-1])
+        remainder = payloads[-1]
+        while remainder and not remainder.endswith(b"\n"):  # The truncated line is rejected for its size.
+            remainder = read_utf8(BLOCK_BYTES, True)
+            offset += len(remainder)
+        is_valid_utf8 = (data.isascii() or _is_valid_utf8(data[: starts[-1]])) and _is_valid_utf8(
+            payloads[-1]
+        )
+
+        is_record = np.frombuffer(data, np.uint8)[starts] == ord("{")
         for index in np.flatnonzero(~is_record).tolist():
             is_record[index] = bool(payloads[index].removeprefix(codecs.BOM_UTF8).strip())
-        rejections = []
-        if not _is_valid_utf8(data):  # The decoder does not validate the fields that it skips.
-            is_valid = np.fromiter(map(_is_valid_utf8, payloads), np.bool_, len(payloads))
-            is_valid |= strides > MAX_RECORD_BYTES + 1
-            rejections = [(invalid_line, UNDECODABLE_REASON) for invalid_line in lines[~is_valid].tolist()]
-            is_record &= is_valid
         if not is_record.all():
             payloads = list(compress(payloads, is_record.tolist()))
-        yield PayloadBlock(payloads, lines[is_record], offsets[is_record], rejections)
+        block = PayloadBlock(payloads, lines[is_record], offsets[is_record])
+        yield block if is_valid_utf8 else _reject_invalid_utf8(block)
+        data = read_utf8(BLOCK_BYTES, False)
+
+
+def _reject_invalid_utf8(block: PayloadBlock) -> PayloadBlock:
+    """The typed decoder does not validate the fields that it skips."""
+    is_kept = [len(payload) > MAX_RECORD_BYTES or _is_valid_utf8(payload) for payload in block.payloads]
+    mask, lines = np.array(is_kept, np.bool_), np.asarray(block.lines)
+    rejections = [(line, UNDECODABLE_REASON) for line in lines[~mask].tolist()]
+    payloads = list(compress(block.payloads, is_kept))
+    return PayloadBlock(payloads, lines[mask], np.asarray(block.offsets)[mask], rejections)
 
 
 def _create_utf8_reader(stream: BinaryIO, options: SourceOptions) -> Callable[[int, bool], bytes]:

@@ -1,10 +1,11 @@
-"""A payload is one serialized record: a line of JSON, or a MessagePack map for every other format.
+"""A payload is one serialized record: a JSON value, or a MessagePack map for every other format.
 
 Tagging and training decode the same bytes with the same decoder, so they see the same text.
 """
 
 import json
-from collections.abc import Iterable, Mapping, Sequence
+import re
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import Any
@@ -13,19 +14,17 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.tagging.normalization import normalize_text
+from bodega.client.sources.identity import InvalidRecordError, decode_identities, encode_columns, encode_row
+from bodega.protocol.manifest import Normalization
+from bodega.tagging.normalization import normalize_texts
 
 MAX_RECORD_BYTES = 16 * 2**20
 BLOCK_BYTES = 2**20
-BLOCK_ROW_COUNT = 4096
 OVERSIZED_REASON = f"the record exceeds the limit of {MAX_RECORD_BYTES} bytes"
 UNDECODABLE_REASON = "the bytes are invalid in the selected encoding; pass the file's encoding as --encoding"
 
-_get_text = attrgetter("text")
-
-
-class InvalidRecordError(Exception):
-    """One record is unusable. The caller adds its file and line."""
+_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+_ESCAPED_CHARACTER = re.compile(r'["\\\x00-\x1f]')  # msgspec refuses these in the name of a field.
 
 
 @dataclass
@@ -39,74 +38,62 @@ class PayloadBlock:
     fraction_read: float | None = None  # By default, the position in the file.
 
 
-def find_text_field(field_names: Iterable[Any], text_field: str) -> str:
-    """Return the field named `text_field`, or else the only one that differs in case or padding."""
-    names = [name for name in field_names if isinstance(name, str)]
-    folded_field = text_field.strip().casefold()
-    matches = [name for name in names if name == text_field] or [
-        name for name in names if name.strip().casefold() == folded_field
-    ]
-    if len(matches) > 1:
-        raise InvalidRecordError(f"text_field={text_field!r} matches {len(matches)} fields")
-    if not matches:
-        listed_names = [name[:40] for name in names[:20]]
-        raise InvalidRecordError(
-            f"text_field={text_field!r} is not among the fields {listed_names}; select one with --text-field"
-        )
-    return matches[0]
-
-
-def extract_text(row: object, text_field: str) -> str:
-    if not isinstance(row, Mapping):
-        raise InvalidRecordError(f"expected an object with field {text_field!r}, got {type(row).__name__}")
-    text = row[text_field if text_field in row else find_text_field(row, text_field)]
-    if not isinstance(text, str):
-        type_name = "null" if text is None else type(text).__name__
-        raise InvalidRecordError(f"field {text_field!r} is {type_name}, expected a string")
-    try:
-        text.encode()
-    except UnicodeEncodeError as error:
-        raise InvalidRecordError(
-            f"field {text_field!r} has a lone surrogate at index {error.start}"
-        ) from None
-    return text
-
-
-def normalize_texts(texts: Iterable[str]) -> list[str]:
-    return [text if text.isascii() else normalize_text(text) for text in texts]
-
-
 class PayloadDecoder:
-    def __init__(self, text_field: str, *, is_json: bool) -> None:
-        self._text_field = text_field
+    """Rows whose selected fields are top-level strings are decoded in bulk, skipping their other fields."""
+
+    def __init__(self, paths: Sequence[str], *, is_json: bool) -> None:
+        self._paths = paths
         self._is_json = is_json
-        record_type = msgspec.defstruct("Record", [("text", str)], rename={"text": text_field}, gc=False)
+        names = {f"field_{index}": path for index, path in enumerate(paths)}
+        self._getters = list(map(attrgetter, names))
         decoder_type = msgspec.json.Decoder if is_json else msgspec.msgpack.Decoder
-        self._decode_record = decoder_type(record_type).decode
+        self._decode_any = decoder_type().decode
+        self._decode_strings = None
+        if not _ESCAPED_CHARACTER.search("".join(paths)):
+            record_type = msgspec.defstruct("Record", [(name, str) for name in names], rename=names, gc=False)
+            self._decode_strings = decoder_type(record_type).decode
+
+    def _decode_columns(self, payloads: Sequence[bytes]) -> list[Iterable[str]] | None:
+        if self._decode_strings is None:
+            return None
+        try:
+            records = list(map(self._decode_strings, payloads))
+        except _DECODE_ERRORS:
+            return None
+        return [map(get_value, records) for get_value in self._getters]
+
+    def decode_identities(self, payloads: Sequence[bytes], normalization: Normalization) -> list[bytes]:
+        """Return the bytes to tag, or raise InvalidRecordError."""
+        if columns := self._decode_columns(payloads):
+            return encode_columns(columns, normalization)
+        return [encode_row(self.decode_row(payload), self._paths, normalization) for payload in payloads]
 
     def decode_texts(self, payloads: Sequence[bytes]) -> list[str]:
-        """Return the texts before normalization, or raise InvalidRecordError."""
-        try:
-            return list(map(_get_text, map(self._decode_record, payloads)))
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            return list(map(self.decode_text, payloads))
-
-    def decode_text(self, payload: bytes) -> str:
-        try:
-            text: str = _get_text(self._decode_record(payload))
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            return extract_text(self.decode_row(payload), self._text_field)
-        return text
+        """Return the texts to train."""
+        if len(self._paths) == 1 and (columns := self._decode_columns(payloads)):
+            return normalize_texts(columns[0])
+        return decode_identities(self.decode_identities(payloads, Normalization.EXACT))
 
     def decode_row(self, payload: bytes) -> Any:
-        if not self._is_json:
-            return msgspec.msgpack.decode(payload)
+        try:
+            return self._decode_any(payload)
+        except _DECODE_ERRORS as error:
+            if not self._is_json:
+                raise InvalidRecordError(f"a value cannot be converted ({error})") from None
         # Unlike msgspec, json accepts NaN and Infinity, which json.dumps writes, and raw control characters.
         try:
-            return json.loads(payload.decode("utf-8-sig"), strict=False)
+            return json.loads(payload.decode("utf-8-sig"), strict=False, parse_int=_parse_integer)
         except json.JSONDecodeError as error:
             raise InvalidRecordError(
                 f"invalid JSON at column {error.pos + 1} ({error.msg}); expected one object per line"
             ) from None
         except (ValueError, RecursionError) as error:
             raise InvalidRecordError(f"invalid JSON ({error})") from None
+
+
+def _parse_integer(digits: str) -> int | str:
+    """Python refuses to convert more than 4,300 digits. Such a value must not invalidate its record."""
+    try:
+        return int(digits)
+    except ValueError:
+        return digits

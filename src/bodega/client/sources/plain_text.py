@@ -2,21 +2,23 @@
 
 from collections.abc import Iterator
 from functools import partial
-from typing import Any, BinaryIO, TextIO
+from typing import BinaryIO, TextIO
 
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock
-from bodega.client.sources.streams import encode_rows, open_text
+from bodega.client.sources.streams import NUL_REASON, InvalidFileError, NumberedRow, encode_rows, open_text
 
 
 def read_text_lines(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
     """LF, CRLF and CR end a line. Blank lines are not records."""
-    return encode_rows(_iter_rows(open_text(stream, options, newline=None), options.text_field))
+    return encode_rows(_iter_rows(open_text(stream, options, newline=None), options.field_paths[0]))
 
 
-def _iter_rows(stream: TextIO, text_field: str) -> Iterator[tuple[int, dict[str, Any] | str]]:
+def _iter_rows(stream: TextIO, text_field: str) -> Iterator[NumberedRow]:
     read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
     for line_number, line in enumerate(iter(read_line, ""), 1):
+        if "\0" in line:
+            raise InvalidFileError(line_number, NUL_REASON)
         if len(line) > MAX_RECORD_BYTES:
             yield line_number, OVERSIZED_REASON
             while line and not line.endswith("\n"):
@@ -28,4 +30,5 @@ def _iter_rows(stream: TextIO, text_field: str) -> Iterator[tuple[int, dict[str,
 
 def read_text_file(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
     text = open_text(stream, options, newline="").read(MAX_RECORD_BYTES + 1)
-    return encode_rows([(1, {options.text_field: text.removeprefix("\ufeff")})])
+    row = {options.field_paths[0]: text.removeprefix("\ufeff")}
+    return encode_rows(iter([(1, NUL_REASON if "\0" in text else row)]))

@@ -11,7 +11,6 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
-from bodega.client.corpus import RecordBatch
 from bodega.protocol.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -35,7 +34,7 @@ class SourcePosition(msgspec.Struct, frozen=True, array_like=True):
 
 @dataclass(frozen=True)
 class RecordBlock:
-    texts: list[bytes]  # Normalized UTF-8.
+    texts: list[bytes]  # What is tagged: see `bodega.client.sources.identity`.
     spooled_payloads: list[bytes]  # Empty for a record that can be read in place.
     entries: IndexEntries
     invalid_counts: npt.NDArray[np.int64]  # Of invalid records in the source before each record.
@@ -69,6 +68,7 @@ def compute_checksums(values: Sequence[bytes]) -> npt.NDArray[np.uint64]:
 class ScanProgress:
     invalid_record_count: int = 0
     fraction_read: float = 0.0
+    first_rejection: str | None = None  # With its location.
 
     def reject_records(
         self,
@@ -79,9 +79,11 @@ class ScanProgress:
     ) -> npt.NDArray[np.int64]:
         """Raise for the first rejection, or count them. Return the invalid count before each valid line."""
         rejections = sorted(rejections)
-        if rejections and not skip_invalid:
+        if rejections:
             line, reason = rejections[0]
-            raise InputError(f"{name}:{line}: {reason} (--skip-invalid skips invalid records)")
+            if not skip_invalid:
+                raise InputError(f"{name}:{line}: {reason} (--skip-invalid skips invalid records)")
+            self.first_rejection = self.first_rejection or f"{name}:{line}: {reason}"
         for line, reason in rejections[: max(_MAX_LOGGED_REJECTIONS - self.invalid_record_count, 0)]:
             logger.warning("skipping %s:%d: %s", name, line, reason)
         invalid_counts = (
@@ -89,6 +91,14 @@ class ScanProgress:
         )
         self.invalid_record_count += len(rejections)
         return invalid_counts.astype(np.int64)
+
+
+class SourceBatch(Protocol):
+    @property
+    def texts(self) -> list[str]: ...
+
+    @property
+    def rows(self) -> list[dict[str, Any]]: ...
 
 
 class RecordSource(Protocol):
@@ -105,7 +115,13 @@ class RecordSource(Protocol):
 
     def read_batch(
         self, entries: IndexEntries, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
-    ) -> RecordBatch:
+    ) -> SourceBatch:
         """Read and verify records. A spooled record's offset is relative to its `spool_offsets` element."""
+
+    def check_records(self, entries: IndexEntries) -> None:
+        """Raise InputError if one of these records has been withdrawn since it was read. Thread-safe."""
+
+    def describe_unread_data(self) -> list[str]:
+        """Return a message for each kind of data that has appeared since the source was opened."""
 
     def close(self) -> None: ...

@@ -7,14 +7,9 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.sources.identity import InvalidRecordError, decode_identities, encode_row
 from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.payloads import (
-    MAX_RECORD_BYTES,
-    OVERSIZED_REASON,
-    InvalidRecordError,
-    extract_text,
-    normalize_texts,
-)
+from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON
 from bodega.client.sources.records import (
     INDEX_ENTRY_DTYPE,
     IndexEntries,
@@ -24,6 +19,7 @@ from bodega.client.sources.records import (
     compute_checksums,
 )
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
 
 _SCAN_ROW_COUNT = 1024
 
@@ -48,10 +44,19 @@ class SequenceBatch:
 
 
 class SequenceSource:
-    def __init__(self, records: Any, options: SourceOptions) -> None:
+    def __init__(self, records: Any, options: SourceOptions, normalization: Normalization) -> None:
+        if options.format is not None or not options.is_utf8:
+            raise InputError("format and encoding apply only to files, but source is a sequence of records")
+        if isinstance(records, Texts) and len(options.field_paths) > 1:
+            raise InputError(f"text_field={options.text_field!r} names several fields; Texts has one")
         self._records = records
+        self._paths = options.field_paths
+        self._normalization = normalization
         self._options = options
-        self._record_count = len(records.texts if isinstance(records, Texts) else records)
+        self._record_count = self._count_records()
+
+    def _count_records(self) -> int:
+        return len(self._records.texts if isinstance(self._records, Texts) else self._records)
 
     def get_name(self, file_index: int) -> str:
         return f"<{type(self._records).__name__}>"
@@ -61,7 +66,7 @@ class SequenceSource:
 
     def _get_rows(self, indexes: Sequence[int]) -> list[Any]:
         if isinstance(self._records, Texts):
-            return [{self._options.text_field: self._records.texts[index]} for index in indexes]
+            return [{self._paths[0]: self._records.texts[index]} for index in indexes]
         if hasattr(self._records, "__getitems__"):  # PyTorch's batch protocol, which `datasets` implements.
             return list(self._records.__getitems__(list(indexes))) if indexes else []
         return [self._records[index] for index in indexes]
@@ -72,25 +77,24 @@ class SequenceSource:
             texts, lines, rejections = [], [], []
             for line, row in enumerate(self._get_rows(indexes), first_index + 1):
                 try:
-                    text = extract_text(row, self._options.text_field)
-                    if len(text) > MAX_RECORD_BYTES // 4 and len(text.encode()) > MAX_RECORD_BYTES:
+                    text = encode_row(row, self._paths, self._normalization)
+                    if len(text) > MAX_RECORD_BYTES:
                         raise InvalidRecordError(OVERSIZED_REASON)
                 except InvalidRecordError as error:
                     rejections.append((line, str(error)))
                 else:
                     texts.append(text)
                     lines.append(line)
-            encoded_texts = list(map(str.encode, normalize_texts(texts)))
             entries = np.zeros(len(texts), INDEX_ENTRY_DTYPE)
             entries["line"] = lines
-            entries["length"] = list(map(len, encoded_texts))
-            entries["checksum"] = compute_checksums(encoded_texts)
+            entries["length"] = list(map(len, texts))
+            entries["checksum"] = compute_checksums(texts)
             skip_invalid = self._options.skip_invalid
             invalid_counts = progress.reject_records(
                 self.get_name(0), rejections, entries["line"], skip_invalid
             )
             progress.fraction_read = indexes.stop / self._record_count
-            yield RecordBlock(encoded_texts, [b""] * len(texts), entries, invalid_counts)
+            yield RecordBlock(texts, [b""] * len(texts), entries, invalid_counts)
         progress.fraction_read = 1.0
 
     def read_batch(
@@ -98,14 +102,24 @@ class SequenceSource:
     ) -> SequenceBatch:
         try:
             rows = self._get_rows((entries["line"] - 1).tolist())
-            texts = normalize_texts(extract_text(row, self._options.text_field) for row in rows)
+            identities = [encode_row(row, self._paths, self._normalization) for row in rows]
         except (IndexError, InvalidRecordError) as error:
             raise InputError(f"{self.get_name(0)} has changed since it was tagged: {error}") from error
-        is_changed = compute_checksums(list(map(str.encode, texts))) != entries["checksum"]
+        is_changed = compute_checksums(identities) != entries["checksum"]
         if is_changed.any():
             line = entries["line"][is_changed][0]
             raise InputError(f"{self.get_name(0)}:{line}: the text has changed since it was tagged")
-        return SequenceBatch(texts, rows)
+        if self._normalization != Normalization.EXACT:
+            identities = [encode_row(row, self._paths, Normalization.EXACT) for row in rows]
+        return SequenceBatch(decode_identities(identities), rows)
+
+    def check_records(self, entries: IndexEntries) -> None:
+        """A sequence is checked when it is read."""
+
+    def describe_unread_data(self) -> list[str]:
+        if (added_count := self._count_records() - self._record_count) <= 0:
+            return []
+        return [f"{added_count} records were added to {self.get_name(0)} too late to be read"]
 
     def close(self) -> None:
         """The caller owns the sequence."""

@@ -5,12 +5,13 @@ from collections.abc import Iterator, Mapping, Sequence, Sized
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
-from bodega.client.sources.discovery import discover_files
 from bodega.client.sources.file_source import FileSource
+from bodega.client.sources.identity import decode_identities
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import RecordSource, ScanProgress, SourcePosition
 from bodega.client.sources.sequence_source import SequenceSource, Texts
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
 
 
 class RecordSequence(Protocol):
@@ -25,9 +26,12 @@ Source: TypeAlias = str | os.PathLike[str] | Sequence[str | os.PathLike[str]] | 
 
 
 def open_source(
-    source: Source, options: SourceOptions, excluded_directory: Path | None = None
+    source: Source,
+    options: SourceOptions,
+    normalization: Normalization,
+    state_root: Path | None = None,
 ) -> RecordSource:
-    """Directories and globs in `source` never match files under `excluded_directory`."""
+    """Directories and globs in `source` never match the client's own files under `state_root`."""
     value: Any = [source] if isinstance(source, str | os.PathLike) else source
     if isinstance(value, Mapping):
         raise InputError(
@@ -44,14 +48,17 @@ def open_source(
     if isinstance(value, Sequence) and len(value) and isinstance(value[0], str | os.PathLike):
         if not all(isinstance(element, str | os.PathLike) for element in value):
             raise InputError("source mixes paths with records")
-        excluded_path = os.path.abspath(excluded_directory) if excluded_directory else None
-        return FileSource(discover_files(value, options, excluded_path), options)
-    return SequenceSource(value, options)
+        root_path = os.path.abspath(state_root) if state_root else None
+        return FileSource([os.fspath(pattern) for pattern in value], options, normalization, root_path)
+    return SequenceSource(value, options, normalization)
 
 
-def iter_texts(source: Source, options: SourceOptions | None = None) -> Iterator[str]:
+def iter_texts(
+    source: Source, options: SourceOptions | None = None, normalization: str = Normalization.EXACT
+) -> Iterator[str]:
     """Yield every record's normalized text in order, duplicates included, without tagging."""
-    for block in open_source(source, options or SourceOptions()).iter_blocks(
-        SourcePosition(), ScanProgress()
-    ):
-        yield from map(bytes.decode, block.texts)
+    if normalization not in list(Normalization):
+        raise InputError(f"{normalization=} is not one of {', '.join(Normalization)}")
+    record_source = open_source(source, options or SourceOptions(), Normalization(normalization))
+    for block in record_source.iter_blocks(SourcePosition(), ScanProgress()):
+        yield from decode_identities(block.texts)

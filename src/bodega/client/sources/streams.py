@@ -1,31 +1,26 @@
-"""Decompression and text decoding, shared by the sequential formats."""
+"""Text decoding and row serialization, shared by the formats."""
 
 import codecs
-import gzip
 import io
 from collections.abc import Iterable, Iterator
-from typing import Any, BinaryIO, TextIO, cast
+from typing import Any, BinaryIO, TextIO, TypeAlias, cast
 
 import msgspec
 
 from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.payloads import (
-    BLOCK_BYTES,
-    UNDECODABLE_REASON,
-    PayloadBlock,
+from bodega.client.sources.payloads import BLOCK_BYTES, UNDECODABLE_REASON, PayloadBlock
+
+NUL_REASON = (
+    "the text has NUL bytes, so the file is binary, or UTF-16 without a byte-order mark; "
+    "for UTF-16, pass --encoding utf-16-le or utf-16-be"
 )
 
 # An undecodable sequence becomes a lone surrogate, which invalidates only the record that contains it.
 _ERROR_HANDLER = "bodega-lone-surrogate"
 codecs.register_error(_ERROR_HANDLER, lambda error: ("\udcff", cast(UnicodeDecodeError, error).end))
 
-_BYTE_ORDER_MARKS = (
-    (codecs.BOM_UTF8, "utf-8"),
-    (codecs.BOM_UTF32_LE, "utf-32"),
-    (codecs.BOM_UTF32_BE, "utf-32"),
-    (codecs.BOM_UTF16_LE, "utf-16"),
-    (codecs.BOM_UTF16_BE, "utf-16"),
-)
+# A line, and its row. A string instead of a row is the reason to reject that line.
+NumberedRow: TypeAlias = tuple[int, dict[str, Any] | str]
 
 
 class InvalidFileError(Exception):
@@ -36,48 +31,44 @@ class InvalidFileError(Exception):
         self.line = line
 
 
-def open_binary(file: io.BufferedReader, compression: str | None, options: SourceOptions) -> BinaryIO:
-    stream: Any = file
-    if compression == "gzip":
-        stream = gzip.GzipFile(fileobj=file)
-    elif compression == "zstd":
-        import pyarrow
-
-        stream = io.BufferedReader(pyarrow.CompressedInputStream(file, "zstd"))
-    prefix = stream.peek(4)
-    declared_encoding = next((name for mark, name in _BYTE_ORDER_MARKS if prefix.startswith(mark)), None)
-    if declared_encoding and not codecs.lookup(options.encoding).name.startswith(declared_encoding):
-        raise InvalidFileError(
-            1,
-            f"the byte-order mark contradicts encoding={options.encoding!r}; "
-            f"pass --encoding {declared_encoding}",
-        )
-    return cast(BinaryIO, stream)
-
-
 def open_text(stream: BinaryIO, options: SourceOptions, newline: str | None) -> TextIO:
     return io.TextIOWrapper(stream, options.encoding, _ERROR_HANDLER, newline)
 
 
-def encode_rows(rows: Iterable[tuple[int, dict[str, Any] | str]]) -> Iterator[PayloadBlock]:
-    """Serialize (line, row) pairs. A string instead of a row is the reason to reject that line."""
-    encode_row = msgspec.msgpack.Encoder(enc_hook=str).encode
-    payloads: list[bytes] = []
-    lines: list[int] = []
-    rejections: list[tuple[int, str]] = []
-    byte_count = 0
-    for line, row in rows:
-        try:
-            payload = encode_row(row)
-        except UnicodeEncodeError:
-            row, payload = UNDECODABLE_REASON, UNDECODABLE_REASON.encode()
-        if isinstance(row, str):
-            rejections.append((line, row))
-        else:
-            payloads.append(payload)
-            lines.append(line)
-        byte_count += len(payload)
-        if byte_count >= BLOCK_BYTES:
-            yield PayloadBlock(payloads, lines, rejections=rejections)
-            payloads, lines, rejections, byte_count = [], [], [], 0
-    yield PayloadBlock(payloads, lines, rejections=rejections)
+class RowEncoder:
+    """Collects serialized rows into a block."""
+
+    def __init__(self) -> None:
+        self.byte_count = 0
+        self._block = PayloadBlock()
+        self._encode_row = msgspec.msgpack.Encoder(enc_hook=str).encode
+
+    def add_rows(self, rows: Iterable[NumberedRow], max_byte_count: float = float("inf")) -> bool:
+        """Return True if `max_byte_count` was reached, and False at the end of `rows`."""
+        block, encode_row = self._block, self._encode_row
+        for line, row in rows:
+            try:
+                payload = encode_row(row)
+            except UnicodeEncodeError:
+                row, payload = UNDECODABLE_REASON, UNDECODABLE_REASON.encode()
+            if isinstance(row, str):
+                block.rejections.append((line, row))
+            else:
+                block.payloads.append(payload)
+                block.lines.append(line)  # type: ignore[union-attr]
+            self.byte_count += len(payload)
+            if self.byte_count >= max_byte_count:
+                return True
+        return False
+
+    def take_block(self, fraction_read: float | None = None) -> PayloadBlock:
+        block, self._block, self.byte_count = self._block, PayloadBlock(), 0
+        block.fraction_read = fraction_read
+        return block
+
+
+def encode_rows(rows: Iterator[NumberedRow]) -> Iterator[PayloadBlock]:
+    encoder = RowEncoder()
+    while encoder.add_rows(rows, BLOCK_BYTES):
+        yield encoder.take_block()
+    yield encoder.take_block()

@@ -3,11 +3,11 @@
 import asyncio
 import fcntl
 import functools
+import logging
 import os
 import threading
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import ExitStack, closing, contextmanager
-from itertools import chain
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -16,14 +16,17 @@ import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
 from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.records import IndexEntries
+from bodega.client.sources.records import IndexEntries, RecordSource, SourceBatch
 from bodega.client.sources.source import Source, open_source
+from bodega.client.state_directory import TAG_CACHE_NAME
+from bodega.client.tag_cache.chunking import ChunkHasher
 from bodega.client.tag_cache.distinct_count import count_distinct_keys
 from bodega.client.tag_cache.frame_log import open_private_file
 from bodega.client.tag_cache.key_store import KeyStore
+from bodega.client.tag_cache.peer_keys import PeerKeys
 from bodega.client.tag_cache.record_index import RecordIndex, Window
 from bodega.client.tag_cache.settings import TagCacheSettings
-from bodega.client.tag_cache.window_scan import ScannedWindow, iter_windows
+from bodega.client.tag_cache.window_scan import ScannedWindow, TextHashes, iter_windows
 from bodega.protocol.errors import CorruptionError, InputError, InvariantError
 from bodega.protocol.manifest import TagManifest
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
@@ -31,24 +34,36 @@ from bodega.runtime.tasks import cancel_tasks, list_leaf_errors, run_blocking
 from bodega.runtime.waiting import ChangeSignal
 from bodega.tagging.keys import derive_tags, get_cache_identity
 
+logger = logging.getLogger(__name__)
+
+_PEER_POLL_SECONDS = 0.05
+
 
 class RecordKeyTagger(Protocol):
-    async def compute_record_keys(self, texts: list[bytes]) -> bytes: ...
+    def hash_texts(self, texts: list[bytes]) -> bytes: ...
+
+    async def compute_keys_from_hashes(self, hashes: bytes) -> bytes: ...
 
 
 class _ReorderedBatch:
     """Has the record at index i of `batch` at index `order[i]`."""
 
-    def __init__(self, batch: RecordBatch, order: npt.NDArray[np.intp]) -> None:
+    def __init__(
+        self, source: RecordSource, batch: SourceBatch, entries: IndexEntries, order: npt.NDArray[np.intp]
+    ) -> None:
         inverse_order = np.empty_like(order)
         inverse_order[order] = np.arange(len(order))
         self._batch, self._indexes = batch, inverse_order.tolist()
+        self._source, self._entries = source, entries.take(inverse_order)
         texts = batch.texts
         self.texts: list[str] = [texts[index] for index in self._indexes]
 
     @functools.cached_property
     def rows(self) -> list[dict[str, Any]]:
         return list(map(self._batch.rows.__getitem__, self._indexes))
+
+    def check_records(self, selection: slice) -> None:
+        self._source.check_records(self._entries[selection])
 
 
 class CachedCorpus:
@@ -65,25 +80,32 @@ class CachedCorpus:
         tag_manifest: TagManifest,
         state_directory: str | os.PathLike[str],
         settings: TagCacheSettings | None = None,
+        state_root: Path | None = None,
     ) -> None:
+        """`state_directory` is a slot of `state_root`, whose other slots share their keys with it."""
+        state_root = state_root or Path(state_directory)
         self.tagged_record_count = 0  # Including `cached_record_count`.
         self.cached_record_count = 0  # Records whose keys were already in the cache.
         self.invalid_record_count = 0
         self.fraction_read = 0.0  # Of the input, up to the last tagged record.
         self._tagger = tagger
+        self._hasher = ChunkHasher(tagger.hash_texts, tag_manifest.normalization)
         self._run_salt = tag_manifest.run_salt
         self._settings = settings or TagCacheSettings()
-        self._directory = Path(state_directory) / "tag-cache"
+        self._directory = Path(state_directory) / TAG_CACHE_NAME
         self._tagged_windows: list[Window] = []
         self._yielded_record_count = 0
         self._progress_signal = ChangeSignal()
         self._read_lock = threading.Lock()
         with ExitStack() as stack:
-            self._source = stack.enter_context(closing(open_source(source, options, self._directory)))
+            self._source = stack.enter_context(
+                closing(open_source(source, options, tag_manifest.normalization, state_root))
+            )
             try:
                 stack.enter_context(_lock_directory(self._directory))
                 identity = get_cache_identity(tag_manifest)
                 self._key_store = stack.enter_context(closing(KeyStore(self._directory, identity)))
+                self._peer_keys = stack.enter_context(closing(PeerKeys(state_root, self._key_store)))
                 self._index = stack.enter_context(
                     closing(RecordIndex(self._directory, self._settings.max_resident_entries))
                 )
@@ -120,7 +142,7 @@ class CachedCorpus:
 
     async def _tag_source(self) -> None:
         stop = threading.Event()
-        windows = iter_windows(self._source, self._index, self._key_store, self._settings, stop)
+        windows = iter_windows(self._source, self._index, self._key_store, self._hasher, self._settings, stop)
         slots = asyncio.Semaphore(self._settings.max_concurrent_windows)
         previous_task: asyncio.Task[None] | None = None
         try:
@@ -140,34 +162,52 @@ class CachedCorpus:
     async def _tag_window(
         self, scanned_window: ScannedWindow, previous_task: asyncio.Task[None] | None
     ) -> None:
-        window, untagged_texts = scanned_window
-        if untagged_texts:
-            distinct_texts, key_indexes = await run_blocking(_deduplicate_texts, untagged_texts)
-            keys = await self._tagger.compute_record_keys(distinct_texts)
-            if len(keys) != len(distinct_texts) * TAG_BYTES:
-                raise InvariantError(f"the tagger returned {len(keys)} bytes for {len(distinct_texts)} texts")
-            await run_blocking(self._store_keys, untagged_texts, decode_tags(keys), key_indexes)
+        window, untagged_hashes = scanned_window
+        tagged = await self._obtain_keys(untagged_hashes)
         if previous_task:
             await previous_task
         self._tagged_windows.append(window)
         self.tagged_record_count += window.record_count
-        untagged_count = sum(len(untagged_texts.get(digest, ())) for digest in window.chunk_digests)
+        untagged_count = sum(
+            len(untagged_hashes[digest]) for digest in window.chunk_digests if digest in tagged
+        )
         self.cached_record_count += window.record_count - untagged_count
         self.invalid_record_count = window.end.invalid_record_count
         self.fraction_read = window.fraction_read
         self._progress_signal.notify_waiters()
 
-    def _store_keys(
-        self,
-        texts_by_digest: dict[bytes, list[bytes]],
-        distinct_keys: TagArray,
-        key_indexes: npt.NDArray[np.intp],
-    ) -> None:
-        chunk_ends = np.cumsum([len(texts) for texts in texts_by_digest.values()])
-        chunk_keys = np.split(distinct_keys.take(key_indexes, axis=0), chunk_ends[:-1])
-        self._key_store.write_keys(
-            {digest: keys.tobytes() for digest, keys in zip(texts_by_digest, chunk_keys, strict=True)}
-        )
+    async def _obtain_keys(self, hashes_by_digest: TextHashes) -> set[bytes]:
+        """Put every chunk's keys into the key store. Return the chunks that no other client supplied."""
+        missing_digests = list(hashes_by_digest)
+        tagged_digests: set[bytes] = set()
+        attempt, waited_seconds = 0, 0.0
+        while missing_digests:
+            locked_digests = self._peer_keys.lock_chunks(missing_digests, attempt)
+            try:
+                # After locking, since a client stores a chunk's keys before it unlocks the chunk.
+                copied_digests = await run_blocking(self._peer_keys.copy_keys, missing_digests)
+                if own_digests := [digest for digest in locked_digests if digest not in copied_digests]:
+                    await self._tag_chunks({digest: hashes_by_digest[digest] for digest in own_digests})
+            finally:
+                self._peer_keys.unlock_chunks(locked_digests, attempt)
+            tagged_digests.update(own_digests)
+            stored_digests = copied_digests | tagged_digests
+            if missing_digests := [digest for digest in missing_digests if digest not in stored_digests]:
+                await asyncio.sleep(_PEER_POLL_SECONDS)
+                waited_seconds += _PEER_POLL_SECONDS
+                if waited_seconds >= self._settings.peer_timeout_seconds * 2**attempt:
+                    attempt, waited_seconds = attempt + 1, 0.0
+        return tagged_digests
+
+    async def _tag_chunks(self, hashes_by_digest: TextHashes) -> None:
+        hashes, key_indexes = _deduplicate_hashes(np.concatenate(list(hashes_by_digest.values())))
+        keys = await self._tagger.compute_keys_from_hashes(hashes.tobytes())
+        if len(keys) != len(hashes) * TAG_BYTES:
+            raise InvariantError(f"the tagger returned {len(keys)} bytes for {len(hashes)} texts")
+        chunk_ends = np.cumsum(list(map(len, hashes_by_digest.values())))
+        chunk_keys = np.split(decode_tags(keys).take(key_indexes, axis=0), chunk_ends[:-1])
+        keys_by_digest = dict(zip(hashes_by_digest, map(np.ndarray.tobytes, chunk_keys), strict=True))
+        await run_blocking(self._key_store.write_keys, keys_by_digest)
 
     def _read_window_keys(self, window: Window) -> bytes:
         keys = b"".join(self._key_store.read_keys(digest) or b"" for digest in window.chunk_digests)
@@ -193,7 +233,7 @@ class CachedCorpus:
         with self._read_lock:
             entries, spool_offsets = self._read_entries(np.take(record_indexes, order))
             batch = self._source.read_batch(entries, self._index.get_spool_descriptor(), spool_offsets)
-        return _ReorderedBatch(batch, order)
+        return _ReorderedBatch(self._source, batch, entries, order)
 
     def locate_records(self, record_indexes: npt.ArrayLike) -> list[tuple[str, int]]:
         """Return each record's file and line, from 1. A table's or sequence's line is its row number."""
@@ -211,6 +251,11 @@ class CachedCorpus:
             self._settings.distinct_count_partition_records,
             self._directory,
         )
+
+    def warn_of_unread_data(self) -> None:
+        """Name the files that have appeared or changed since the source was opened. Blocks."""
+        for message in self._source.describe_unread_data():
+            logger.warning("%s", message)
 
     def close(self) -> None:
         with self._read_lock:
@@ -236,9 +281,13 @@ def _lock_directory(directory: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def _deduplicate_texts(texts_by_digest: dict[bytes, list[bytes]]) -> tuple[list[bytes], npt.NDArray[np.intp]]:
-    """Return the distinct texts, and each text's index among them."""
-    indexes: dict[bytes, int] = {}
-    texts = chain.from_iterable(texts_by_digest.values())
-    key_indexes = np.array([indexes.setdefault(text, len(indexes)) for text in texts], np.intp)
-    return list(indexes), key_indexes
+def _deduplicate_hashes(
+    hashes: npt.NDArray[np.uint64],
+) -> tuple[npt.NDArray[np.uint64], npt.NDArray[np.intp]]:
+    """Return fewer rows that include every distinct one, and each row's index among them."""
+    order = hashes[:, 0].argsort()
+    sorted_hashes = hashes.take(order, axis=0)
+    is_first = np.append(True, (sorted_hashes[1:] != sorted_hashes[:-1]).any(axis=1))
+    indexes = np.empty_like(order)
+    indexes[order] = is_first.cumsum() - 1
+    return sorted_hashes.compress(is_first, axis=0), indexes

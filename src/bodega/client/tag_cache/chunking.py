@@ -6,26 +6,39 @@ texts also end at such boundaries before they reach the size limit.
 """
 
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.sources.records import RecordBlock, compute_checksums, concatenate_blocks
+from bodega.client.sources.identity import STRUCTURE_PREFIX
+from bodega.client.sources.records import IndexEntries, RecordBlock, compute_checksums, concatenate_blocks
 from bodega.client.tag_cache.settings import TagCacheSettings
+from bodega.protocol.manifest import Normalization
 
 _BYTES_PER_WEIGHT = 512
-_TEXT_SEPARATOR = b"\xff"  # Never occurs in UTF-8.
+
+
+class ChunkHasher(NamedTuple):
+    hash_texts: Callable[[list[bytes]], bytes]
+    normalization: Normalization
 
 
 class Chunk(NamedTuple):
+    """It has no texts: they are hashed and freed while they are still in the CPU's cache."""
+
     digest: bytes
-    records: RecordBlock
+    text_hashes: npt.NDArray[np.uint64]  # One row per record: the input of the tagger.
+    entries: IndexEntries
+    spooled_payloads: list[bytes]
+    invalid_record_count: int  # In the source, before the last record.
     is_complete: bool  # False if only the end of the source ended it.
 
 
-def iter_chunks(blocks: Iterable[RecordBlock], settings: TagCacheSettings) -> Iterator[Chunk]:
+def iter_chunks(
+    blocks: Iterable[RecordBlock], hasher: ChunkHasher, settings: TagCacheSettings
+) -> Iterator[Chunk]:
     parts: list[RecordBlock] = []
     weight = spooled_bytes = 0  # Of `parts`.
     for block in blocks:
@@ -47,17 +60,30 @@ def iter_chunks(blocks: Iterable[RecordBlock], settings: TagCacheSettings) -> It
             if end > len(block):
                 weight, spooled_bytes = weight_ends[-1] - weight_origin, spool_ends[-1] - spool_origin
             else:
-                yield _create_chunk(parts, is_complete=True)
+                yield _create_chunk(parts, hasher, is_complete=True)
                 parts, weight, spooled_bytes = [], 0, 0
             start = end
     if parts:
-        yield _create_chunk(parts, is_complete=False)
+        yield _create_chunk(parts, hasher, is_complete=False)
 
 
 def _get_lengths(values: list[bytes]) -> npt.NDArray[np.int64]:
     return np.fromiter(map(len, values), np.int64, len(values))
 
 
-def _create_chunk(parts: list[RecordBlock], *, is_complete: bool) -> Chunk:
+def _create_chunk(parts: list[RecordBlock], hasher: ChunkHasher, *, is_complete: bool) -> Chunk:
     records = parts[0] if len(parts) == 1 else concatenate_blocks(parts)
-    return Chunk(hashlib.sha256(_TEXT_SEPARATOR.join(records.texts)).digest()[:16], records, is_complete)
+    text_hashes = hasher.hash_texts(records.texts)
+    # Under `exact`, chunks of plain texts keep their digests of release 0.1.0, at the cost of hashing twice.
+    if hasher.normalization == Normalization.EXACT and not max(records.texts).startswith(STRUCTURE_PREFIX):
+        content = b"\xff".join(records.texts)  # That byte never occurs in UTF-8, and neither does 0xFE.
+    else:
+        content = b"\xfe" + text_hashes
+    return Chunk(
+        hashlib.sha256(content).digest()[:16],
+        np.frombuffer(text_hashes, np.uint64).reshape(len(records), -1),
+        records.entries,
+        records.spooled_payloads,
+        int(records.invalid_counts[-1]),
+        is_complete,
+    )

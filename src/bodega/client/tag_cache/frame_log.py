@@ -4,6 +4,7 @@ File: magic, format version, XXH3-64 of both. Frame: XXH3-64 of the two lengths 
 metadata length, body length, MessagePack metadata, body. The metadata holds the body's checksums.
 """
 
+import io
 import os
 import struct
 import threading
@@ -43,23 +44,12 @@ def open_private_file(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
 
 
-class FrameLog(Generic[MetadataT]):
-    """Thread-safe. `append_frame` overwrites everything after the last frame passed to `keep_frame`."""
-
-    def __init__(self, path: Path, metadata_type: type[MetadataT]) -> None:
+class FrameReader(Generic[MetadataT]):
+    def __init__(self, path: Path, metadata_type: type[MetadataT], file: io.FileIO) -> None:
         self.path = path
         self._metadata_decoder = msgspec.msgpack.Decoder(metadata_type)
-        self._lock = threading.Lock()
-        self._file = os.fdopen(open_private_file(path), "r+b", buffering=0)
+        self._file = file
         self._end_offset = _FILE_HEADER_BYTES
-        header = self.read_bytes(0, _FILE_HEADER_BYTES)
-        version = _FILE_PREFIX.unpack_from(header.ljust(_FILE_HEADER_BYTES))[1]
-        if version > FORMAT_VERSION and header == encode_file_header(version):
-            self.close()
-            check_format_version(str(path), version, FORMAT_VERSION)
-        if header != encode_file_header(FORMAT_VERSION):
-            self._file.truncate(0)
-            self._file.write(encode_file_header(FORMAT_VERSION))
 
     def get_descriptor(self) -> int:
         return self._file.fileno()
@@ -68,11 +58,14 @@ class FrameLog(Generic[MetadataT]):
         return os.pread(self._file.fileno(), length, offset)
 
     def iter_frames(self) -> Iterator[tuple[MetadataT, FrameBody]]:
-        """Yield the frames before the first incomplete one or the first damaged header."""
+        """Yield the frames after the last kept one, up to the first incomplete one or damaged header."""
+        if self.read_bytes(0, _FILE_HEADER_BYTES) != encode_file_header(FORMAT_VERSION):
+            return
         file_bytes = os.fstat(self._file.fileno()).st_size
-        offset = _FILE_HEADER_BYTES
+        offset = self._end_offset
         while offset + _FRAME_HEADER_BYTES <= file_bytes:
-            header = self.read_bytes(offset, _FRAME_HEADER_BYTES)
+            # The header is short if the file's writer has truncated it since `file_bytes` was read.
+            header = self.read_bytes(offset, _FRAME_HEADER_BYTES).ljust(_FRAME_HEADER_BYTES)
             metadata_length, body_length = _LENGTHS.unpack_from(header, _CHECKSUM.size)
             body = FrameBody(offset + _FRAME_HEADER_BYTES + metadata_length, body_length)
             if metadata_length > _MAX_METADATA_BYTES or body.offset + body.length > file_bytes:
@@ -88,6 +81,25 @@ class FrameLog(Generic[MetadataT]):
 
     def keep_frame(self, body: FrameBody) -> None:
         self._end_offset = body.offset + body.length
+
+    def close(self) -> None:
+        self._file.close()
+
+
+class FrameLog(FrameReader[MetadataT]):
+    """Thread-safe. `append_frame` overwrites everything after the last frame passed to `keep_frame`."""
+
+    def __init__(self, path: Path, metadata_type: type[MetadataT]) -> None:
+        super().__init__(path, metadata_type, io.FileIO(open_private_file(path), "r+b"))
+        self._lock = threading.Lock()
+        header = self.read_bytes(0, _FILE_HEADER_BYTES)
+        version = _FILE_PREFIX.unpack_from(header.ljust(_FILE_HEADER_BYTES))[1]
+        if version > FORMAT_VERSION and header == encode_file_header(version):
+            self.close()
+            check_format_version(str(path), version, FORMAT_VERSION)
+        if header != encode_file_header(FORMAT_VERSION):
+            self._file.truncate(0)
+            self._file.write(encode_file_header(FORMAT_VERSION))
 
     def append_frame(self, metadata: MetadataT, body: bytes) -> FrameBody:
         encoded_metadata = msgspec.msgpack.encode(metadata)

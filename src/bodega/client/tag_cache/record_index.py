@@ -5,6 +5,7 @@ rest costs a scan but no OPRF work.
 """
 
 from collections.abc import Callable, Iterator
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +40,7 @@ class RecordIndex:
         self._log = FrameLog(directory / "records.log", Window)
         # Per window: first record index, offset of the entries, offset of the spooled payloads.
         self._window_table = np.empty((3, 0), np.int64)
-        self._record_count = 0
+        self.record_count = 0
         # A copy of the entries, which saves one of a record's two reads. Dropped as soon as the
         # record count, extrapolated to the whole source, exceeds its capacity.
         self._resident_entries: IndexEntries | None = np.empty(max_resident_entries, INDEX_ENTRY_DTYPE)
@@ -65,9 +66,9 @@ class RecordIndex:
 
     def append_window(self, window: Window, chunks: list[Chunk]) -> None:
         entries = np.frombuffer(
-            bytearray().join(chunk.records.entries.tobytes() for chunk in chunks), INDEX_ENTRY_DTYPE
+            bytearray().join(chunk.entries.tobytes() for chunk in chunks), INDEX_ENTRY_DTYPE
         )
-        payloads = [payload for chunk in chunks for payload in chunk.records.spooled_payloads]
+        payloads = list(chain.from_iterable(chunk.spooled_payloads for chunk in chunks))
         spool = b"".join(payloads)
         if spool:
             lengths = np.fromiter(map(len, payloads), np.int64, len(payloads))
@@ -78,17 +79,17 @@ class RecordIndex:
 
     def _register_window(self, window: Window, body: FrameBody) -> None:
         spool_offset = body.offset + window.record_count * INDEX_ENTRY_DTYPE.itemsize
-        column = [[self._record_count], [body.offset], [spool_offset]]
+        column = [[self.record_count], [body.offset], [spool_offset]]
         self._window_table = np.append(self._window_table, column, axis=1)
-        start, self._record_count = self._record_count, self._record_count + window.record_count
+        start, self.record_count = self.record_count, self.record_count + window.record_count
         if (
             self._resident_entries is None
-            or self._record_count > len(self._resident_entries) * window.fraction_read
+            or self.record_count > len(self._resident_entries) * window.fraction_read
         ):
             self._resident_entries = None
         else:
             data = self._log.read_bytes(body.offset, spool_offset - body.offset)
-            self._resident_entries[start : self._record_count] = np.frombuffer(data, INDEX_ENTRY_DTYPE)
+            self._resident_entries[start : self.record_count] = np.frombuffer(data, INDEX_ENTRY_DTYPE)
 
     def read_entries(self, record_indexes: npt.NDArray[np.int64]) -> tuple[IndexEntries, npt.NDArray[Any]]:
         """Return the entries, and the spool offset of each one's window."""

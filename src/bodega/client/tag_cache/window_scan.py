@@ -3,24 +3,31 @@
 import threading
 from collections.abc import Generator
 from itertools import takewhile
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+import numpy.typing as npt
 
 from bodega.client.sources.records import RecordSource, ScanProgress, SourcePosition
-from bodega.client.tag_cache.chunking import Chunk, iter_chunks
+from bodega.client.tag_cache.chunking import Chunk, ChunkHasher, iter_chunks
 from bodega.client.tag_cache.key_store import KeyStore
 from bodega.client.tag_cache.record_index import RecordIndex, Window
 from bodega.client.tag_cache.settings import TagCacheSettings
+from bodega.protocol.errors import InputError
+
+TextHashes: TypeAlias = dict[bytes, npt.NDArray[np.uint64]]  # By chunk digest.
 
 
 class ScannedWindow(NamedTuple):
     window: Window
-    untagged_texts: dict[bytes, list[bytes]]  # By chunk digest.
+    untagged_hashes: TextHashes
 
 
 def iter_windows(
     source: RecordSource,
     index: RecordIndex,
     key_store: KeyStore,
+    hasher: ChunkHasher,
     settings: TagCacheSettings,
     stop: threading.Event,
 ) -> Generator[ScannedWindow]:
@@ -47,11 +54,11 @@ def iter_windows(
         if is_last:
             end = SourcePosition(invalid_record_count=progress.invalid_record_count)
         else:
-            entry, invalid_count = chunks[-1].records.entries[-1], chunks[-1].records.invalid_counts[-1]
-            end = SourcePosition(int(entry["file_index"]), int(entry["line"]), int(invalid_count))
+            entry, invalid_count = chunks[-1].entries[-1], chunks[-1].invalid_record_count
+            end = SourcePosition(int(entry["file_index"]), int(entry["line"]), invalid_count)
         window = Window(
             [chunk.digest for chunk in chunks],
-            sum(len(chunk.records) for chunk in chunks),
+            sum(len(chunk.entries) for chunk in chunks),
             end,
             progress.fraction_read,
             is_last,
@@ -59,20 +66,23 @@ def iter_windows(
         )
         index.append_window(window, chunks)
         untagged_chunks = [chunk for chunk in chunks if key_store.read_keys(chunk.digest) is None]
-        return ScannedWindow(window, {chunk.digest: chunk.records.texts for chunk in untagged_chunks})
+        return ScannedWindow(window, {chunk.digest: chunk.text_hashes for chunk in untagged_chunks})
 
     chunks: list[Chunk] = []
     record_count = byte_count = 0
     record_limit = 1
     blocks = takewhile(lambda _: not stop.is_set(), source.iter_blocks(start, progress))
-    for chunk in iter_chunks(blocks, settings):
+    for chunk in iter_chunks(blocks, hasher, settings):
         chunks.append(chunk)
-        record_count += len(chunk.records)
-        byte_count += int(chunk.records.entries["length"].sum())
+        record_count += len(chunk.entries)
+        byte_count += int(chunk.entries["length"].sum())
         if chunk.is_complete and (record_count >= record_limit or byte_count >= settings.max_window_bytes):
             scanned_window = store_window(chunks, is_last=False)
             record_limit = min(2 * record_count, settings.max_window_records)
             chunks, record_count, byte_count = [], 0, 0
             yield scanned_window
     if not stop.is_set():
+        if not (chunks or index.record_count):
+            reason = f" ({progress.first_rejection})" if progress.first_rejection else ""
+            raise InputError(f"source {source.get_name(0)} has no valid record{reason}")
         yield store_window(chunks, is_last=True)

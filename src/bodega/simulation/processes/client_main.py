@@ -9,6 +9,7 @@ import msgspec
 
 from bodega.client.blocking_client import Client
 from bodega.client.fake_trainer import compute_fake_delta
+from bodega.client.sources.source import iter_texts
 from bodega.protocol.config import Credentials
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.runtime.config_file import read_config_file
@@ -35,6 +36,8 @@ class TrainedUpdate(msgspec.Struct, array_like=True):
 
 
 def run_job(job: ClientJob) -> None:
+    if next(iter_texts(job.source_path), None) is None:  # Valid in a workload, but an error for a Client.
+        return
     participant = read_participant()
     table = FaultTable(Path(participant.directory))
     seed = read_config_file(Path(job.credentials_path), Credentials).fake_trainer_seed

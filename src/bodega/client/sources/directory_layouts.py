@@ -1,0 +1,102 @@
+"""Which entries of a directory are its data, by the conventions of the program that wrote it."""
+
+import os
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from bodega.protocol.errors import InputError
+
+# Hidden, lock and marker files, and the uncommitted output of Hadoop, Spark and Hive.
+_IGNORED_NAME = re.compile(
+    r"\.|~\$|__MACOSX|_SUCCESS|_temporary$|_tmp\.|_(common_)?metadata$|_(started|committed)_\w+$"
+    r"|.*(\.lock|\.inprogress|\._COPYING_|\.crc)$"
+)
+_JOB_OUTPUT_NAME = re.compile(r"_SUCCESS$|_temporary$|part-(\w-)?\d+")
+# The files in such a table include deleted and uncommitted rows. Only its log tells which are current.
+_TABLE_LOGS = {
+    "_delta_log": "a Delta Lake table",
+    ".hoodie": "a Hudi table",
+    "_spark_metadata": "the output of a Spark stream",
+}
+_DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json", "dataset_dict.json", "state.json")
+
+
+class _DataFile(msgspec.Struct):
+    filename: str
+
+
+class _DatasetMetadata(msgspec.Struct):
+    """The fields that matter in the metadata files of Hugging Face `datasets`."""
+
+    data_files: list[_DataFile] | None = msgspec.field(default=None, name="_data_files")
+    splits: list[str] | dict[str, object] | None = None
+
+
+def select_data_names(directory: str, names: Sequence[str], *, is_whole: bool) -> list[str]:
+    """Return the `names` that are data. `is_whole` is False if a glob selects among them."""
+    for name, description in _TABLE_LOGS.items():
+        if name in names:
+            raise _create_table_error(directory, description)
+    if "metadata" in names and any(Path(directory, "metadata").glob("*.metadata.json")):
+        raise _create_table_error(directory, "an Iceberg table")
+
+    has_arrow_file = any(name.endswith(".arrow") for name in names)
+    if "dataset_dict.json" in names:  # `DatasetDict.save_to_disk`.
+        splits = list(_read_metadata(directory, "dataset_dict.json").splits or [])
+        if is_whole:
+            _check_single_split(directory, splits, "pass the directory of one split")
+        return _check_listed_names(directory, "dataset_dict.json", splits, names) if is_whole else splits
+    if "state.json" in names and (has_arrow_file or "dataset_info.json" in names):  # `Dataset.save_to_disk`.
+        listed_names = [file.filename for file in _read_metadata(directory, "state.json").data_files or []]
+        return _check_listed_names(directory, "state.json", listed_names, names)
+    if "dataset_info.json" in names and has_arrow_file:  # The cache of `load_dataset`.
+        if is_whole:
+            splits = list(_read_metadata(directory, "dataset_info.json").splits or [])
+            _check_single_split(directory, splits, "pass the files of one split")
+        names = [name for name in names if not name.startswith(("cache-", "tmp"))]
+    if has_arrow_file or "dataset_infos.json" in names:
+        names = [name for name in names if name not in _DATASET_METADATA_NAMES]
+
+    if any(map(_JOB_OUTPUT_NAME.match, names)):  # Its readers skip these, except for partition directories.
+        uncommitted_ids = [
+            f"-tid-{name.removeprefix('_started_')}-"
+            for name in names
+            if name.startswith("_started_") and name.replace("started", "committed", 1) not in names
+        ]
+        names = [name for name in names if not name.startswith("_") or "=" in name]
+        names = [name for name in names if not any(job_id in name for job_id in uncommitted_ids)]
+    return [name for name in names if not _IGNORED_NAME.match(name)]
+
+
+def _create_table_error(directory: str, description: str) -> InputError:
+    return InputError(
+        f"{directory} is {description}, whose files may include deleted or uncommitted rows; "
+        "export its current rows, or name each file"
+    )
+
+
+def _read_metadata(directory: str, name: str) -> _DatasetMetadata:
+    path = Path(directory, name)
+    try:
+        return msgspec.json.decode(path.read_text("utf-8-sig"), type=_DatasetMetadata)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise InputError(f"{path} is not the metadata of a saved dataset ({error}); name each file") from None
+
+
+def _check_single_split(directory: str, splits: list[str], remedy: str) -> None:
+    if len(splits) > 1:
+        raise InputError(f"{directory} holds the splits {', '.join(splits)}; {remedy}")
+
+
+def _check_listed_names(
+    directory: str, metadata_name: str, listed_names: list[str], names: Sequence[str]
+) -> list[str]:
+    if missing_names := sorted(set(listed_names).difference(names)):
+        raise InputError(
+            f"{os.path.join(directory, metadata_name)} lists {missing_names[0]}, which is missing; "
+            "copy the whole dataset again"
+        )
+    return listed_names

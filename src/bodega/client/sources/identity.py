@@ -1,0 +1,142 @@
+"""From a row to the bytes that are tagged (docs/protocol.md, "From a record to its tag").
+
+One string is tagged as its normalized UTF-8. Several fields, a list or an object are tagged as 0xFF, which
+no UTF-8 text contains, followed by canonical JSON. That JSON drops what a change of file format changes:
+key order, null members (Parquet adds them) and the type of a selected scalar (CSV has only strings).
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from decimal import Decimal
+from typing import Any
+
+import msgspec
+
+from bodega.protocol.manifest import Normalization
+from bodega.tagging.normalization import normalize_text, normalize_texts
+
+STRUCTURE_PREFIX = b"\xff"
+
+_MAX_DEPTH = 100
+_encode_json = msgspec.json.Encoder(order="sorted").encode
+
+
+class InvalidRecordError(Exception):
+    """One record is unusable. The caller adds its file and line."""
+
+
+def find_field(field_names: Iterable[Any], path: str) -> tuple[str, str | None]:
+    """Return the field that `path` names or starts with, and the rest of `path` after the dot.
+
+    The longest exact match wins. Without one, case and padding are ignored.
+    """
+    names = [name for name in field_names if isinstance(name, str)]
+    for is_exact in (True, False):
+        for head, rest in _iter_splits(path):
+            if is_exact:
+                matches = [name for name in names if name == head]
+            else:
+                matches = [name for name in names if name.strip().casefold() == head.strip().casefold()]
+            if len(matches) > 1:
+                raise InvalidRecordError(f"text_field={path!r} matches {len(matches)} fields")
+            if matches:
+                return matches[0], rest
+    listed_names = [name[:40] for name in names[:20]]
+    raise InvalidRecordError(
+        f"text_field={path!r} is not among the fields {listed_names}; select one with --text-field"
+    )
+
+
+def _iter_splits(path: str) -> Iterator[tuple[str, str | None]]:
+    yield path, None
+    index = len(path)
+    while (index := path.rfind(".", 0, index)) >= 0:
+        yield path[:index], path[index + 1 :]
+
+
+def encode_row(row: object, paths: Sequence[str], normalization: Normalization) -> bytes:
+    """Return the identity of the record that `paths` select, or raise InvalidRecordError."""
+    if not isinstance(row, Mapping):
+        raise InvalidRecordError(f"expected an object with field {paths[0]!r}, got {type(row).__name__}")
+    values = [row[path] if path in row else _select_value(row, path) for path in paths]
+    try:
+        if len(values) == 1 and isinstance(values[0], str):
+            return normalize_text(values[0], normalization).encode()
+        values = [_canonicalize_value(value, normalization, 0) for value in values]
+        if len(values) > 1:
+            if not any(value is not None for value in values):
+                raise InvalidRecordError(f"all of the fields {list(paths)} are null")
+            return STRUCTURE_PREFIX + _encode_json(list(map(_convert_scalar_to_string, values)))
+        if isinstance(value := values[0], str):
+            return value.encode()
+        if isinstance(value, list | dict):
+            return STRUCTURE_PREFIX + _encode_json(value)
+    except UnicodeError as error:
+        problem = "a lone surrogate" if isinstance(error, UnicodeEncodeError) else "bytes that are not UTF-8"
+        raise InvalidRecordError(f"field {', '.join(map(repr, paths))} has {problem}") from None
+    type_name = "null" if value is None else type(_select_value(row, paths[0])).__name__
+    raise InvalidRecordError(f"field {paths[0]!r} is {type_name}, expected a string, a list or an object")
+
+
+def encode_columns(columns: Sequence[Iterable[str]], normalization: Normalization) -> list[bytes]:
+    """Like `encode_row` for many rows whose selected fields are all valid strings, one column per field."""
+    normalized_columns = [normalize_texts(column, normalization) for column in columns]
+    if len(columns) == 1:
+        return list(map(str.encode, normalized_columns[0]))
+    return [STRUCTURE_PREFIX + _encode_json(values) for values in zip(*normalized_columns, strict=True)]
+
+
+def decode_identities(identities: Iterable[bytes]) -> list[str]:
+    """Return each identity's text, or the JSON of its structure."""
+    return [identity.removeprefix(STRUCTURE_PREFIX).decode() for identity in identities]
+
+
+def _select_value(value: Any, path: str | None) -> Any:
+    while path is not None and value is not None:
+        head, dot, tail = path.partition(".")
+        if isinstance(value, Mapping):
+            if path in value:
+                return value[path]
+            is_plain_step = head in value and "." not in tail
+            name, path = (head, tail) if is_plain_step else find_field(value, path)
+            value = value[name]
+        elif isinstance(value, list | tuple) and head.isdecimal() and int(head[:20]) < len(value):
+            value, path = value[int(head[:20])], tail if dot else None
+        else:
+            raise InvalidRecordError(f"text_field selects {head!r} in a {type(value).__name__} that lacks it")
+    return value
+
+
+def _canonicalize_value(value: Any, normalization: Normalization, depth: int) -> Any:
+    if isinstance(value, str):
+        return normalize_text(str(value), normalization)  # msgspec does not encode subclasses.
+    if depth >= _MAX_DEPTH:
+        raise InvalidRecordError(f"the selected field is nested more than {_MAX_DEPTH} levels deep")
+    if isinstance(value, list | tuple):
+        return [_canonicalize_value(element, normalization, depth + 1) for element in value]
+    if isinstance(value, dict | Mapping):
+        members = {}
+        for key, member in value.items():
+            if (member := _canonicalize_value(member, normalization, depth + 1)) is not None:
+                if (name := normalize_text(str(key), normalization)) in members:
+                    raise InvalidRecordError(f"two keys of an object are {name[:40]!r} after normalization")
+                members[name] = member
+        return members
+    if value is None or isinstance(value, bool):
+        return value
+    if isinstance(value, int):
+        return msgspec.Raw(format(Decimal(value), "f"))
+    if isinstance(value, float):  # pandas writes a missing value as NaN. Adding 0.0 removes the sign of -0.0.
+        digits = format(Decimal(repr(float(value) + 0.0)), "f").removesuffix(".0")
+        return msgspec.Raw(digits) if math.isfinite(value) else None
+    if isinstance(value, bytes):
+        return normalize_text(value.decode(), normalization)
+    if hasattr(value, "tolist"):  # NumPy and PyTorch.
+        return _canonicalize_value(value.tolist(), normalization, depth + 1)
+    raise InvalidRecordError(f"the selected field contains a {type(value).__name__}, which JSON cannot hold")
+
+
+def _convert_scalar_to_string(value: Any) -> Any:
+    if value is None:
+        return ""
+    return _encode_json(value).decode() if isinstance(value, bool | msgspec.Raw) else value

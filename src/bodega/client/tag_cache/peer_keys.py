@@ -1,0 +1,78 @@
+"""Lets the concurrent clients of one state directory tag each chunk once between them.
+
+Each client writes only its own key file, and reads the others'. It locks a chunk before it tags it, so the
+others wait for those keys instead of spending the member's quota again. The locks only save work: the kernel
+releases those of a client that dies, and the waiting clients move on to another lock if it is paused.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+
+from bodega.client.state_directory import list_slot_directories
+from bodega.client.tag_cache.frame_log import open_private_file
+from bodega.client.tag_cache.key_store import KeyReader, KeyStore
+
+_LOCK_FILE_NAME = "tagging.lock"  # Empty. A chunk's lock is a byte that its digest selects.
+
+
+class PeerKeys:
+    """Thread-safe."""
+
+    def __init__(self, root: Path, key_store: KeyStore) -> None:
+        self._root = root
+        self._key_store = key_store
+        self._readers: dict[Path, KeyReader] = {}
+        self._readers_lock = threading.Lock()
+        self._descriptor = open_private_file(root / _LOCK_FILE_NAME)
+
+    def lock_chunks(self, digests: Iterable[bytes], attempt: int) -> list[bytes]:
+        """Return the digests that no other process has locked with the same `attempt`, now locked."""
+        locked_digests = []
+        for digest in digests:
+            try:
+                fcntl.lockf(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, _get_offset(digest, attempt))
+            except OSError as error:
+                if error.errno not in (errno.EACCES, errno.EAGAIN):
+                    raise
+            else:
+                locked_digests.append(digest)
+        return locked_digests
+
+    def unlock_chunks(self, digests: Iterable[bytes], attempt: int) -> None:
+        for digest in digests:
+            fcntl.lockf(self._descriptor, fcntl.LOCK_UN, 1, _get_offset(digest, attempt))
+
+    def copy_keys(self, digests: Iterable[bytes]) -> set[bytes]:
+        """Copy the chunks that another client has tagged into this client's file. Return their digests."""
+        own_path = self._key_store.path
+        keys_by_digest = {}
+        with self._readers_lock:
+            for slot in list_slot_directories(self._root):
+                path = slot / own_path.parent.name / own_path.name
+                if path != own_path and path not in self._readers:
+                    with contextlib.suppress(FileNotFoundError):
+                        self._readers[path] = self._key_store.open_peer(path)
+            for reader in self._readers.values():
+                reader.load_new_frames()
+            for digest in digests:
+                candidates = (reader.read_keys(digest) for reader in self._readers.values())
+                if keys := next(filter(None, candidates), None):
+                    keys_by_digest[digest] = keys
+        if keys_by_digest:
+            self._key_store.write_keys(keys_by_digest)
+        return set(keys_by_digest)
+
+    def close(self) -> None:
+        with self._readers_lock:
+            for reader in self._readers.values():
+                reader.close()
+        os.close(self._descriptor)
+
+
+def _get_offset(digest: bytes, attempt: int) -> int:
+    return int.from_bytes(digest[:7]) + attempt
