@@ -100,6 +100,7 @@ class ReplicaDirectory:
             delete_directory(self.damaged_path)
             write_checked_file(self._disk, self._repair_path, Damage(position), FORMAT_VERSION)
         self.damaged_path.mkdir(exist_ok=True)
+        self._disk.sync_directory(self.path)  # Otherwise the moves could outlive their destination.
         for path in (self.log_path, self.state_path):
             if (self.damaged_path / path.name).exists():
                 delete_directory(path)
