@@ -13,3 +13,11 @@ def test_stranded_scenario_takes_over_every_record(tmp_path):
     assert figures["large_taken_over_record_count"] == 125_000
     assert figures["takeover_max_seconds"] > 0
     assert not list(tmp_path.iterdir())
+
+
+def test_crowd_scenario_checks_what_production_clients_trained(tmp_path):
+    options = ["--sessions", "12", "--duration", "0.3", "--shards", "2", "--directory", str(tmp_path)]
+    command = [sys.executable, "-m", "bodega", "bench", "--scenario", "crowd", "--json", *options]
+    figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+    assert (figures["violation_count"], figures["violations"]) == (0, {})
+    assert figures["server_cores"] > figures["gateway_cores"] >= 0

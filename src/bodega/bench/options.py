@@ -20,6 +20,7 @@ class BenchOptions(msgspec.Struct, frozen=True):
     server_cpus: list[int] | None = None  # Default: not pinned.
     client_cpus: list[int] | None = None  # Default: the CPUs that `server_cpus` leaves, if any.
     shard_count: int | None = None  # Default: one per registry process.
+    registry_process_count: int | None = None  # Per node, unless `server_cpus` decides it.
     directory: str | None = None  # Where to create the cluster. Default: the temporary directory.
     settings: dict[str, dict[str, object]] = {}  # Overrides of the servers' settings.
     client: ClientSettings = ClientSettings()  # Of the clients that race, take over or join.

@@ -4,6 +4,7 @@ import functools
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
+from bodega.bench.crowd import run_crowd
 from bodega.bench.failover import measure_failover
 from bodega.bench.hot_tags import measure_hot_tags
 from bodega.bench.join_storm import measure_join_storm
@@ -25,6 +26,7 @@ async def _run_on_testbed(
 # Each returns its figures by name, with at least `violation_count`.
 SCENARIOS: dict[str, Callable[[BenchOptions], Coroutine[Any, Any, Figures]]] = {
     "steady": run_steady,
+    "crowd": run_crowd,
     "hot-tags": functools.partial(_run_on_testbed, measure_hot_tags),
     "stranded": functools.partial(_run_on_testbed, measure_stranded),
     "join-storm": functools.partial(_run_on_testbed, measure_join_storm),

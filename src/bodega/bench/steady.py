@@ -18,7 +18,7 @@ from bodega.bench.workers import Worker, start_workers
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.cluster.machines import SERVER_ROLES
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import fetch_status
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.topology import ProcessRole
 from bodega.tagging.tagger import Tagger
@@ -33,6 +33,7 @@ _WARMUP_SECONDS = 1.0
 _LATENCY_DURATION_FRACTION = 0.5
 _START_DELAY_SECONDS = 0.05
 _SETTLE_TIMEOUT_SECONDS = 120.0
+_SAVE_TIMEOUT_SECONDS = 10.0
 _KEY_SERVICE_RECORD_COUNT = 4000
 
 
@@ -83,16 +84,24 @@ async def run_phase(
 async def find_violations(testbed: Testbed, logs: list[AnswerLog]) -> dict[str, int]:
     """Check the answers against each other, the shards' counts of done tags and the model."""
     result = await asyncio.to_thread(check_answers, logs)
-    survey = await survey_cluster(testbed.router)
-    done_count = sum(
-        survey.get_highest_metric(group, "done_tag_count") or 0 for group in testbed.shard_groups
+    return result.violations | await compare_totals(
+        testbed, result.distinct_record_count, result.accepted_id_sum
     )
+
+
+async def compare_totals(testbed: Testbed, record_count: int, record_id_sum: int) -> dict[str, int]:
+    """Return the mismatches between the accepted records and the model or the shards' counts."""
     model_sums = (await fetch_model(testbed.cluster))[FAKE_TENSOR_NAME].view(np.uint64)[:2].tolist()
+    deadline = time.monotonic() + _SAVE_TIMEOUT_SECONDS  # The shards save an update after the ledger.
+    while True:
+        done_count = (await fetch_status(testbed.cluster)).done_tag_count or 0
+        if done_count >= record_count or time.monotonic() > deadline:
+            break
     mismatches = {
-        "done_tag_count_differs": abs(done_count - result.distinct_record_count),
-        "model_differs": int(model_sums != [result.distinct_record_count, result.accepted_id_sum]),
+        "done_tag_count_differs": abs(done_count - record_count),
+        "model_differs": int(model_sums != [record_count, record_id_sum]),
     }
-    return result.violations | {kind: count for kind, count in mismatches.items() if count}
+    return {kind: count for kind, count in mismatches.items() if count}
 
 
 async def run_steady(options: BenchOptions) -> dict[str, object]:

@@ -113,7 +113,7 @@ async def start_testbed(options: BenchOptions) -> AsyncIterator[Testbed]:
         shard_count=options.shard_count,
         registry_process_count=max(1, len(options.server_cpus) // SERVER_COUNT)
         if options.server_cpus
-        else None,
+        else options.registry_process_count,
         key_process_count=1,
         lease_seconds=options.lease_seconds,
         settings={**options.settings, "shard": shard_settings},
