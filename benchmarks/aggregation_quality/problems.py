@@ -149,3 +149,9 @@ def create_problem(name, data_directory, record_count=RECORD_COUNT):
     torch.set_num_threads(1)
     torch.manual_seed(0)
     return PROBLEMS[name](data_directory, HELD_OUT_COUNT + record_count)
+
+
+def summarize_losses(losses):
+    """The rebound is the largest rise of the loss, as a fraction of its fall from the start."""
+    rebound = np.max(losses - np.minimum.accumulate(losses)) / max(losses[0] - min(losses), 1e-9)
+    return {"initial_loss": round(losses[0], 4), "loss": round(losses[-1], 4), "rebound": round(rebound, 3)}

@@ -1,7 +1,6 @@
 """Held-out loss of the `mean` rule beside synchronous FedAvg and DiLoCo, at equal records.
 
-A discrete-event simulation drives the ledger's weighting and the aggregator's folding. It prints the
-final loss, and the rebound: the largest rise of the loss, as a fraction of its fall from the start.
+A discrete-event simulation drives the ledger's weighting and the aggregator's folding.
 """
 
 import argparse
@@ -12,7 +11,7 @@ import math
 from pathlib import Path
 
 import numpy as np
-from problems import PROBLEMS, RECORD_COUNT, create_problem
+from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 
 from bodega.aggregation import outer_step
 from bodega.aggregation.folding import UpdateAccumulator
@@ -158,8 +157,7 @@ def measure_losses(arguments):
         if index % stride == 0:
             losses.append(problem.compute_loss(weights))
     losses.append(problem.compute_loss(weights))
-    rebound = np.max(losses - np.minimum.accumulate(losses)) / max(losses[0] - min(losses), 1e-9)
-    return {"initial_loss": round(losses[0], 4), "loss": round(losses[-1], 4), "rebound": round(rebound, 3)}
+    return summarize_losses(losses)
 
 
 if __name__ == "__main__":

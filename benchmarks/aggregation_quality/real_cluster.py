@@ -1,0 +1,138 @@
+"""The experiment of simulate.py on real server processes, with one production client per member.
+
+The members share one process and one training thread, and each task also sleeps for `--task-seconds`.
+That must exceed the time that the thread needs for one task of every member.
+"""
+
+import argparse
+import asyncio
+import concurrent.futures
+import json
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
+
+from bodega import AsyncClient
+from bodega.cluster import launcher
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.model import fetch_model
+from bodega.protocol.config import Credentials
+from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
+from bodega.protocol.manifest import TagScheme
+from bodega.protocol.tensors import encode_tensors
+from bodega.runtime.config_file import read_config_file
+from bodega.simulation.deterministic.processes import MemoryCorpus
+from bodega.transport.member_router import MemberRouter
+from bodega.transport.tls import create_runtime
+
+
+class Experiment:
+    def __init__(self, arguments, problem, cluster):
+        self.arguments, self.problem, self.cluster = arguments, problem, cluster
+        self.random = np.random.default_rng(1)
+        self.executor = concurrent.futures.ThreadPoolExecutor(1)
+        self.start_barrier = asyncio.Barrier(arguments.members)
+        self.losses = [problem.compute_loss(problem.initial_weights)]
+
+    async def run_on_thread(self, function, *arguments):
+        return await asyncio.get_running_loop().run_in_executor(self.executor, function, *arguments)
+
+    def add_member(self, name):
+        path = self.cluster.path / f"{name}.toml"
+        self.cluster.add_member(name, path)
+        return read_config_file(path, Credentials)
+
+    async def run_member(self, index, credentials):
+        arguments, problem = self.arguments, self.problem
+        corpus = MemoryCorpus([str(row) for row in range(index, len(problem.rows), arguments.members)])
+        task_seconds = arguments.task_seconds * arguments.speed_ratio ** self.random.random()
+        async with AsyncClient.from_parts(credentials, corpus, create_runtime(credentials.tls)) as client:
+            await self.start_barrier.wait()
+            await asyncio.sleep(arguments.task_seconds * self.random.random())
+            async for task in client.iter_tasks(arguments.task_records):
+                weights = await task.load_model()
+                record_seconds = task_seconds * self.random.lognormal(0, 0.2) / arguments.task_records
+                rows = []
+                async for batch in task.iter_batches(8):
+                    rows += map(int, batch.texts)
+                    await asyncio.sleep(record_seconds * len(batch))
+                if not rows:
+                    continue
+                trained = await self.run_on_thread(problem.train_weights, weights, problem.rows[rows])
+                delta = {name: trained[name] - values for name, values in weights.items()}
+                if index == 0 and arguments.outlier != 1:
+                    delta = {
+                        name: values * values.dtype.type(arguments.outlier) for name, values in delta.items()
+                    }
+                await task.submit(delta)
+
+    async def hold_idle_sessions(self, credentials):
+        router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
+        request = OpenSession(credentials.manifest.tags.test_tag)
+        leases = await asyncio.gather(
+            *(router.call_leader(request) for _ in range(self.arguments.idle_sessions))
+        )
+        try:
+            while True:
+                await asyncio.sleep(5)
+                await asyncio.gather(
+                    *(router.call_leader(RenewSession(lease.session_id, 0)) for lease in leases)
+                )
+        finally:
+            await router.close()
+
+    async def record_loss(self):
+        self.losses.append(
+            await self.run_on_thread(self.problem.compute_loss, await fetch_model(self.cluster))
+        )
+
+    async def measure_losses(self):
+        await launcher.wait_until_serving(self.cluster)
+        idle_sessions = asyncio.create_task(self.hold_idle_sessions(self.add_member("idle")))
+        credentials = [self.add_member(f"member-{index}") for index in range(self.arguments.members)]
+        members = asyncio.gather(*map(self.run_member, range(len(credentials)), credentials))
+        while not members.done():
+            await asyncio.wait([members], timeout=self.arguments.task_seconds / 4)
+            await self.record_loss()
+        await members
+        await self.record_loss()
+        async with self.cluster.connect_as_operator() as router:
+            summary = await router.call_leader(GetLedgerSummary())
+        idle_sessions.cancel()
+        return summarize_losses(self.losses) | {
+            "record_count": summary.accepted_record_count,
+            "update_count": summary.accepted_update_count,
+            "clipped_update_count": sum(totals.clipped_update_count for totals in summary.members.values()),
+            "open_session_count": len(summary.sessions),
+        }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--problem", choices=PROBLEMS, default="least-squares")
+    parser.add_argument("--data-directory", type=Path, default=Path("data"))
+    parser.add_argument("--members", type=int, default=32)
+    parser.add_argument("--records", type=int, default=RECORD_COUNT)
+    parser.add_argument("--task-records", type=int, default=128)
+    parser.add_argument("--task-seconds", type=float, default=3.0, help="from 10, the client prefetches")
+    parser.add_argument("--speed-ratio", type=float, default=1.0, help="of the fastest member to the slowest")
+    parser.add_argument("--idle-sessions", type=int, default=0)
+    parser.add_argument("--outlier", type=float, default=1.0, help="multiplies the deltas of one member")
+    arguments = parser.parse_args()
+    problem = create_problem(arguments.problem, arguments.data_directory, arguments.records)
+    with tempfile.TemporaryDirectory() as directory:
+        model_path = Path(directory, "model.safetensors")
+        model_path.write_bytes(encode_tensors(problem.initial_weights))
+        options = ClusterOptions(shard_count=1, tag_scheme=TagScheme.SHARED_KEY, model_path=model_path)
+        cluster = initialize_cluster(Path(directory, "cluster"), options)
+        try:
+            launcher.start_cluster(cluster)
+            print(json.dumps(asyncio.run(Experiment(arguments, problem, cluster).measure_losses())))
+        finally:
+            launcher.stop_cluster(cluster)
+
+
+if __name__ == "__main__":
+    main()
