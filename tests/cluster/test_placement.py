@@ -103,7 +103,7 @@ def test_a_dead_node_is_replaced_only_where_there_is_a_spare():
     dead = list_node_processes(four, "server-1", "server-2")
     healed = changes.update_activity(four, [], dead)
     check_placement(healed)
-    assert healed.inactive_processes == list_node_processes(four, "server-1")
+    assert [*healed.inactive_processes, "server-1-gateway"] == list_node_processes(four, "server-1")
     assert healed.retiring_stores == ["server-1-store"]
 
     restored = changes.update_activity(finish_all_moves(healed), dead, [])
@@ -118,7 +118,12 @@ def test_a_dead_process_is_replaced_by_its_sibling():
 
 def test_a_retiring_process_leaves_only_after_its_data():
     retiring = changes.retire_nodes(create_topology(4), ["server-1"])
-    assert changes.finish_moves(retiring, [], are_blobs_copied=False) == retiring
+    unmoved = changes.finish_moves(retiring, [], are_blobs_copied=False)
+    assert retiring.processes.keys() - unmoved.processes.keys() == {"server-1-gateway"}  # It has no data.
+    assert (unmoved.retiring_replicas, unmoved.retiring_stores) == (
+        retiring.retiring_replicas,
+        retiring.retiring_stores,
+    )
     moved = changes.finish_moves(retiring, list(retiring.retiring_replicas), are_blobs_copied=False)
     assert list_node_processes(moved, "server-1") == ["server-1-store"]
     assert list_node_processes(finish_all_moves(moved), "server-1") == []

@@ -116,7 +116,7 @@ def test_grow_shrink_replace_and_restart_under_load(start_new_cluster, tmp_path)
             asyncio.run(launch_cluster(cluster))
 
     run_under_load(cluster, change_cluster)
-    assert len(get_pids(cluster)) == 7
+    assert len(get_pids(cluster)) == 10
     train_texts(cluster, "late", ["another record"], tmp_path / "early.toml")
     assert get_status(cluster).done_tag_count == 100_001
 

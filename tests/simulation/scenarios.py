@@ -10,7 +10,6 @@ from bodega.node.layout import get_control_path
 from bodega.protocol.errors import (
     ConflictError,
     CorruptionError,
-    RetryableError,
     SessionExpiredError,
 )
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
@@ -19,6 +18,7 @@ from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.disk import damage_file
 from bodega.simulation.deterministic.processes import compute_simulated_tags
+from bodega.simulation.deterministic.replica_probe import probe_replica
 from tests.simulation.scripting import (
     SHARD_GROUP,
     ScriptedMember,
@@ -286,8 +286,8 @@ async def read_from_deposed_leader(cluster):
         await asyncio.sleep(0.1)
     deposed.set_paused(False)
     await asyncio.sleep(0.01)
-    with contextlib.suppress(RetryableError):
-        await member.router.call_process(deposed.name, LookUpTags(0, compute_simulated_tags(TEXTS).tobytes()))
+    runtime, request = member.router.runtime, LookUpTags(0, compute_simulated_tags(TEXTS).tobytes())
+    await probe_replica(runtime.network, runtime.observe_call, deposed.server.info, request)
 
 
 @register_scenario(node_count=5)

@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import contextlib
 import dataclasses
 import hashlib
 import random
@@ -10,7 +9,7 @@ import shutil
 import traceback
 from collections.abc import AsyncIterator, Callable, Coroutine
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import numpy.typing as npt
@@ -21,17 +20,16 @@ from bodega.client.settings import ClientSettings
 from bodega.node import layout
 from bodega.node.server import ServerProcess
 from bodega.protocol.config import Credentials, NodeConfig
-from bodega.protocol.errors import RetryableError
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import Request
 from bodega.protocol.shard_messages import LookUpTags
 from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
-from bodega.runtime.environment import Runtime
+from bodega.runtime.environment import CallObserver, Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
+from bodega.simulation.deterministic.replica_probe import probe_replica
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.calls import Call, RecordedRequest
-from bodega.transport.member_router import MemberRouter
 
 _MAX_CLOCK_OFFSET_SECONDS = 1e5
 _MAX_CLOCK_DRIFT = 0.002
@@ -210,24 +208,21 @@ class SimulatedProber(SimulatedClient):
     """Looks tags up on every replica, so that one that wrongly believes it leads gets to answer."""
 
     async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
-        router = MemberRouter(self.create_runtime(endpoint, generator), self._credentials.topology)
+        topology = self._credentials.topology
+        observe_call = cast(CallObserver, self.create_runtime(endpoint, generator).observe_call)
         tags = compute_simulated_tags(self.profile.texts)
         shards = compute_shards(tags, self._credentials.manifest.shard_count)
 
-        async def probe_replica(name: str, request: LookUpTags) -> None:
+        async def probe_repeatedly(name: str, request: LookUpTags) -> None:
             while True:
                 await asyncio.sleep(generator.uniform(0, 2 * _PROBE_INTERVAL_SECONDS))
-                with contextlib.suppress(RetryableError):
-                    await router.call_process(name, request)
+                await probe_replica(endpoint, observe_call, topology.processes[name], request)
 
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                for shard in range(self._credentials.manifest.shard_count):
-                    request = LookUpTags(shard, tags[shards == shard].tobytes())
-                    for name in router.topology.replicas[request.group]:
-                        tasks.create_task(probe_replica(name, request))
-        finally:
-            await router.close()
+        async with asyncio.TaskGroup() as tasks:
+            for shard in range(self._credentials.manifest.shard_count):
+                request = LookUpTags(shard, tags[shards == shard].tobytes())
+                for name in topology.replicas[request.group]:
+                    tasks.create_task(probe_repeatedly(name, request))
 
 
 def compute_simulated_tags(texts: list[str]) -> TagArray:
