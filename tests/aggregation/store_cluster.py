@@ -11,6 +11,7 @@ import pytest
 
 from bodega.aggregation.aggregator import Aggregator
 from bodega.aggregation.store.service import StoreService
+from bodega.ledger.downloads import ModelDownloads
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
@@ -24,9 +25,10 @@ from bodega.protocol.store_messages import FindBlobs, UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_tensors, encode_update, read_schema
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
 from bodega.runtime.waiting import ChangeSignal
-from bodega.transport.blobs import download_blob, upload_blob
+from bodega.transport.blobs import upload_blob
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
+from bodega.transport.tensors import download_model
 from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
 from tests.waiting import wait_until
 
@@ -47,7 +49,9 @@ def create_chunk(name, data, offset=0):
 async def send_chunks(cluster, name, data, store="store-0"):
     for offset in range(0, len(data), MAX_BLOB_CHUNK_BYTES):
         progress = await cluster.member.call_process(store, create_chunk(name, data, offset))
-    return progress.receipt
+    while not progress.receipts:
+        progress = await cluster.member.call_process(store, create_chunk(name, data, len(data)))
+    return progress.receipts
 
 
 class FakeLedger:
@@ -56,6 +60,7 @@ class FakeLedger:
         self.owners = {SESSION_ID: MEMBER.member_number}
         self.updates = []
         self.versions = []
+        self.downloads = ModelDownloads()
         self.retention_count = 0
         self.before_publish = None  # An async callable.
         self.changed = ChangeSignal()
@@ -74,9 +79,9 @@ class FakeLedger:
     def model(self):
         return self.versions[-1] if self.versions else None
 
-    def accept_update(self, update_id, digest, session_id=SESSION_ID, base_version=0, record_count=1):
+    def accept_update(self, update_id, digest, session_id=SESSION_ID, holders=()):
         number = len(self.updates) + 1
-        update = messages.AcceptedUpdate(number, session_id, update_id, 1, base_version, record_count, digest)
+        update = messages.AcceptedUpdate(number, session_id, update_id, 1, 0, 1, digest, holders=holders)
         self.updates.append(update)
         self.changed.notify_waiters()
         return update.blob_key
@@ -92,7 +97,8 @@ class FakeLedger:
     async def get_retention(self, peer, request):
         self.retention_count += 1
         expired_ids = [session_id for session_id in request.session_ids if session_id not in self.owners]
-        return messages.BlobRetention(self.model, len(self.updates), expired_ids)
+        versions = self.downloads.exchange_versions(request.downloaded_versions)
+        return messages.BlobRetention(self.model, len(self.updates), expired_ids, {}, versions)
 
     async def list_updates(self, peer, request):
         start = request.after_update_number
@@ -103,11 +109,9 @@ class FakeLedger:
         return self.model
 
     async def publish_model(self, peer, request):
-        receipt_lists = (request.blob_receipts, request.master_blob_receipts)
-        for key, receipts in zip(request.model.blob_keys, receipt_lists, strict=False):
-            stores = self.topology.get_blob_stores(key[0])
-            valid_stores = {r.store for r in receipts if is_valid_blob_receipt(RECEIPT_KEY, key, r)}
-            assert 2 * len(valid_stores.intersection(stores)) > len(stores)
+        for location, receipts in zip(request.model.blob_locations, request.blob_receipts, strict=True):
+            assert all(is_valid_blob_receipt(RECEIPT_KEY, location.key, receipt) for receipt in receipts)
+            assert self.topology.is_blob_quorum(receipt.store for receipt in receipts)
         if self.before_publish:
             await self.before_publish()
         if request.model.version == len(self.versions):
@@ -139,7 +143,12 @@ class StoreCluster:
             model_schema=read_schema(model),
             receipt_key=RECEIPT_KEY,
             settings={
-                "store": {"collection_interval_seconds": 0.03, "min_free_bytes": 2**20, **store_settings},
+                "store": {
+                    "collection_interval_seconds": 0.03,
+                    "min_free_bytes": 2**20,
+                    "third_copy_delay_seconds": 0.1,
+                    **store_settings,
+                },
                 "aggregator": {"min_publication_interval_seconds": 0.02, "takeover_seconds": 0.2},
             },
         )
@@ -200,7 +209,7 @@ class StoreCluster:
         """Upload and accept a random update. Return its delta and its key."""
         delta, data = self.create_update()
         blob = await upload_blob(self.member, format_update_blob_name(session_id, update_id), data)
-        return delta, self.ledger.accept_update(update_id, blob.digest, session_id)
+        return delta, self.ledger.accept_update(update_id, blob.digest, session_id, blob.holders)
 
     async def find_holders(self, key):
         stores = [store for store in self.stores if store in self._stacks]
@@ -219,7 +228,7 @@ class StoreCluster:
     async def fetch_final_weights(self):
         ledger = self.ledger
         await wait_until(lambda: ledger.model and ledger.model.last_update_number == len(ledger.updates))
-        return decode_tensors(await download_blob(self.member, *ledger.model.blob_key))["weights"]
+        return decode_tensors(await download_model(self.member, ledger.model))["weights"]
 
     async def close(self):
         for name in list(self._stacks):

@@ -8,9 +8,9 @@ import pytest
 
 from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import NotFoundError
-from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.store_messages import ReadChunk, ReplicateBlobs
 from bodega.transport.blobs import download_blob, upload_blob
+from bodega.transport.tensors import create_publication
 from tests.aggregation.store_cluster import (
     SESSION_ID,
     both_sizes,
@@ -24,10 +24,8 @@ from tests.waiting import wait_until
 async def upload_model(cluster, version):
     _, data = cluster.create_update()
     digest = hashlib.sha256(data).digest()
-    await upload_blob(cluster.node, format_model_blob_name(version, digest), data)
-    model = ModelVersion(version, digest, 0)
-    await cluster.wait_for_holders(model.blob_key, cluster.ledger.topology.get_blob_stores(model.blob_key[0]))
-    return model
+    blob = await upload_blob(cluster.node, format_model_blob_name(version, digest), data)
+    return create_publication(version, 0, [blob], [None]).model
 
 
 def flip_last_bit(path):
@@ -46,7 +44,7 @@ def test_store_with_a_lost_disk_is_repaired(tmp_path, element_count, disk):
         await cluster.wait_for_holders(keys[0], cluster.stores)
         shutil.copytree(tmp_path / "store-0", tmp_path / "backup")
         cluster.ledger.versions.append(await upload_model(cluster, 0))
-        keys.append(cluster.ledger.model.blob_key)
+        keys.append(cluster.ledger.model.weight_locations[0].key)
         keys += [(await cluster.submit_update(update_id))[1] for update_id in "abc"]
         del cluster.ledger.owners[SESSION_ID]
         await cluster.stop_process("store-0", wipe=True)
@@ -72,6 +70,7 @@ def test_scrub_replaces_a_damaged_copy(tmp_path, element_count, damage):
     async def scenario(cluster):
         _, key = await cluster.submit_update("a")
         await cluster.wait_for_holders(key, cluster.stores)
+        await cluster.wait_for_collection()  # Until then, the copy in memory would replace it.
         damage(cluster.list_files("store-0")[-1])
         await wait_until(lambda: cluster.get_metric("store-0", "corrupt_blobs_total"))
         await cluster.wait_for_holders(key, cluster.stores)
@@ -103,11 +102,13 @@ def test_corrupt_copy_is_not_served_and_a_retry_rewrites_it(tmp_path):
         key = ("update.1.a", hashlib.sha256(data).digest())
         await send_chunks(cluster, key[0], data)
         flip_last_bit(cluster.list_files("store-0")[-1])
+        await cluster.wait_for_collection()  # Until then, reads are served from memory.
         with pytest.raises(NotFoundError):
             await cluster.node.call_process("store-0", ReadChunk(*key, 0))
         await send_chunks(cluster, key[0], data)
         flip_last_bit(cluster.list_files("store-0")[-1])
         await send_chunks(cluster, key[0], data)
+        await cluster.wait_for_collection()
         assert await download_blob(cluster.node, *key) == data
 
     run_scenario(tmp_path, scenario, store_count=1)
@@ -151,10 +152,10 @@ def test_old_models_and_losers_are_deleted_but_not_candidates(tmp_path):
         old, published, loser, candidate = [await upload_model(cluster, version) for version in (0, 1, 1, 2)]
         cluster.ledger.versions += [old, published]
         for model in (old, loser):
-            await cluster.wait_for_holders(model.blob_key, [])
+            await cluster.wait_for_holders(model.weight_locations[0].key, [])
         await cluster.wait_for_collection()
         for model in (published, candidate):
-            assert await cluster.find_holders(model.blob_key) == ["store-0"]
+            assert await cluster.find_holders(model.weight_locations[0].key) == ["store-0"]
 
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=0.0)
 
@@ -163,7 +164,7 @@ def test_superseded_model_is_kept_for_downloads_in_progress(tmp_path):
     async def scenario(cluster):
         cluster.ledger.versions += [await upload_model(cluster, version) for version in (0, 1)]
         await cluster.wait_for_collection()
-        assert await cluster.find_holders(cluster.ledger.versions[0].blob_key) == ["store-0"]
+        assert await cluster.find_holders(cluster.ledger.versions[0].weight_locations[0].key) == ["store-0"]
 
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=3600.0)
 
@@ -174,12 +175,12 @@ def test_aggregated_updates_of_a_live_session_are_deleted_even_if_late_or_after_
         _, data = cluster.create_update()
         late_chunk = create_chunk("update.1.late", data)
         for store in ("store-1", "store-2"):
-            await cluster.member.call_process(store, late_chunk)
+            await cluster.node.call_process(store, ReplicateBlobs([(1, late_chunk)]))
         late_key = cluster.ledger.accept_update("late", late_chunk.digest)
         _, key = await cluster.submit_update("a")
         await cluster.fetch_final_weights()
         await cluster.wait_for_holders(key, [])
-        await cluster.member.call_process("store-0", late_chunk)
+        await cluster.node.call_process("store-0", ReplicateBlobs([(1, late_chunk)]))
         await cluster.wait_for_holders(late_key, [])
         await cluster.stop_process("store-1")
         await cluster.start_store("store-1")  # Its segment still has both records.

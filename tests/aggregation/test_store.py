@@ -72,17 +72,18 @@ async def restart_with_faulty_disk(cluster):
 
 
 @both_sizes
-def test_blob_reaches_every_store_and_survives_a_restart(tmp_path, element_count):
+def test_blob_reaches_two_stores_and_survives_a_restart(tmp_path, element_count):
     async def scenario(cluster):
         _, data = cluster.create_update()
-        digest, receipts = await upload_blob(cluster.member, "update.1.a", data)
+        blob = await upload_blob(cluster.member, "update.1.a", data)
+        digest = blob.digest
         assert digest == hashlib.sha256(data).digest()
-        assert len({receipt.store for receipt in receipts}) >= 2
-        assert all(is_valid_blob_receipt(RECEIPT_KEY, ("update.1.a", digest), r) for r in receipts)
-        await cluster.wait_for_holders(("update.1.a", digest), cluster.stores)  # Not accepted: no repair.
+        assert all(is_valid_blob_receipt(RECEIPT_KEY, ("update.1.a", digest), r) for r in blob.receipts)
+        assert len(blob.holders) == 2
+        assert await cluster.find_holders(("update.1.a", digest)) == sorted(blob.holders)
         for store in cluster.stores:
             await cluster.stop_process(store)
-        await cluster.start_store("store-1")
+        await cluster.start_store(blob.holders[1])
         assert await download_blob(cluster.node, "update.1.a", digest) == data
 
     run_scenario(tmp_path, scenario, element_count)
@@ -134,25 +135,22 @@ def test_transfers_finish_without_one_store(tmp_path, element_count, fault):
             cluster.running["store-0"].clear()
         for index in range(4):
             _, data = cluster.create_update()
-            digest, receipts = await upload_blob(cluster.member, f"update.1.{index}", data)
-            assert sorted(receipt.store for receipt in receipts) == ["store-1", "store-2"]
-            assert await download_blob(cluster.node, f"update.1.{index}", digest) == data
+            blob = await upload_blob(cluster.member, f"update.1.{index}", data)
+            assert sorted(blob.holders) == ["store-1", "store-2"]
+            assert await download_blob(cluster.node, f"update.1.{index}", blob.digest) == data
 
     run_scenario(tmp_path, scenario, element_count)
 
 
-def test_upload_waits_for_a_majority_and_follows_a_new_topology(tmp_path):
+def test_upload_waits_for_a_quorum_and_follows_a_new_topology(tmp_path):
     async def scenario(cluster):
         await cluster.stop_process("store-0")
         await cluster.stop_process("store-1")
-        member = cluster.create_router(Peer(Role.MEMBER, "library", 1))
-        upload = asyncio.create_task(upload_blob(member, "update.1.a", cluster.create_update()[1]))
+        upload = asyncio.create_task(upload_blob(cluster.member, "update.1.a", cluster.create_update()[1]))
         await wait_until(lambda: cluster.get_metric("store-2", "blob_count"))
         await cluster.wait_for_collection()
         assert not upload.done()
-        cluster.ledger.topology = msgspec.structs.replace(
-            member.topology, version=2, retiring_stores=["store-0", "store-1"]
-        )
+        cluster.change_topology(retiring_stores=["store-0", "store-1"])
         assert [receipt.store for receipt in (await upload).receipts] == ["store-2"]
 
     run_scenario(tmp_path, scenario)
@@ -167,7 +165,7 @@ def test_partial_upload_resumes_and_is_discarded_when_abandoned(tmp_path):
             return (await cluster.member.call_process("store-0", request)).next_offset // MAX_BLOB_CHUNK_BYTES
 
         assert [await send_chunk("update.1.a", index) for index in (1, 0, 0, 2, 1)] == [0, 1, 1, 1, 2]
-        digest, _ = await upload_blob(cluster.member, "update.1.a", data)
+        digest = (await upload_blob(cluster.member, "update.1.a", data)).digest
         assert await download_blob(cluster.node, "update.1.a", digest) == data
         await send_chunk("update.1.b", 0)
         await cluster.stop_process("store-0")
@@ -199,7 +197,7 @@ def test_invalid_update_gets_no_receipt_and_leaves_nothing(tmp_path, element_cou
 def test_access_rules_and_names(tmp_path):
     async def scenario(cluster):
         _, data = cluster.create_update()
-        digest, _ = await upload_blob(cluster.member, "update.1.a", data)
+        digest = (await upload_blob(cluster.member, "update.1.a", data)).digest
         model_name = format_model_blob_name(0, digest)
         other_member = cluster.create_router(Peer(Role.MEMBER, "archive", 2))
         for router, name in [
@@ -219,8 +217,8 @@ def test_access_rules_and_names(tmp_path):
         request = msgspec.structs.replace(create_chunk("update.1.b", data), byte_count=len(data) + 1)
         with pytest.raises(InputError, match="not a chunk"):
             await cluster.member.call_process("store-0", request)
-        with pytest.raises(InputError, match="offset=1"):
-            await cluster.node.call_process("store-0", ReadChunk("update.1.a", digest, 1))
+        with pytest.raises(InputError, match="is outside"):
+            await cluster.node.call_process("store-0", ReadChunk("update.1.a", digest, len(data)))
         del cluster.ledger.owners[SESSION_ID]
         await wait_until(lambda: cluster.get_metric("store-0", "blob_count") == 0)
         with pytest.raises(SessionExpiredError):

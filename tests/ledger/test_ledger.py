@@ -16,7 +16,7 @@ from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.service import LedgerService
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
+from bodega.protocol.blobs import UploadedBlob, format_model_blob_name, format_update_blob_name
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.history import START_MARK
 from bodega.protocol.identity import Peer, Role, TlsIdentity
@@ -27,6 +27,7 @@ from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.raft.errors import is_resource_error
 from bodega.runtime.environment import Runtime
 from bodega.transport.service import ServiceContext
+from bodega.transport.tensors import create_publication
 
 KEY = b"k" * 32
 DIGEST = b"d" * 32
@@ -118,6 +119,12 @@ def with_ledger(tmp_path):
 
 def sign_blob_receipts(blob_name, stores=STORES[:2], digest=DIGEST):
     return [sign_blob(KEY, (blob_name, digest), store, INCARNATION) for store in stores]
+
+
+def upload_slice(version, digest=DIGEST, stores=STORES[:2]):
+    return UploadedBlob(
+        digest, 8, sign_blob_receipts(format_model_blob_name(version, digest), stores, digest)
+    )
 
 
 def build_update(session_id, update_id, start, stop, shard=0, stores=STORES[:2]):
@@ -247,9 +254,8 @@ def test_feed_keeps_each_shards_events_until_it_has_asked_past_them(with_ledger)
 def test_second_publication_of_a_version_loses(with_ledger):
     async def run_scenario(ledger, session_id):
         async def publish_version(version, last_update_number):
-            receipts = sign_blob_receipts(format_model_blob_name(version, DIGEST))
-            model = messages.ModelVersion(version, DIGEST, last_update_number)
-            return await ledger.call(messages.PublishModelVersion(model, receipts), NODE)
+            request = create_publication(version, last_update_number, [upload_slice(version)], [None])
+            return await ledger.call(request, NODE)
 
         await ledger.call(build_update(session_id, "a", 0, 1))
         await ledger.call(build_update(session_id, "b", 1, 2))
@@ -330,15 +336,15 @@ def test_repeated_update_id_gets_the_first_verdict_in_any_order(with_ledger):
 
 def test_master_weights_need_a_majority_of_stores(with_ledger):
     async def run_scenario(ledger, session_id):
-        model = messages.ModelVersion(0, DIGEST, 0, master_digest=b"m" * 32)
-        receipts, master_receipts = (
-            sign_blob_receipts(name, digest=digest) for name, digest in model.blob_keys
-        )
-        with pytest.raises(errors.ConflictError):
-            await ledger.call(messages.PublishModelVersion(model, receipts, master_receipts[:1]), NODE)
-        assert (
-            await ledger.call(messages.PublishModelVersion(model, receipts, master_receipts), NODE) == model
-        )
+        weights = [upload_slice(0), upload_slice(0, b"e" * 32)]
+        request = create_publication(0, 0, weights, [None, upload_slice(0, b"m" * 32, STORES[:1])])
+        with pytest.raises(errors.ConflictError, match="no quorum"):
+            await ledger.call(request, NODE)
+        request.blob_receipts[-1] = upload_slice(0, b"m" * 32).receipts
+        with pytest.raises(errors.InputError, match="not those of its holders"):
+            await ledger.call(request, NODE)
+        request = create_publication(0, 0, weights, [None, upload_slice(0, b"m" * 32)])
+        assert await ledger.call(request, NODE) == request.model
 
     with_ledger(run_scenario)
 

@@ -106,7 +106,7 @@ def forget_verdicts_of_deleted_blobs(monkeypatch):
 
 
 def trust_old_receipts(monkeypatch):
-    monkeypatch.setattr(StoreIncarnations, "has_majority", lambda self, copies: True)
+    monkeypatch.setattr(StoreIncarnations, "has_quorum", lambda self, topology, copies: True)
 
 
 def aggregate_twice(monkeypatch):

@@ -19,6 +19,7 @@ from bodega.aggregation.accepted_updates import (
 )
 from bodega.aggregation.folding import UpdateAccumulator, list_weights, view_flat_tensors
 from bodega.aggregation.settings import AggregatorSettings
+from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import (
     ConflictError,
     CorruptionError,
@@ -26,10 +27,9 @@ from bodega.protocol.errors import (
     NotFoundError,
     OutcomeUnknownError,
 )
-from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion, PublishModelVersion
+from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.tensors import TensorBuffer, encode_tensors
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import (
@@ -40,6 +40,7 @@ from bodega.transport.blobs import (
 )
 from bodega.transport.server import Handlers
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
+from bodega.transport.tensors import create_publication
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +51,7 @@ _MIN_BYTES_PER_SECOND = 50e6  # A standby assumes that the active aggregator mov
 
 class _Model(NamedTuple):
     version: ModelVersion
-    blobs: Sequence[TensorBuffer]  # In the order of `version.blob_keys`.
+    blobs: Sequence[TensorBuffer]  # In the order of `version.blob_locations`.
 
 
 class Aggregator:
@@ -134,7 +135,7 @@ class Aggregator:
         loop = asyncio.get_running_loop()
         settings = self._settings
         if self._model is None or self._model.version != version:
-            self._model = _Model(version, [await self._reader.read_blob(key) for key in version.blob_keys])
+            self._model = _Model(version, [await self._reader.read_blob(at) for at in version.blob_locations])
         while self._model is not None:
             version = self._model.version
             updates = await list_updates(
@@ -167,7 +168,7 @@ class Aggregator:
                 await list_updates(self._router, last_fitting_number - 1, 1, wait_seconds)
 
     async def _accumulate_updates(self, model: _Model, updates: list[AcceptedUpdate]) -> UpdateAccumulator:
-        state = view_flat_tensors(model.blobs[1]) if model.version.master_digest else {}
+        state = view_flat_tensors(model.blobs[1]) if len(model.blobs) > 1 else {}
         accumulator = await asyncio.to_thread(UpdateAccumulator, view_flat_tensors(model.blobs[0]), state)
         weights = list_weights(updates, self._aggregation)
         batch_size = compute_batch_size(self._update_byte_count)
@@ -199,27 +200,30 @@ class Aggregator:
         return accumulator
 
     async def _download_updates(self, updates: list[AcceptedUpdate]) -> list[TensorBuffer]:
-        keys = [update.blob_key for update in updates]
-        contents = await self._reader.read_small_blobs(keys) if len(keys) > 1 else {}
-        return [contents.get(key) or await self._download_update(key) for key in keys]
+        locations = [update.location for update in updates]
+        contents = await self._reader.read_small_blobs(locations) if len(locations) > 1 else {}
+        return [contents.get(update.blob_key) or await self._download_update(update) for update in updates]
 
-    async def _download_update(self, key: BlobKey) -> memoryview:
-        return await self._reader.read_blob(key, self._spare_buffers.pop() if self._spare_buffers else b"")
+    async def _download_update(self, update: AcceptedUpdate) -> TensorBuffer:
+        if update.is_lost:
+            return bytearray(encode_tensors({}))
+        spare_buffer = self._spare_buffers.pop() if self._spare_buffers else b""
+        return await self._reader.read_blob(update.location, spare_buffer)
 
     async def _publish_model(self, version_number: int, blobs: list[bytes], last_update_number: int) -> bool:
         """Return whether `blobs` are the newest version. If not, this aggregator becomes a standby."""
-        master_digest = await compute_digest(blobs[1]) if len(blobs) > 1 else None
-        version = ModelVersion(
-            version_number, await compute_digest(blobs[0]), last_update_number, master_digest
-        )
+        digests = [await compute_digest(data) for data in blobs]
         while True:
-            receipts = [
-                (await upload_blob(self._router, blob_name, data, digest)).receipts
-                for (blob_name, digest), data in zip(version.blob_keys, blobs, strict=True)
+            uploads = [
+                await upload_blob(self._router, format_model_blob_name(version_number, digest), data, digest)
+                for digest, data in zip(digests, blobs, strict=True)
             ]
+            request = create_publication(
+                version_number, last_update_number, uploads[:1], [*uploads[1:]] or [None]
+            )
             try:
-                self._newest_version = await self._router.call_leader(
-                    PublishModelVersion(version, *receipts), RECEIPT_TIMEOUT_SECONDS
+                self._newest_version = version = await self._router.call_leader(
+                    request, RECEIPT_TIMEOUT_SECONDS
                 )
                 break
             except OutcomeUnknownError:
@@ -227,7 +231,8 @@ class Aggregator:
             except ConflictError:
                 await self._router.refresh_topology()
                 await asyncio.sleep(_RETRY_SECONDS)
-        if self._newest_version != version:
+        published = version.version, version.last_update_number, version.blob_keys
+        if published != (version_number, last_update_number, request.model.blob_keys):
             self._become_standby()
             return False
         self._model = _Model(version, blobs)

@@ -9,8 +9,8 @@ from bodega.protocol.errors import BodegaError, NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.tensors import read_schema
-from bodega.transport.blobs import download_blob
 from bodega.transport.router import Router
+from bodega.transport.tensors import download_model
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +26,7 @@ _MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more 
 @dataclasses.dataclass(frozen=True)
 class Model:
     version: int
-    data: bytes  # In the safetensors format.
+    data: memoryview  # In the safetensors format.
     schema: dict[str, TensorSpec]
 
 
@@ -123,7 +123,7 @@ class ModelCache:
                 await asyncio.sleep(retry_seconds)
                 retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
             try:
-                data = await download_blob(self._router, *newest.blob_key)
+                data = await download_model(self._router, newest)
             except NotFoundError:  # Collected after a newer version was published.
                 missing_version = newest.version
             else:

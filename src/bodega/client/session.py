@@ -13,6 +13,7 @@ from bodega.client.history import HistoryVerifier
 from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.renewal_process import RenewalProcess
 from bodega.protocol.blobs import format_update_blob_name
+from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, ConflictError, OutcomeUnknownError, SessionExpiredError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
@@ -145,7 +146,7 @@ class Session:
         )
 
     async def submit(
-        self, update_id: str, base_version: int, offsets: Mapping[int, npt.NDArray[Any]], update: bytes
+        self, update_id: str, base_version: int, offsets: Mapping[int, npt.NDArray[Any]], update: BlobData
     ) -> Verdict:
         """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
         claims = [

@@ -16,7 +16,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.status import survey_cluster
 from bodega.node import layout
-from bodega.node.blob_census import count_blob_copies, iter_accepted_updates
+from bodega.node.blob_copies import count_blob_copies, iter_accepted_updates
 from bodega.node.survey import Survey
 from bodega.protocol.errors import BodegaError, NotFoundError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
@@ -227,8 +227,8 @@ class _Audit:
 
     async def _check_blobs(self) -> None:
         model = await self._router.call_leader(GetModelVersion(), _CALL_TIMEOUT_SECONDS)
-        for blob_name, digest in model.blob_keys if model else ():
-            for store in self._router.topology.get_blob_stores(blob_name):
+        for blob_name, digest, holders in model.blob_locations if model else ():
+            for store in self._router.topology.get_blob_stores(blob_name, holders):
                 try:
                     if await self._compute_blob_digest(store, blob_name, digest) != digest:
                         self._report.findings.append(f"{blob_name} on {store} does not match its digest")
@@ -237,7 +237,7 @@ class _Audit:
                 except BodegaError as error:
                     self._report.findings.append(f"{blob_name} on {store} was not checked: {error}")
         for copies in await count_blob_copies(self._router, self._router.topology):
-            if not copies.has_majority:
+            if not copies.has_quorum:
                 self._report.findings.append(
                     f"{copies.key[0]} is on only {copies.copy_count} of its {copies.store_count} stores"
                 )

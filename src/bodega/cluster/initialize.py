@@ -28,7 +28,7 @@ from bodega.node import layout
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.limits import MAX_UPDATE_BYTES
+from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import (
     Aggregation,
     Normalization,
@@ -185,8 +185,8 @@ def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
 
 def _load_model(path: Path | None) -> tuple[bytes, dict[str, TensorSpec]]:
     try:
-        if path is not None and (byte_count := path.stat().st_size) > MAX_UPDATE_BYTES:
-            raise InputError(f"it has {byte_count} bytes, and an update may have {MAX_UPDATE_BYTES}")
+        if path is not None and (byte_count := path.stat().st_size) > MAX_MODEL_BYTES:
+            raise InputError(f"it has {byte_count} bytes, and an update may have {MAX_MODEL_BYTES}")
         data = path.read_bytes() if path else encode_tensors(create_fake_model())
         schema = read_schema(data)
         if not schema:

@@ -7,8 +7,8 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import NotFoundError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ModelVersion
 from bodega.protocol.tensors import Tensors, decode_tensors
-from bodega.transport.blobs import download_blob
 from bodega.transport.router import Router
+from bodega.transport.tensors import download_model
 
 logger = logging.getLogger(__name__)
 
@@ -22,7 +22,7 @@ async def fetch_model(cluster: ClusterDirectory) -> Tensors:
 
 async def fetch_model_file(
     cluster: ClusterDirectory, timeout_seconds: float = 120.0
-) -> tuple[ModelVersion, bytes]:
+) -> tuple[ModelVersion, memoryview]:
     """Return the newest version as safetensors, once aggregation has caught up or stalled."""
     async with cluster.connect_as_operator() as router:
         accepted_count = (
@@ -54,7 +54,7 @@ async def _wait_for_aggregation(router: Router, update_count: int) -> None:
         min_update_number = model.last_update_number + 1
 
 
-async def download_newest_model(router: Router, timeout_seconds: float) -> tuple[ModelVersion, bytes]:
+async def download_newest_model(router: Router, timeout_seconds: float) -> tuple[ModelVersion, memoryview]:
     missing_model = None
     try:
         async with asyncio.timeout(timeout_seconds):
@@ -63,7 +63,7 @@ async def download_newest_model(router: Router, timeout_seconds: float) -> tuple
                 if model is None:
                     raise NotFoundError("no model version is published yet; is the aggregator running?")
                 try:
-                    return model, await download_blob(router, *model.blob_key)
+                    return model, await download_model(router, model)
                 except NotFoundError:
                     if model == missing_model:  # Otherwise a newer version may have replaced it.
                         raise

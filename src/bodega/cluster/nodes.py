@@ -16,7 +16,7 @@ from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.status import survey_cluster
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.node import topology_changes
-from bodega.node.blob_census import count_blob_copies
+from bodega.node.blob_copies import count_blob_copies
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
 from bodega.protocol.errors import (
     ConflictError,
@@ -111,7 +111,7 @@ async def wait_until_placed(
         topology = router.topology
         if topology.retiring_replicas or not set(names).isdisjoint(topology.inactive_processes):
             return False
-        return all(copies.has_majority for copies in await count_blob_copies(router, topology))
+        return all(copies.has_quorum for copies in await count_blob_copies(router, topology))
 
     await _wait_for_move(cluster, is_placed, timeout_seconds)
 

@@ -47,6 +47,7 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     shard_ranges: dict[int, bytes]
     norm: float = 0.0
     buffer_norm: float = 0.0
+    holders: tuple[str, ...] = ()
 
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):
@@ -68,6 +69,10 @@ class TaskCommand(msgspec.Struct, array_like=True, tag=6):
     record_count: int
 
 
+class DiscardCommand(msgspec.Struct, array_like=True, tag=12):
+    update_number: int
+
+
 class TimelineCommand(msgspec.Struct, array_like=True, tag=16):
     timeline_id: int  # See protocol/history.py.
 
@@ -80,6 +85,7 @@ Command = (
     | TopologyCommand
     | RevokeCommand
     | TaskCommand
+    | DiscardCommand
     | TimelineCommand
 )
 

@@ -9,14 +9,16 @@ no longer counts. None of this is replicated: a new leader asks the stores (jour
 import asyncio
 import collections
 import functools
+from typing import TypeAlias
 
-from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.ledger_messages import ReceiptSummary
 from bodega.protocol.store_messages import BlobKey, CheckBlob
-from bodega.transport.router import Router
+from bodega.protocol.topology import Topology
+from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
-_CHECK_TIMEOUT_SECONDS = 1.0
-_RETRY_SECONDS = 0.1
+# After this the uploader is sent to other stores. A later answer still counts for later receipts.
+_CHECK_WAIT_SECONDS = 0.5
+
+Copies: TypeAlias = dict[str, bytes]  # A store, and the incarnation in which it held a blob.
 
 
 class StoreIncarnations:
@@ -33,36 +35,29 @@ class StoreIncarnations:
             self._change_counts[store] += 1
             self._current.pop(store, None)
 
-    def has_majority(self, copies: ReceiptSummary) -> bool:
+    def has_quorum(self, topology: Topology, copies: Copies) -> bool:
         """The answer holds until the next suspension."""
-        count = 0
-        for store, incarnation in copies.incarnations.items():
-            count += incarnation == self._current.get(store)
-        return count >= copies.majority_count
+        return topology.is_blob_quorum(
+            store for store, incarnation in copies.items() if incarnation == self._current.get(store)
+        )
 
-    async def find_copies(self, key: BlobKey, stores: list[str]) -> ReceiptSummary | None:
-        """Ask `stores`. Without a majority, return None if one lacks the blob, and otherwise raise."""
-        copies = ReceiptSummary(len(stores) // 2 + 1, {})
-        calls = {store: self._start_check(store, key) for store in stores}
-        absent_count = 0
-        while not self.has_majority(copies):
-            if not calls:
-                if absent_count:
-                    return None
-                message = f"no majority of {stores} has confirmed its copy of {key[0]}"
-                raise RequestRefusedError(message, retry_after_seconds=_RETRY_SECONDS)
-            await asyncio.wait(calls.values(), return_when=asyncio.FIRST_COMPLETED)
-            for store in [store for store, call in calls.items() if call.done()]:
-                if (call := calls.pop(store)).exception() is None:
-                    is_held, incarnation = call.result()
-                    if is_held:
-                        copies.incarnations[store] = incarnation
-                    else:
-                        absent_count += 1
+    async def find_copies(self, key: BlobKey, copies: Copies) -> Copies:
+        """Ask the stores of `copies` whose incarnation is not known to be current. Return the copies now."""
+        calls = {
+            store: self._start_check(store, key)
+            for store, incarnation in copies.items()
+            if incarnation != self._current.get(store)
+        }
+        if calls:
+            await asyncio.wait(calls.values(), timeout=_CHECK_WAIT_SECONDS)
+        copies = dict(copies)
+        for store, call in calls.items():
+            if call.done() and call.exception() is None and call.result()[0]:
+                copies[store] = call.result()[1]
         return copies
 
     def _start_check(self, store: str, key: BlobKey) -> asyncio.Future[tuple[bool, bytes]]:
-        call = self._router.start_call(store, CheckBlob(key), _CHECK_TIMEOUT_SECONDS)
+        call = self._router.start_call(store, CheckBlob(key), CALL_TIMEOUT_SECONDS)
         call.add_done_callback(functools.partial(self._record_answer, store, self._change_counts[store]))
         return call
 

@@ -4,9 +4,12 @@ import asyncio
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
+
 from bodega.ledger import commands
 from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.downloads import ModelDownloads
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.submissions import Submissions
@@ -51,6 +54,7 @@ class LedgerLeader:
         self._config = context.config
         self._get_unix_time = context.runtime.get_unix_time
         self._submissions = Submissions(context, state, leadership)
+        self._downloads = ModelDownloads()
         self._settings = settings
         self._state = state
         self._live = state.live
@@ -175,7 +179,14 @@ class LedgerLeader:
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()
         numbers = range(first_number, get_last_number() + 1)
-        return self._state.updates.read_updates(numbers[: min(request.max_count, _MAX_LISTED_ROWS)])
+        updates = self._state.updates.read_updates(numbers[: min(request.max_count, _MAX_LISTED_ROWS)])
+        for number in self._live.lost_update_numbers:
+            if 0 <= (index := number - first_number) < len(updates):
+                updates[index] = msgspec.structs.replace(updates[index], is_lost=True)
+        return updates
+
+    async def discard_update(self, peer: Peer, request: messages.DiscardUpdate) -> None:
+        await self._commit_command(commands.DiscardCommand(request.update_number))
 
     async def get_model_version(
         self, peer: Peer, request: messages.GetModelVersion
@@ -212,6 +223,7 @@ class LedgerLeader:
             self._live.update_count,
             self._state.filter_expired(request.session_ids),
             self._state.list_owners(request.after_session_id),
+            self._downloads.exchange_versions(request.downloaded_versions),
         )
 
     # The event feed and control

@@ -52,6 +52,7 @@ class LiveState(msgspec.Struct):
     lost_leases: list[LostLease] = []  # The most recent ones, oldest first.
     weighting: Weighting = msgspec.field(default_factory=Weighting)
     deferred_updates: list[DeferredUpdate] = []  # The last accepted updates, which the history lacks so far.
+    lost_update_numbers: tuple[int, ...] = ()  # Discarded by the operator.
 
     @property
     def final_update_count(self) -> int:

@@ -15,6 +15,7 @@ from bodega.ledger.commands import (
     AcceptCommand,
     CloseCommand,
     Command,
+    DiscardCommand,
     Opening,
     PublishCommand,
     Renewal,
@@ -93,6 +94,8 @@ class LedgerState:
                 return self._publish_model(command.model)
             case TopologyCommand():
                 return self._set_topology(command.topology)
+            case DiscardCommand():
+                return self._discard_update(command.update_number)
             case TimelineCommand():
                 self.live.timeline_ends = self.live.timeline_ends | {self.live.timeline_id: previous_index}
                 self.live.timeline_id = command.timeline_id
@@ -300,6 +303,7 @@ class LedgerState:
             record_count=command.record_count,
             digest=command.digest,
             norm=command.norm,
+            holders=command.holders,
         )
         entry = UpdateEntry(update, live.position, live.get_mark())
         if self._is_mean and live.has_left_format_1:
@@ -334,6 +338,14 @@ class LedgerState:
         self.live.model = model
         self._history.add_model(model)
         return model
+
+    def _discard_update(self, update_number: int) -> BodegaError | None:
+        live = self.live
+        if update_number not in live.lost_update_numbers:
+            if not (live.model.last_update_number if live.model else 0) < update_number <= live.update_count:
+                return InputError(f"update {update_number} is not waiting for aggregation")
+            live.lost_update_numbers += (update_number,)
+        return None
 
     def _set_topology(self, topology: Topology) -> BodegaError | None:
         control = self.live.control

@@ -4,14 +4,13 @@ import hmac
 
 from bodega.ledger.commands import AcceptCommand
 from bodega.ledger.ranges import count_offsets
-from bodega.protocol.blobs import BlobReceipt, format_update_blob_name
+from bodega.protocol.blobs import BlobReceipt
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.protocol.ledger_messages import AcceptUpdate, ReceiptSummary
+from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.receipts import is_valid_blob_receipt, sign_claims
 from bodega.protocol.store_messages import BlobKey
-from bodega.protocol.topology import Topology
 
 
 def build_accept_command(config: NodeConfig, member_number: int, request: AcceptUpdate) -> AcceptCommand:
@@ -37,25 +36,14 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         record_count=record_count,
         digest=request.digest,
         shard_ranges=shard_ranges,
+        norm=max((receipt.norm for receipt in request.blob_receipts), default=0.0),
+        buffer_norm=max((receipt.buffer_norm for receipt in request.blob_receipts), default=0.0),
+        holders=tuple(dict.fromkeys(receipt.store for receipt in request.blob_receipts)),
     )
 
 
-def summarize_update_receipts(
-    config: NodeConfig, topology: Topology, request: AcceptUpdate
-) -> ReceiptSummary | None:
-    blob_name = format_update_blob_name(request.session_id, request.update_id)
-    return summarize_receipts(config, topology, (blob_name, request.digest), request.blob_receipts)
-
-
-def summarize_receipts(
-    config: NodeConfig, topology: Topology, key: BlobKey, receipts: list[BlobReceipt]
-) -> ReceiptSummary | None:
-    """Return None unless `receipts` are from a majority of the blob's stores."""
-    stores = topology.get_blob_stores(key[0])
-    summary = ReceiptSummary(len(stores) // 2 + 1, {})
-    for receipt in receipts:
-        if not is_valid_blob_receipt(config.receipt_key, key, receipt):
-            raise AccessDeniedError(f"a store's receipt is not valid for blob {key[0]}")
-        if receipt.store in stores:
-            summary.incarnations[receipt.store] = receipt.incarnation
-    return summary if len(summary.incarnations) >= summary.majority_count else None
+def verify_receipts(config: NodeConfig, key: BlobKey, receipts: list[BlobReceipt]) -> dict[str, bytes]:
+    """Return the incarnation in which each store has vouched for the blob."""
+    if not all(is_valid_blob_receipt(config.receipt_key, key, receipt) for receipt in receipts):
+        raise AccessDeniedError(f"a store's receipt is not valid for blob {key[0]}")
+    return {receipt.store: receipt.incarnation for receipt in receipts}

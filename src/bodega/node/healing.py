@@ -11,7 +11,7 @@ from collections.abc import Callable
 import msgspec
 
 from bodega.node import topology_changes
-from bodega.node.blob_census import count_blob_copies
+from bodega.node.blob_copies import count_blob_copies
 from bodega.node.survey import Survey
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import SetTopology
@@ -105,9 +105,9 @@ class Healer:
     async def _are_blobs_copied(self, topology: Topology) -> bool:
         if not set(topology.retiring_stores) & set(topology.retiring_processes):
             return False
-        # The last copy of a new blob is often still in flight, but no retiring store has such a blob.
+        # A new blob has only two copies, but no retiring store has such a blob.
         return all(
-            copies.copy_count == copies.store_count if copies.is_on_retiring_store else copies.has_majority
+            copies.copy_count == copies.store_count if copies.is_on_retiring_store else copies.has_quorum
             for copies in await count_blob_copies(self._router, topology)
         )
 

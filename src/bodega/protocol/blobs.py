@@ -1,7 +1,7 @@
 """Names and receipts of the blobs in the update store."""
 
 import re
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -25,6 +25,26 @@ class BlobReceipt(msgspec.Struct, frozen=True):
     norm: float
     buffer_norm: float
     mac: bytes
+
+
+class UploadedBlob(msgspec.Struct, frozen=True):
+    digest: bytes
+    byte_count: int
+    receipts: list[BlobReceipt]
+
+    @property
+    def holders(self) -> tuple[str, ...]:
+        return tuple(receipt.store for receipt in self.receipts)
+
+
+class BlobLocation(NamedTuple):
+    name: str
+    digest: bytes
+    holders: tuple[str, ...] = ()  # The stores whose receipts the ledger took. Its format 1 records none.
+
+    @property
+    def key(self) -> tuple[str, bytes]:
+        return self.name, self.digest
 
 
 def format_update_blob_name(session_id: int, update_id: str) -> str:

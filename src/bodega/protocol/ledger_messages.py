@@ -1,11 +1,12 @@
 """Requests to the leader of the ledger, and the events that it feeds to shards."""
 
 import enum
+import functools
 from typing import Annotated, TypeAlias
 
 import msgspec
 
-from bodega.protocol.blobs import BlobReceipt, format_model_blob_name, format_update_blob_name
+from bodega.protocol.blobs import BlobLocation, BlobReceipt, format_model_blob_name, format_update_blob_name
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import ErrorBody
 from bodega.protocol.history import START_MARK, HistoryMark
@@ -124,9 +125,8 @@ class Verdict(msgspec.Struct):
 class AcceptUpdate(LedgerRequest[Verdict]):
     """A retry with the same `update_id` gets the first verdict, even after the session has expired.
 
-    Fails with ConflictError if `blob_receipts` are valid but not from a majority of the blob's stores
-    in the current topology, or if stores have lost the blob since: refresh the topology, upload again and
-    retry.
+    Fails with ConflictError if `blob_receipts` are valid but not from a quorum (`Topology.is_blob_quorum`),
+    or if their stores have lost the blob since or cannot confirm it: upload again and retry.
     """
 
     roles = MEMBERS
@@ -139,13 +139,6 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     marks: HistoryMarks = msgspec.field(default_factory=list)  # Checked first, as by VerifyHistory.
 
 
-class ReceiptSummary(msgspec.Struct, array_like=True, gc=False):
-    """The valid receipts of the stores that should hold one blob."""
-
-    majority_count: int
-    incarnations: dict[str, bytes]  # By store.
-
-
 class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
     update_number: int
     session_id: int
@@ -156,6 +149,14 @@ class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
     digest: bytes
     norm: float = 0.0
     weight: UpdateWeight | None = None  # None in a `sum` run, and if the update was accepted under format 1.
+    holders: tuple[str, ...] = ()
+    is_lost: bool = False  # See DiscardUpdate. Only ListUpdates sets it.
+
+    @property
+    def location(self) -> BlobLocation:
+        return BlobLocation(
+            format_update_blob_name(self.session_id, self.update_id), self.digest, self.holders
+        )
 
     @property
     def blob_key(self) -> BlobKey:
@@ -172,25 +173,57 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     omit_deferred: bool = False  # List only updates whose weights are final.
 
 
+class DiscardUpdate(LedgerRequest[None]):
+    """Let aggregation pass an accepted update that has no copy left. Its tags stay done."""
+
+    roles = OPERATORS
+    update_number: Count
+
+
 # Model versions
 
 
-class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True):
-    version: Count  # 0 is the initial model.
+class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
+    byte_count: Count
+    holders: tuple[str, ...]
+    # Of a second blob, with master weights and optimizer state. Only aggregators read it.
+    state_digest: Digest | None = None
+    state_holders: tuple[str, ...] = ()
+
+
+class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
+    version: Count  # 0 is the initial model.
+    digest: Digest  # Of the only slice, or of the concatenated digests of the slices.
     last_update_number: Count  # The version contains exactly the updates 1 to last_update_number.
-    # Of a second blob, with the F16 and BF16 tensors in F32. Only the aggregator reads it.
+    # Format 1 has no `slices`: `digest` names the whole model, and this its master weights.
     master_digest: Digest | None = None
+    slices: tuple[ModelSlice, ...] = ()  # Their concatenation is the model's safetensors file.
+
+    @functools.cached_property
+    def weight_locations(self) -> list[BlobLocation]:
+        return [self._locate_blob(part.digest, part.holders) for part in self._get_slices()]
+
+    @functools.cached_property
+    def state_locations(self) -> list[BlobLocation | None]:
+        return [
+            self._locate_blob(part.state_digest, part.state_holders) if part.state_digest else None
+            for part in self._get_slices()
+        ]
 
     @property
-    def blob_key(self) -> BlobKey:
-        return format_model_blob_name(self.version, self.digest), self.digest
+    def blob_locations(self) -> list[BlobLocation]:
+        return [*self.weight_locations, *filter(None, self.state_locations)]
 
-    @property
-    def blob_keys(self) -> list[BlobKey]:
-        """The model, then its master weights if it has any."""
-        digests = filter(None, (self.digest, self.master_digest))
-        return [(format_model_blob_name(self.version, digest), digest) for digest in digests]
+    @functools.cached_property
+    def blob_keys(self) -> frozenset[BlobKey]:
+        return frozenset(location.key for location in self.blob_locations)
+
+    def _get_slices(self) -> tuple[ModelSlice, ...]:
+        return self.slices or (ModelSlice(self.digest, 0, (), self.master_digest),)
+
+    def _locate_blob(self, digest: bytes, holders: tuple[str, ...]) -> BlobLocation:
+        return BlobLocation(format_model_blob_name(self.version, digest), digest, holders)
 
 
 class GetModelVersion(LedgerRequest[ModelVersion | None]):
@@ -215,8 +248,7 @@ class PublishModelVersion(LedgerRequest[ModelVersion]):
 
     roles = NODES
     model: ModelVersion
-    blob_receipts: list[BlobReceipt]
-    master_blob_receipts: list[BlobReceipt] = msgspec.field(default_factory=list)
+    blob_receipts: list[list[BlobReceipt]]  # For each of `model.blob_locations`, from its holders.
 
 
 class BlobRetention(msgspec.Struct):
@@ -229,6 +261,7 @@ class BlobRetention(msgspec.Struct):
     expired_session_ids: list[int]
     # The member number of each open session after `after_session_id`. It saves a GetSessionOwner per store.
     session_owners: dict[int, int] = {}
+    downloaded_versions: list[int] = []  # That any store has reported within the last minute.
 
 
 class GetBlobRetention(LedgerRequest[BlobRetention]):
@@ -238,6 +271,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     # After the answer, no update is accepted on receipts from an earlier incarnation of this store.
     store: str = ""
     incarnation: bytes = b""
+    downloaded_versions: list[int] = msgspec.field(default_factory=list)  # Since its last request.
 
 
 class GetSessionOwner(LedgerRequest[int]):

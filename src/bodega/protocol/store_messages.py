@@ -22,13 +22,15 @@ _BlobKeys: TypeAlias = Annotated[list[BlobKey], msgspec.Meta(max_length=MAX_BATC
 
 class UploadProgress(msgspec.Struct):
     next_offset: int  # Continue from here. It falls back to 0 if the store lost the partial upload.
-    receipt: BlobReceipt | None = None  # Set once the whole blob is validated and durable.
+    receipts: list[BlobReceipt] = []  # Set once the whole blob is validated and durable on a quorum.
+    replica: str = ""  # The store that gets the second copy. The upload can continue there.
 
 
 class UploadChunk(Request[UploadProgress]):
     """Every chunk but the last has MAX_BLOB_CHUNK_BYTES. One that is not at `next_offset` is ignored.
 
-    A member may upload updates of its own unexpired sessions; a node may upload models.
+    The empty chunk at `byte_count` asks for the progress; once the blob is complete, it waits up to 0.5 s
+    for the receipts. A member may upload updates of its own unexpired sessions; a node may upload models.
     """
 
     roles = MEMBERS | NODES
@@ -36,7 +38,22 @@ class UploadChunk(Request[UploadProgress]):
     digest: Digest
     byte_count: Count  # Of the whole blob.
     offset: Count
-    data: Annotated[bytes, msgspec.Meta(min_length=1, max_length=MAX_BLOB_CHUNK_BYTES)]
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_BLOB_CHUNK_BYTES)]
+
+
+class ReplicateChunk(Request[UploadProgress]):
+    """Like UploadChunk, from the store that got it. The receiver makes no further copy."""
+
+    roles = NODES
+    member_number: Count  # 0 for a model.
+    chunk: UploadChunk
+
+
+class ReplicateBlobs(Request[list[BlobReceipt | str]]):
+    """ReplicateChunk for a batch of single-chunk blobs. Return each one's receipt, or why it was refused."""
+
+    roles = NODES
+    blobs: Annotated[list[tuple[Count, UploadChunk]], msgspec.Meta(max_length=MAX_BATCH_BLOBS)]
 
 
 class BlobChunk(msgspec.Struct):
@@ -45,12 +62,13 @@ class BlobChunk(msgspec.Struct):
 
 
 class ReadChunk(Request[BlobChunk]):
-    """`offset` is a multiple of MAX_BLOB_CHUNK_BYTES. A member may read only models."""
+    """Read up to the next multiple of MAX_BLOB_CHUNK_BYTES. A member may read only models."""
 
     roles = MEMBERS | NODES | OPERATORS
     blob_name: BlobName
     digest: Digest
     offset: Count
+    max_byte_count: Count = MAX_BLOB_CHUNK_BYTES
 
 
 class ReadBlobs(Request[list[bytes | None]]):

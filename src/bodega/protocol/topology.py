@@ -3,12 +3,15 @@
 import enum
 import functools
 import hashlib
-import operator
+from collections.abc import Iterable
 
 import msgspec
 
 LEDGER_GROUP = "ledger"
 BLOB_REPLICA_COUNT = 3
+# With two zones, no Raft group survives the loss of either, and requiring both would stop uploads when the
+# smaller one is lost. Stores still put a blob in both while they can.
+_MIN_INDEPENDENT_ZONE_COUNT = 3
 
 
 class ProcessRole(enum.StrEnum):
@@ -62,17 +65,45 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
     def get_group_hosts(self, group: str) -> list[str]:
         return self.replicas[group] + self.retiring_replicas.get(group, [])
 
-    def get_blob_stores(self, blob_name: str) -> list[str]:
-        """Return the stores that should hold a blob, by rendezvous hashing. A node has one store."""
-        suffix = blob_name.encode()
-        ranks = [(hashlib.sha256(prefix + suffix).digest(), store) for prefix, store in self._store_prefixes]
-        ranks.sort(key=operator.itemgetter(0))
-        return [store for _, store in ranks[:BLOB_REPLICA_COUNT]]
+    @functools.cached_property
+    def active_stores(self) -> list[str]:
+        """The stores that take new blobs."""
+        return [
+            name for name in self.get_process_names(ProcessRole.STORE) if name not in self.retiring_stores
+        ]
+
+    def rank_stores(self, placement_key: str) -> list[str]:
+        """Order the active stores by rendezvous hashing."""
+        return sorted(
+            self.active_stores, key=lambda store: hashlib.sha256(f"{store}/{placement_key}".encode()).digest()
+        )
+
+    def get_blob_stores(self, blob_name: str, holders: Iterable[str] = ()) -> list[str]:
+        """Return the stores that should keep a blob: its active `holders`, then others, spread over zones."""
+        chosen = [self.processes[store] for store in holders if store in self._failure_domains]
+        candidates = [self.processes[store] for store in self.rank_stores(blob_name)]
+        while len(chosen) < BLOB_REPLICA_COUNT and (
+            candidates := [store for store in candidates if all(store.node != other.node for other in chosen)]
+        ):
+            chosen.append(
+                min(candidates, key=lambda store: sum(store.zone == other.zone for other in chosen))
+            )
+        return [store.name for store in chosen]
+
+    def is_blob_quorum(self, stores: Iterable[str]) -> bool:
+        """Tell whether copies on `stores` survive the loss of any one zone, or without zones of any node."""
+        domains = self._failure_domains
+        return len({domains[store] for store in stores if store in domains}) >= self._quorum_domain_count
 
     @functools.cached_property
-    def _store_prefixes(self) -> list[tuple[bytes, str]]:
-        stores = self.get_process_names(ProcessRole.STORE)
-        return [(f"{store}/".encode(), store) for store in stores if store not in self.retiring_stores]
+    def _failure_domains(self) -> dict[str, str]:
+        stores = [self.processes[store] for store in self.active_stores]
+        has_zones = len({store.zone for store in stores}) >= _MIN_INDEPENDENT_ZONE_COUNT
+        return {store.name: store.zone if has_zones else store.node for store in stores}
+
+    @functools.cached_property
+    def _quorum_domain_count(self) -> int:
+        return 2 if len(set(self._failure_domains.values())) > 1 else 1
 
 
 class ControlState(msgspec.Struct, frozen=True):

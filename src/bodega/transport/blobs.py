@@ -1,4 +1,8 @@
-"""Uploads to a majority of a blob's stores, and downloads from whichever store answers."""
+"""Uploads a blob to one store, which replicates it, and downloads from whichever store has it.
+
+Both go in chunks, and continue at the next chunk after a failure. A chunk is repeated only after its
+call has failed, because a second copy in flight would halve a slow link.
+"""
 
 import asyncio
 import collections
@@ -6,211 +10,226 @@ import contextlib
 import hashlib
 import io
 import logging
-from collections.abc import AsyncGenerator, Callable, Collection, Sequence
+import zlib
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from bodega.protocol.blobs import BlobReceipt
+from bodega.protocol.blobs import BlobLocation, UploadedBlob
+from bodega.protocol.buffers import BlobData, BufferList, wrap_buffer
 from bodega.protocol.errors import (
     CorruptionError,
     InputError,
     NotFoundError,
-    OutcomeUnknownError,
+    RequestRefusedError,
     RetryableError,
 )
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import Request, ResponseT
-from bodega.protocol.store_messages import BlobChunk, BlobKey, ReadBlobs, ReadChunk, UploadChunk
+from bodega.protocol.store_messages import (
+    BlobChunk,
+    BlobKey,
+    ReadBlobs,
+    ReadChunk,
+    UploadChunk,
+    UploadProgress,
+)
 from bodega.protocol.tensors import TensorBuffer
-from bodega.protocol.topology import ProcessRole
-from bodega.runtime.tasks import cancel_futures
-from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
+from bodega.protocol.topology import BLOB_REPLICA_COUNT, ProcessRole, Topology
+from bodega.runtime.tasks import cancel_futures, run_blocking
+from bodega.transport.router import Router
+from bodega.transport.store_selection import get_store_selector
 
 logger = logging.getLogger(__name__)
 
 # Stores repair only the blobs that the ledger names, so a receipt can outlive every copy. A caller
-# uploads again, which verifies or restores the copies, if the ledger has not answered within this time.
+# uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
 RECEIPT_TIMEOUT_SECONDS = 10.0
-_WINDOW_CHUNKS = 8
-_MAX_CALL_TIMEOUT_SECONDS = 160.0  # Timeouts double up to this, so that a slow link makes progress.
+_STORE_TIMEOUT_SECONDS = 1.5  # Without progress. With a store's timeout for its peer, under 3 s.
+_MAX_WINDOW_CHUNKS = 8
+_MAX_CHUNK_LATENCY_SECONDS = 0.5
+_MAX_STORES_PER_ROUND = 4
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.5
-_TOPOLOGY_CHECK_SECONDS = 2.0
 _WARNING_INTERVAL_SECONDS = 20.0
-_MIN_STRAGGLER_SECONDS = 2.0
-_MIN_HEDGE_DELAY_SECONDS = 0.15
-_AVOIDANCE_SECONDS = 10.0
 
 
-class UploadedBlob(NamedTuple):
-    digest: bytes
-    receipts: list[BlobReceipt]
+class ChunkWindow:
+    """How many chunks to keep in flight. It stays at one on a slow link, where more would only queue."""
+
+    def __init__(self) -> None:
+        self.chunk_count = 1
+
+    def track_call(self, call: asyncio.Future[Any]) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + _MAX_CHUNK_LATENCY_SECONDS
+
+        def resize_window(_: object) -> None:
+            step = 1 if loop.time() < deadline else -1
+            self.chunk_count = max(1, min(self.chunk_count + step, _MAX_WINDOW_CHUNKS))
+
+        call.add_done_callback(resize_window)
 
 
-async def compute_digest(data: bytes) -> bytes:
-    if len(data) <= MAX_BLOB_CHUNK_BYTES:
-        return hashlib.sha256(data).digest()
-    return (await asyncio.to_thread(hashlib.sha256, data)).digest()
+async def compute_digest(data: BlobData) -> bytes:
+    def hash_parts() -> bytes:
+        hasher = hashlib.sha256()
+        for part in wrap_buffer(data).iter_parts():
+            hasher.update(part)
+        return hasher.digest()
+
+    return hash_parts() if len(data) <= MAX_BLOB_CHUNK_BYTES else await asyncio.to_thread(hash_parts)
 
 
 async def upload_blob(
-    router: Router, blob_name: str, data: bytes, digest: bytes | None = None
+    router: Router, blob_name: str, data: BlobData, digest: bytes | None = None
 ) -> UploadedBlob:
-    """Return once a majority of the blob's stores hold it. Outages and refusals are retried for ever."""
-    if not data:
+    """Return once the ledger's quorum of stores holds it. Outages and refusals are retried for ever."""
+    if not len(data):
         raise InputError(f"blob {blob_name} is empty")
-    return await _Upload(router, blob_name, digest or await compute_digest(data), data).run()
+    return await _Upload(router, blob_name, digest or await compute_digest(data), wrap_buffer(data)).run()
 
 
-async def download_blob(router: Router, blob_name: str, digest: bytes) -> bytes:
+async def download_blob(router: Router, blob_name: str, digest: bytes, holders: Sequence[str] = ()) -> bytes:
     """Outages are retried for ever. See `BlobReader.iter_chunks` for NotFoundError."""
     buffer = io.BytesIO()
-    await BlobReader(router).copy_blob((blob_name, digest), lambda _offset, chunk: buffer.write(chunk.data))
+    location = BlobLocation(blob_name, digest, tuple(holders))
+    await BlobReader(router).copy_blob(location, lambda _offset, chunk: buffer.write(chunk.data))
     return buffer.getvalue()
 
 
+async def send_chunks(
+    byte_count: int,
+    progress: UploadProgress,
+    start_chunk: Callable[[int], Awaitable[asyncio.Future[UploadProgress]]],
+    on_progress: Callable[[UploadProgress], None] = lambda _: None,
+) -> UploadProgress:
+    """Continue an upload to one store until it has receipts. The chunk at `byte_count` is empty."""
+    calls: collections.deque[tuple[int, asyncio.Future[UploadProgress]]] = collections.deque()
+    window = ChunkWindow()
+    offset = 0
+    try:
+        while not progress.receipts:
+            offset = max(offset, progress.next_offset)
+            while not calls or (offset < byte_count and len(calls) < window.chunk_count):
+                window.track_call(call := await start_chunk(offset))
+                offset = min(offset + MAX_BLOB_CHUNK_BYTES, byte_count)
+                calls.append((offset, call))
+            expected_offset, call = calls.popleft()
+            progress = await call
+            if progress.next_offset < expected_offset:
+                raise RequestRefusedError(
+                    f"the store is at offset {progress.next_offset}, expected {expected_offset}"
+                )
+            on_progress(progress)
+        return progress
+    finally:
+        cancel_futures(call for _, call in calls)
+
+
+def rank_upload_stores(topology: Topology, blob_name: str, byte_count: int) -> list[str]:
+    """Large blobs spread over all stores. Small ones gather on a third of them, to share their fsyncs."""
+    if byte_count > MAX_BLOB_CHUNK_BYTES:
+        return topology.rank_stores(blob_name)
+    stores = topology.active_stores
+    if not stores:
+        return []
+    start = zlib.crc32(blob_name.encode()) % len(stores) // BLOB_REPLICA_COUNT * BLOB_REPLICA_COUNT
+    return stores[start:] + stores[:start]
+
+
 class _Upload:
-    def __init__(self, router: Router, blob_name: str, digest: bytes, data: bytes) -> None:
+    def __init__(self, router: Router, blob_name: str, digest: bytes, data: BufferList) -> None:
         self._router = router
+        self._selector = get_store_selector(router)
         self._blob_name = blob_name
         self._digest = digest
         self._data = data
-        self._has_majority = False
-        self._last_error: RetryableError | None = None
+        self._partial_holders: list[str] = []  # The store that took the last chunk, and its replica.
+        self._may_restart = True  # At a store that has no part of the blob.
 
     async def run(self) -> UploadedBlob:
-        loop = asyncio.get_running_loop()
-        start_time = warning_time = loop.time()
-        senders: dict[str, asyncio.Task[BlobReceipt | None]] = {}
-        topology = None
-        try:
-            while True:
-                if topology is not self._router.topology:
-                    topology = self._router.topology
-                    stores = topology.get_blob_stores(self._blob_name)
-                    if not stores:
-                        raise InputError("the cluster has no update store")
-                    for store in stores:
-                        if store not in senders:
-                            senders[store] = loop.create_task(self._send_until_stored(store))
-                receipts = [
-                    receipt
-                    for store in stores
-                    if senders[store].done() and (receipt := senders[store].result())
-                ]
-                if len(receipts) > len(stores) // 2:
-                    break
-                finished, _ = await asyncio.wait(
-                    [senders[store] for store in stores if not senders[store].done()],
-                    timeout=_TOPOLOGY_CHECK_SECONDS,
-                    return_when=asyncio.FIRST_COMPLETED,
-                )
-                if not finished and self._last_error is not None:
-                    self._router.last_error = self._last_error
-                    self._router.schedule_topology_refresh()
-                    if loop.time() > warning_time + _WARNING_INTERVAL_SECONDS:
-                        warning_time = loop.time()
-                        logger.warning("still uploading %s: %s", self._blob_name, self._last_error)
-        except BaseException:
-            cancel_futures(senders.values())
-            raise
-        self._has_majority = True
-        if all(sender.done() for sender in senders.values()):
-            cancel_futures(senders.values())
-        else:
-            timeout_seconds = max(_MIN_STRAGGLER_SECONDS, loop.time() - start_time)
-            task = self._router.start_background_task(self._await_stragglers(senders, timeout_seconds))
-            task.add_done_callback(lambda _: cancel_futures(senders.values()))
-        return UploadedBlob(self._digest, receipts)
-
-    async def _await_stragglers(
-        self, senders: dict[str, asyncio.Task[BlobReceipt | None]], timeout_seconds: float
-    ) -> None:
-        """Let the last copy finish. If it does not, that store fetches the blob from its peers."""
-        await asyncio.wait(senders.values(), timeout=timeout_seconds)
-        for store, sender in senders.items():
-            if not sender.done():
-                self._router.discard_unsent_requests(store)
-
-    async def _send_until_stored(self, store: str) -> BlobReceipt | None:
-        timeout_seconds = CALL_TIMEOUT_SECONDS
+        loop, router = asyncio.get_running_loop(), self._router
+        warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
         backoff_seconds = _MIN_BACKOFF_SECONDS
+        failed_stores: list[str] = []
         while True:
-            start_time = asyncio.get_running_loop().time()
+            store = self._choose_store(failed_stores)
             try:
-                return await self._send_chunks(store, timeout_seconds)
+                if progress := await self._send_blob(store):
+                    self._selector.record_success(store)
+                    return UploadedBlob(self._digest, len(self._data), progress.receipts)
+                failed_stores.clear()
             except RetryableError as error:
                 # The traceback would form a cycle that retains the blob until a garbage collection.
-                self._last_error = error.with_traceback(None)
-                timeout_seconds = _adapt_timeout(timeout_seconds, start_time, len(self._data))
-                if not self._has_majority:
-                    delay_seconds = error.retry_after_seconds or backoff_seconds
-                    await asyncio.sleep(delay_seconds * self._router.runtime.random.uniform(1.0, 1.5))
+                self._selector.record_failure(store, error.with_traceback(None))
+                failed_stores.append(store)
+                if len(failed_stores) < min(_MAX_STORES_PER_ROUND, len(router.topology.active_stores)):
+                    continue
+                failed_stores.clear()
+                router.last_error = error.with_traceback(None)
+                router.schedule_topology_refresh()
+                if loop.time() > warning_time:
+                    warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
+                    logger.warning("still uploading %s: %s", self._blob_name, error)
+                delay_seconds = error.retry_after_seconds or backoff_seconds
+                await asyncio.sleep(delay_seconds * router.runtime.random.uniform(1.0, 1.5))
                 backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
-            if self._has_majority:
-                return None
 
-    async def _send_chunks(self, store: str, timeout_seconds: float) -> BlobReceipt:
-        """Send one chunk, which finds the offset to resume from, then keep a window of them in flight."""
+    def _choose_store(self, failed_stores: list[str]) -> str:
+        topology = self._router.topology
+        ranked_stores = rank_upload_stores(topology, self._blob_name, len(self._data))
+        if not ranked_stores:
+            raise InputError("the cluster has no update store")
+        stores = self._partial_holders + self._selector.sort_stores(topology, ranked_stores)
+        return next((store for store in stores if store not in failed_stores), stores[0])
+
+    async def _send_blob(self, store: str) -> UploadProgress | None:
+        """Return None if the partial holders should be asked once more."""
         byte_count = len(self._data)
-        calls: collections.deque[tuple[int, asyncio.Future[Any]]] = collections.deque()
-        offset = 0
-        window_chunks = 1
-        try:
-            while True:
-                while offset < byte_count and len(calls) < window_chunks:
-                    chunk: Any = memoryview(self._data)[offset : offset + MAX_BLOB_CHUNK_BYTES]
-                    request = UploadChunk(self._blob_name, self._digest, byte_count, offset, chunk)
-                    offset += len(chunk)
-                    call_timeout_seconds = timeout_seconds * (1 + len(calls))
-                    calls.append((offset, self._router.start_call(store, request, call_timeout_seconds)))
-                expected_offset, call = calls.popleft()
-                progress = await call
-                if progress.receipt is not None:
-                    receipt: BlobReceipt = progress.receipt
-                    return receipt
-                if progress.next_offset < expected_offset or progress.next_offset >= byte_count:
-                    raise OutcomeUnknownError(f"{store} lost its part of {self._blob_name}")
-                offset = max(offset, progress.next_offset)
-                window_chunks = _WINDOW_CHUNKS
-        finally:
-            cancel_futures(call for _, call in calls)
+
+        async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
+            data: Any = self._data.read_range(offset, MAX_BLOB_CHUNK_BYTES)
+            request = UploadChunk(self._blob_name, self._digest, byte_count, offset, data)
+            return self._router.start_call(
+                store, request, self._selector.scale_timeout(_STORE_TIMEOUT_SECONDS)
+            )
+
+        def record_progress(progress: UploadProgress) -> None:
+            self._selector.record_success(store)
+            self._partial_holders = list(filter(None, (store, progress.replica)))
+            self._may_restart = False
+
+        progress = await (await start_chunk(byte_count if byte_count > MAX_BLOB_CHUNK_BYTES else 0))
+        if not progress.next_offset and not self._may_restart:
+            self._may_restart = True  # The holders may have failed only because this side was offline.
+            return None
+        return await send_chunks(byte_count, progress, start_chunk, record_progress)
+
+
+class ByteRange(NamedTuple):
+    location: BlobLocation
+    start: int
+    stop: int
 
 
 class BlobReader:
-    """Downloads blobs. A slow request is hedged, and its store is asked last for a while."""
-
     def __init__(self, router: Router, excluded_store: str | None = None) -> None:
         self._router = router
+        self._selector = get_store_selector(router)
         self._excluded_store = excluded_store
-        self._avoidance_deadlines: dict[str, float] = {}
-        self._latency_seconds = 0.0  # A decaying maximum.
+        self._window = ChunkWindow()
 
-    async def copy_blob(self, key: BlobKey, write_chunk: Callable[[int, BlobChunk], object]) -> None:
+    async def copy_blob(
+        self, location: BlobLocation, write_chunk: Callable[[int, BlobChunk], object]
+    ) -> None:
         """Pass each offset and chunk to `write_chunk`, in order, then verify the digest."""
-        hasher = hashlib.sha256()
-        offset = 0
+        async with contextlib.aclosing(self.iter_blob(location)) as chunks:
+            await copy_verified_blob(chunks, location, write_chunk)
 
-        def consume_chunk(chunk: BlobChunk) -> None:
-            hasher.update(chunk.data)
-            write_chunk(offset, chunk)
-
-        async with contextlib.aclosing(self.iter_chunks(key)) as chunks:
-            async for chunk in chunks:
-                if chunk.byte_count > MAX_BLOB_CHUNK_BYTES:
-                    await asyncio.to_thread(consume_chunk, chunk)
-                else:
-                    consume_chunk(chunk)
-                offset += len(chunk.data)
-        if hasher.digest() != key[1]:
-            raise CorruptionError(f"the downloaded blob {key[0]} does not match its digest")
-
-    async def read_blob(self, key: BlobKey, spare_buffer: TensorBuffer = b"") -> memoryview:
-        """Download into a writable `spare_buffer` if it is large enough, or else into a NumPy buffer.
-
-        That is filled without the GIL.
-        """
+    async def read_blob(self, location: BlobLocation, spare_buffer: TensorBuffer = b"") -> memoryview:
+        """Download into a writable `spare_buffer` if it is large enough, or else into a NumPy buffer."""
         buffer = np.frombuffer(spare_buffer, np.uint8)
 
         def write_chunk(offset: int, chunk: BlobChunk) -> None:
@@ -218,128 +237,142 @@ class BlobReader:
             if len(buffer) < chunk.byte_count:
                 buffer = np.empty(chunk.byte_count, np.uint8)
             buffer = buffer[: chunk.byte_count]
-            buffer[offset : offset + len(chunk.data)] = np.frombuffer(chunk.data, np.uint8)
+            buffer[offset : offset + len(chunk.data)] = np.frombuffer(
+                chunk.data, np.uint8
+            )  # Without the GIL.
 
-        await self.copy_blob(key, write_chunk)
+        await self.copy_blob(location, write_chunk)
         return buffer.data
 
-    async def read_small_blobs(self, keys: Sequence[BlobKey]) -> dict[BlobKey, bytes]:
-        """Ask each store at most once for a batch of single-chunk blobs. Return those that were found."""
+    async def read_small_blobs(self, locations: Sequence[BlobLocation]) -> dict[BlobKey, bytes]:
+        """Ask each holder at most once for a batch of single-chunk blobs. Return those that were found."""
         blobs: dict[BlobKey, bytes] = {}
-
-        def collect_blobs(request: Any, response: list[bytes | None]) -> bool:
-            for key, data in zip(request.keys, response, strict=True):
-                if data is not None and hashlib.sha256(data).digest() == key[1]:
-                    blobs[key] = data
-            return len(blobs) == len(keys)
-
-        await self._ask_stores(
-            self._order_stores(()),
-            lambda: ReadBlobs([key for key in keys if key not in blobs]),
-            collect_blobs,
-            CALL_TIMEOUT_SECONDS,
-        )
+        topology = self._router.topology
+        counts = collections.Counter(store for location in locations for store in location.holders)
+        stores = [store for store, _ in counts.most_common()] + topology.get_process_names(ProcessRole.STORE)
+        for store in self._selector.sort_stores(topology, dict.fromkeys(stores)):
+            locations = [location for location in locations if location.key not in blobs]
+            keys = [location.key for location in locations if store in (location.holders or (store,))]
+            if not keys or store == self._excluded_store:
+                continue
+            with contextlib.suppress(RetryableError):
+                for key, data in zip(keys, await self._call_store(store, ReadBlobs(keys)), strict=True):
+                    if data is not None and hashlib.sha256(data).digest() == key[1]:
+                        blobs[key] = data
         return blobs
 
-    async def iter_chunks(self, key: BlobKey) -> AsyncGenerator[BlobChunk, None]:
-        """Yield a blob in order; the caller verifies its digest.
-
-        Raise NotFoundError if a majority of the blob's stores lack it and no reachable store has it.
-        """
-        sources: list[str] = []
-        first_chunk = await self._read_chunk(key, 0, sources)
-        offsets = collections.deque(range(MAX_BLOB_CHUNK_BYTES, first_chunk.byte_count, MAX_BLOB_CHUNK_BYTES))
-        reads: collections.deque[asyncio.Task[BlobChunk]] = collections.deque()
+    async def iter_blob(self, location: BlobLocation) -> AsyncGenerator[BlobChunk, None]:
+        """Like `iter_chunks`, for a whole blob of unknown size."""
+        first_chunk = await self.read_prefix(location, MAX_BLOB_CHUNK_BYTES)
         yield first_chunk
-        window_chunks = 1  # It grows gradually, so that queueing on a slow link does not trigger hedging.
+        rest = ByteRange(location, len(first_chunk.data), first_chunk.byte_count)
+        async with contextlib.aclosing(self.iter_chunks([rest])) as chunks:
+            async for chunk in chunks:
+                yield chunk
+
+    async def read_prefix(self, location: BlobLocation, max_byte_count: int) -> BlobChunk:
+        return await self._read_chunk(ByteRange(location, 0, max_byte_count), [])
+
+    async def iter_chunks(self, ranges: Iterable[ByteRange]) -> AsyncGenerator[BlobChunk, None]:
+        """Yield the bytes of `ranges` in order. Each store has checked them against its checksums.
+
+        Raise NotFoundError if a majority of a blob's stores lack it and no reachable store has it.
+        """
+        reads: collections.deque[asyncio.Task[BlobChunk]] = collections.deque()
         try:
-            while offsets or reads:
-                while offsets and len(reads) < window_chunks:
-                    reads.append(asyncio.create_task(self._read_chunk(key, offsets.popleft(), sources)))
+            for byte_range in ranges:
+                sources: list[str] = []
+                for chunk_range in _split_range(byte_range):
+                    while len(reads) >= self._window.chunk_count:
+                        yield await reads.popleft()
+                    reads.append(asyncio.create_task(self._read_chunk(chunk_range, sources)))
+                    self._window.track_call(reads[-1])
+            while reads:
                 yield await reads.popleft()
-                window_chunks = min(window_chunks + 1, _WINDOW_CHUNKS)
         finally:
             cancel_futures(reads)
 
-    async def _read_chunk(self, key: BlobKey, offset: int, sources: list[str]) -> BlobChunk:
+    async def _read_chunk(self, byte_range: ByteRange, sources: list[str]) -> BlobChunk:
         """`sources` holds the store that served the previous chunk, which is asked first."""
-        timeout_seconds = min(max(CALL_TIMEOUT_SECONDS, 6 * self._latency_seconds), _MAX_CALL_TIMEOUT_SECONDS)
+        (name, digest, holders), start, stop = byte_range
+        request = ReadChunk(name, digest, start, stop - start)
+        random = self._router.runtime.random
         while True:
-            start_time = asyncio.get_running_loop().time()
             topology = self._router.topology
-            replicas = topology.get_blob_stores(key[0])
-            outcomes = await self._ask_stores(
-                list(dict.fromkeys([*sources, *self._order_stores(replicas)])),
-                lambda: ReadChunk(*key, offset),
-                lambda _request, _response: True,
-                timeout_seconds,
-            )
-            for store, outcome in outcomes.items():
-                if isinstance(outcome, BlobChunk):
+            absent_stores = {self._excluded_store}
+            for store in self._iter_sources(
+                byte_range.location, sources + random.sample(holders, len(holders))
+            ):
+                try:
+                    chunk = await self._call_store(store, request)
+                except NotFoundError:
+                    absent_stores.add(store)
+                except RetryableError:
+                    pass
+                else:
                     sources[:] = [store]
-                    return outcome
+                    return chunk
             await self._router.refresh_topology()
-            absent_count = sum(
-                store == self._excluded_store or isinstance(outcomes.get(store), NotFoundError)
-                for store in replicas
-            )
-            if absent_count > len(replicas) // 2 and topology is self._router.topology:
-                raise NotFoundError(f"no reachable store has blob {key[0]} with digest {key[1].hex()}")
-            timeout_seconds = _adapt_timeout(timeout_seconds, start_time, MAX_BLOB_CHUNK_BYTES)
-            await asyncio.sleep(_MAX_BACKOFF_SECONDS * self._router.runtime.random.uniform(0.2, 1.0))
+            replicas = topology.get_blob_stores(name, holders)
+            if len(absent_stores.intersection(replicas)) > len(replicas) // 2:
+                if topology is self._router.topology:
+                    raise NotFoundError(f"no reachable store has blob {name} with digest {digest.hex()}")
+            else:
+                await asyncio.sleep(_MAX_BACKOFF_SECONDS * random.uniform(0.2, 1.0))
 
-    def _order_stores(self, replicas: Collection[str]) -> list[str]:
-        """Order all stores: after a topology change, a blob may still be outside its `replicas`."""
-        now = asyncio.get_running_loop().time()
-        stores = self._router.topology.get_process_names(ProcessRole.STORE)
-        stores = [store for store in stores if store != self._excluded_store]
-        self._router.runtime.random.shuffle(stores)
-        stores.sort(key=lambda store: (store not in replicas, self._avoidance_deadlines.get(store, 0) > now))
-        return stores
+    def _iter_sources(self, location: BlobLocation, likely_stores: list[str]) -> Iterator[str]:
+        """Yield all stores: after a topology change, a blob may be outside those that should hold it."""
+        topology = self._router.topology
+        asked_stores = {self._excluded_store}
+        for store in self._selector.sort_stores(topology, likely_stores):
+            if store not in asked_stores and not self._selector.has_failed(store):
+                asked_stores.add(store)
+                yield store
+        stores = topology.get_blob_stores(location.name, location.holders)
+        stores = [*likely_stores, *stores, *topology.get_process_names(ProcessRole.STORE)]
+        for store in self._selector.sort_stores(topology, dict.fromkeys(stores)):
+            if store not in asked_stores:
+                yield store
 
-    async def _ask_stores(
-        self,
-        stores: list[str],
-        create_request: Callable[[], Request[ResponseT]],
-        is_complete: Callable[[Request[ResponseT], ResponseT], bool],
-        timeout_seconds: float,
-    ) -> dict[str, object]:
-        """Ask `stores` in order until `is_complete`. Return each answering store's response or error."""
-        loop = asyncio.get_running_loop()
-        remaining_stores = collections.deque(stores)
-        calls: dict[asyncio.Future[ResponseT], tuple[str, Request[ResponseT], float]] = {}
-        outcomes: dict[str, object] = {}
+    async def _call_store(self, store: str, request: Request[ResponseT]) -> ResponseT:
+        timeout_seconds = self._selector.scale_timeout(_STORE_TIMEOUT_SECONDS)
         try:
-            while remaining_stores or calls:
-                if remaining_stores:
-                    store, request = remaining_stores.popleft(), create_request()
-                    calls[self._router.start_call(store, request, timeout_seconds)] = (
-                        store,
-                        request,
-                        loop.time(),
-                    )
-                hedge_delay_seconds = max(_MIN_HEDGE_DELAY_SECONDS, 3 * self._latency_seconds)
-                await asyncio.wait(calls, timeout=hedge_delay_seconds, return_when=asyncio.FIRST_COMPLETED)
-                for call in [call for call in calls if call.done()]:
-                    store, request, start_time = calls.pop(call)
-                    try:
-                        outcomes[store] = response = call.result()
-                    except (NotFoundError, RetryableError) as error:
-                        outcomes[store] = error.with_traceback(None)  # Its frames refer to `outcomes`.
-                        continue
-                    self._latency_seconds = max(loop.time() - start_time, 0.8 * self._latency_seconds)
-                    if is_complete(request, response):
-                        return outcomes
-            return outcomes
-        finally:
-            for store, _, _ in calls.values():
-                self._avoidance_deadlines[store] = loop.time() + _AVOIDANCE_SECONDS
-            cancel_futures(calls)
+            response = await self._router.start_call(store, request, timeout_seconds)
+        except RetryableError as error:
+            self._selector.record_failure(store, error)
+            raise
+        self._selector.record_success(store)
+        return response
 
 
-def _adapt_timeout(timeout_seconds: float, start_time: float, byte_count: int) -> float:
-    """Double the timeout after an attempt that reached it, in proportion to the size of its messages."""
-    if asyncio.get_running_loop().time() - start_time < 0.99 * timeout_seconds:
-        return timeout_seconds
-    size_fraction = min(1.0, byte_count / MAX_BLOB_CHUNK_BYTES)
-    return min(2 * timeout_seconds, max(CALL_TIMEOUT_SECONDS, size_fraction * _MAX_CALL_TIMEOUT_SECONDS))
+async def copy_verified_blob(
+    chunks: AsyncGenerator[BlobChunk, None],
+    location: BlobLocation,
+    write_chunk: Callable[[int, BlobChunk], object],
+) -> None:
+    """Take one whole blob from `chunks`, and verify its digest."""
+    hasher = hashlib.sha256()
+    offset = 0
+
+    def consume_chunk(chunk: BlobChunk) -> None:
+        hasher.update(chunk.data)
+        write_chunk(offset, chunk)
+
+    async for chunk in chunks:
+        if chunk.byte_count > MAX_BLOB_CHUNK_BYTES:
+            await run_blocking(consume_chunk, chunk)
+        else:
+            consume_chunk(chunk)
+        offset += len(chunk.data)
+        if offset >= chunk.byte_count:
+            break
+    if hasher.digest() != location.digest:
+        raise CorruptionError(f"the downloaded blob {location.name} does not match its digest")
+
+
+def _split_range(byte_range: ByteRange) -> Iterator[ByteRange]:
+    location, start, stop = byte_range
+    while start < stop:
+        chunk_stop = min(stop, start - start % MAX_BLOB_CHUNK_BYTES + MAX_BLOB_CHUNK_BYTES)
+        yield ByteRange(location, start, chunk_stop)
+        start = chunk_stop

@@ -48,7 +48,6 @@ class StoredBlob(msgspec.Struct, gc=False, eq=False):
     checksums: bytes  # XXH3-64 of each chunk.
     path: Path
     data_offset: int
-    last_use_time: float | None = None  # Of a superseded model.
 
 
 _encode_metadata = msgspec.msgpack.Encoder().encode

@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 _COMPACTION_LIVE_FRACTION = 0.25
 _LOAD_RETRY_SECONDS = 1.0
+_MAX_RECENT_BYTES = 32 * 2**20
 
 
 class BlobStorage:
@@ -43,6 +44,10 @@ class BlobStorage:
         self._schema = schema
         self._max_update_bytes = compute_max_update_bytes(schema)
         self._settings = settings
+        # Small blobs written in this pass of the collector and in the previous one, when most are read.
+        self._recent_blobs: dict[BlobKey, bytes] = {}
+        self._older_blobs: dict[BlobKey, bytes] = {}
+        self._recent_byte_count = 0
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
     async def load_files(self) -> None:
@@ -65,21 +70,67 @@ class BlobStorage:
         try:
             if info.byte_count > MAX_BLOB_CHUNK_BYTES:
                 return await self._write_large_chunk(info, offset, data, min_free_bytes)
-            check_digest(info, hashlib.sha256(data).digest())
-            if validator := self._create_validator(info):
-                validator.check_bytes(data)
-                self._check_header_size(info)
-                info = msgspec.structs.replace(info, norms=(validator.norm, validator.buffer_norm))
-            self._reserve_space(info, min_free_bytes)
-            await self.log.append_blob(info, data)
+            await self.start_small_write(info, data, min_free_bytes)
         except OSError as error:
-            raise RequestRefusedError(
-                f"the update store cannot write {info.name}: {error.strerror}", retry_after_seconds=1.0
-            ) from error
+            raise create_write_error(info, error) from error
         return info.byte_count
+
+    def start_small_write(self, info: BlobInfo, data: bytes, min_free_bytes: int) -> asyncio.Future[None]:
+        """Validate a single-chunk blob now. The future resolves once it is durable, or fails with OSError."""
+        check_digest(info, hashlib.sha256(data).digest())
+        if validator := self._create_validator(info):
+            validator.check_bytes(data)
+            self._check_header_size(info)
+            info = msgspec.structs.replace(info, norms=(validator.norm, validator.buffer_norm))
+        self._reserve_space(info, min_free_bytes)
+        if self._recent_byte_count < _MAX_RECENT_BYTES:
+            self._recent_blobs[info.key] = data
+            self._recent_byte_count += len(data)
+        return self.log.append_blob(info, data)
+
+    def get_next_offset(self, info: BlobInfo) -> int:
+        if (blob := self.index.blobs.get(info.key)) and blob.info.byte_count == info.byte_count:
+            return info.byte_count
+        upload = self.partial_uploads.get((info.key, info.byte_count))
+        # The last chunk counts only once the file is finished.
+        return (
+            min(upload.next_offset, (info.byte_count - 1) // MAX_BLOB_CHUNK_BYTES * MAX_BLOB_CHUNK_BYTES)
+            if upload
+            else 0
+        )
+
+    async def wait_for_bytes(self, info: BlobInfo, byte_count: int) -> None:
+        """Return once an upload has written `byte_count` bytes, or has ended."""
+        upload_key = (info.key, info.byte_count)
+        if upload := self.partial_uploads.get(upload_key):
+            await upload.changed.wait_until(
+                lambda: (
+                    self.get_next_offset(info) >= byte_count
+                    or self.partial_uploads.get(upload_key) is not upload
+                )
+            )
+
+    async def read_written_chunk(self, info: BlobInfo, offset: int) -> bytes:
+        """Read from a blob that may still be partial. Raise LookupError if the chunk is not there."""
+        data = None
+        if offset < self.get_next_offset(info) and (
+            upload := self.partial_uploads.get((info.key, info.byte_count))
+        ):
+            data = await asyncio.to_thread(blob_format.read_chunk, upload.describe_blob(), offset)
+            if data is None:  # The file was renamed meanwhile, or is damaged.
+                async with upload.lock:
+                    if info.key not in self.index.blobs:
+                        await self._discard_upload(upload)
+        if data is None and (blob := self.index.blobs.get(info.key)):
+            data = await self.read_chunk(blob, offset) if offset < info.byte_count else b""
+        if data is None:
+            raise LookupError(f"the local copy of {info.name} is gone")
+        return data
 
     async def read_chunk(self, blob: StoredBlob, offset: int) -> bytes | None:
         """Return None, and drop the copy, if it is corrupt."""
+        if data := self._get_recent_blob(blob.info.key):
+            return data
         data = await asyncio.get_running_loop().run_in_executor(None, blob_format.read_chunk, blob, offset)
         if data is None:
             self._drop_corrupt_blob(blob)
@@ -87,7 +138,8 @@ class BlobStorage:
 
     async def read_small_blobs(self, keys: Iterable[BlobKey]) -> dict[BlobKey, bytes]:
         """Return the intact single-chunk blobs among `keys`, up to MAX_BATCH_BYTES."""
-        blobs = []
+        intact_blobs = {}
+        uncached_blobs = []
         byte_count = 0
         for key in keys:
             blob = self.index.blobs.get(key)
@@ -95,21 +147,26 @@ class BlobStorage:
                 byte_count += blob.info.byte_count
                 if byte_count > MAX_BATCH_BYTES:
                     break
-                blobs.append(blob)
-        intact_blobs = await asyncio.to_thread(blob_format.read_small_blobs, blobs)
-        if len(intact_blobs) < len(blobs):
-            for blob in blobs:
+                if data := self._get_recent_blob(key):
+                    intact_blobs[key] = data
+                else:
+                    uncached_blobs.append(blob)
+        if uncached_blobs:
+            intact_blobs |= await asyncio.to_thread(blob_format.read_small_blobs, uncached_blobs)
+            for blob in uncached_blobs:
                 if blob.info.key not in intact_blobs:
                     self._drop_corrupt_blob(blob)
         return intact_blobs
 
-    async def verify_blob(self, blob: StoredBlob, delay_seconds: float = 0.0) -> bool:
-        """Read every chunk, pausing `delay_seconds` after each. Return whether the copy is intact."""
+    def _get_recent_blob(self, key: BlobKey) -> bytes | None:
+        return self._recent_blobs.get(key) or self._older_blobs.get(key)
+
+    async def _verify_blob(self, blob: StoredBlob, delay_seconds: float) -> None:
+        """Read every chunk, pausing `delay_seconds` after each."""
         for offset in range(0, blob.info.byte_count, MAX_BLOB_CHUNK_BYTES):
             if await self.read_chunk(blob, offset) is None:
-                return False
+                return
             await asyncio.sleep(delay_seconds)
-        return blob.info.key in self.index.blobs
 
     async def discard_partial_uploads(self, predicate: Callable[[PartialUpload], bool]) -> None:
         for upload in list(self.partial_uploads.values()):
@@ -118,6 +175,7 @@ class BlobStorage:
 
     async def reclaim_space(self, collected_update_number: int) -> None:
         """Delete files without blobs, and move the blobs out of the sparsest old segment."""
+        self._older_blobs, self._recent_blobs, self._recent_byte_count = self._recent_blobs, {}, 0
         if not self._directory.is_dir():
             logger.error("recreating %s, which was deleted", self._directory)
             await asyncio.to_thread(self._create_directory)
@@ -162,7 +220,7 @@ class BlobStorage:
         elif unlisted_blobs:
             self._drop_corrupt_blob(blobs[0])
         else:
-            await self.verify_blob(blobs[0], MAX_BLOB_CHUNK_BYTES * seconds_per_byte)
+            await self._verify_blob(blobs[0], MAX_BLOB_CHUNK_BYTES * seconds_per_byte)
 
     async def _move_blobs(self, blobs: list[StoredBlob], collected_update_number: int) -> None:
         """Append the intact ones of `blobs` to the log again, and drop the others."""
@@ -184,8 +242,8 @@ class BlobStorage:
         upload_key = (info.key, info.byte_count)
         upload = self.partial_uploads.get(upload_key)
         if upload is None:
-            if offset:
-                return 0
+            if offset or info.key in self.index.blobs:
+                return self.get_next_offset(info)
             self._reserve_space(info, min_free_bytes)
             path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
             upload = PartialUpload(info, path, self._disk, self._create_validator(info))
@@ -194,7 +252,7 @@ class BlobStorage:
         loop = asyncio.get_running_loop()
         async with upload.lock:
             if self.partial_uploads.get(upload_key) is not upload:
-                return info.byte_count if info.key in self.index.blobs else 0
+                return self.get_next_offset(info)
             try:
                 if offset == upload.next_offset:
                     await loop.run_in_executor(None, upload.append_chunk, data)
@@ -211,6 +269,7 @@ class BlobStorage:
             except asyncio.CancelledError:
                 self._forget_upload(upload)  # The worker thread may still write; start-up deletes the file.
                 raise
+            upload.changed.notify_waiters()
             return upload.next_offset
 
     def _forget_upload(self, upload: PartialUpload) -> None:
@@ -218,6 +277,7 @@ class BlobStorage:
         if self.partial_uploads.get(upload_key) is upload:
             del self.partial_uploads[upload_key]
             self.index.member_byte_counts[upload.info.member_number] -= upload.info.byte_count
+            upload.changed.notify_waiters()
 
     async def _discard_upload(self, upload: PartialUpload) -> None:
         self._forget_upload(upload)
@@ -236,13 +296,16 @@ class BlobStorage:
             )
 
     def _reserve_space(self, info: BlobInfo, min_free_bytes: int) -> None:
+        self.check_space(info, min_free_bytes)
+        self.free_byte_count -= info.byte_count
+
+    def check_space(self, info: BlobInfo, min_free_bytes: int) -> None:
         if self.free_byte_count - info.byte_count < min_free_bytes:
             raise RequestRefusedError(
                 f"the update store is low on disk space: {max(0, self.free_byte_count)} bytes are free, "
                 f"{info.name} needs {info.byte_count} and {min_free_bytes} must stay free",
                 retry_after_seconds=1.0,
             )
-        self.free_byte_count -= info.byte_count
 
     def _measure_free_space(self) -> None:
         self.free_byte_count = self._disk.get_free_bytes(self._directory) - sum(
@@ -289,3 +352,8 @@ class BlobStorage:
                 files[path] = blob_format.scan_records(path, self._count_damaged_record)
         self._disk.sync_directory(self._directory)
         return files
+
+
+def create_write_error(info: BlobInfo, error: OSError) -> RequestRefusedError:
+    message = f"the update store cannot write {info.name}: {error.strerror}"
+    return RequestRefusedError(message, retry_after_seconds=1.0)

@@ -3,12 +3,13 @@
 Each deletion rests on facts that a committed ledger prefix shows and that never change back:
 - an update, if a published version contains it;
 - any other blob of a session, if the session has expired and no pending update names that blob;
-- a model or its master weights, if it is not the published one and its version is not higher.
+- a slice of a model or its state, if it is not in the published version and its version is not higher.
 """
 
 import asyncio
 import collections
 import logging
+import math
 
 from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES, list_updates
 from bodega.aggregation.settings import StoreSettings
@@ -17,7 +18,6 @@ from bodega.aggregation.store.partial_upload import PartialUpload
 from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
 from bodega.protocol.store_messages import BlobKey
-from bodega.protocol.topology import Topology
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
@@ -25,15 +25,25 @@ logger = logging.getLogger(__name__)
 
 _MAX_COLLECTED_UPDATES_PER_PASS = 16 * LIST_PAGE_UPDATES
 _LATE_UPLOAD_TIMEOUT_SECONDS = 10.0
+_MAX_LATE_KEY_COUNT = 65_536
+_CONTACT_TIMEOUT_SECONDS = 1.0
 
 
 class Collector:
-    def __init__(self, name: str, router: Router, storage: BlobStorage, settings: StoreSettings) -> None:
+    def __init__(
+        self,
+        name: str,
+        router: Router,
+        storage: BlobStorage,
+        settings: StoreSettings,
+        required_free_bytes: int,
+    ) -> None:
+        """Below `required_free_bytes`, superseded models are deleted even if they are in use."""
         self.model: ModelVersion | None = None
         self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
         self.collected_update_number = 0
         self.session_owners: dict[int, int] = {}  # Expired sessions are removed.
-        self.topology: Topology | None = None  # As of the start of the last pass; None before the first.
+        self.downloaded_versions: set[int] = set()  # Of large models, from this store since the last pass.
         self.pass_count = 0
         self.deleted_blob_count = 0
         self.pass_finished = ChangeSignal()
@@ -43,15 +53,22 @@ class Collector:
         self._storage = storage
         self._index = storage.index
         self._settings = settings
+        self._required_free_bytes = required_free_bytes
+        self._contact_deadline = math.inf  # Of the request to the ledger that is in flight.
+        self._supersession_times: dict[int, float] = {}  # By model version.
         self._listed_update_number = 0
         self._listed_session_id = 0
-        # Aggregated updates that were not here when collection passed them. A last copy may still arrive.
+        # Recently aggregated updates. A retried upload or replication may still bring a copy.
         self._late_keys: collections.OrderedDict[BlobKey, None] = collections.OrderedDict()
 
     @property
     def incarnation(self) -> bytes:
         """Differs after each start and each lost copy, so that the ledger distrusts earlier receipts."""
         return self._nonce + self._storage.corrupt_blob_count.to_bytes(4, "little")
+
+    @property
+    def has_ledger_contact(self) -> bool:
+        return bool(self.pass_count) and asyncio.get_running_loop().time() < self._contact_deadline
 
     async def run(self) -> None:
         while True:
@@ -62,11 +79,13 @@ class Collector:
             await asyncio.sleep(self._settings.collection_interval_seconds)
 
     async def _run_pass(self) -> None:
-        topology = self._router.topology
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *self.session_owners]))
+        versions, self.downloaded_versions = sorted(self.downloaded_versions), set()
+        self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         retention = await self._router.call_leader(
-            GetBlobRetention(session_ids, self._listed_session_id, self._name, self.incarnation)
+            GetBlobRetention(session_ids, self._listed_session_id, self._name, self.incarnation, versions)
         )
+        self._contact_deadline = math.inf
         self.session_owners.update(retention.session_owners)
         self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
         if retention.model and (self.model is None or retention.model.version > self.model.version):
@@ -82,11 +101,10 @@ class Collector:
                 ),
                 default=aggregated_number,
             )
-        self.topology = topology
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)
-        self._collect_models()
+        self._collect_models(retention.downloaded_versions)
         await self._collect_aggregated_updates(aggregated_number)
         await self._discard_abandoned_uploads(frozenset(retention.expired_session_ids))
         await self._storage.reclaim_space(self.collected_update_number)
@@ -118,12 +136,11 @@ class Collector:
     async def _collect_aggregated_updates(self, aggregated_number: int) -> None:
         update_count = min(aggregated_number - self.collected_update_number, _MAX_COLLECTED_UPDATES_PER_PASS)
         for update in await list_updates(self._router, self.collected_update_number, update_count):
-            if not self._delete_blob(key := update.blob_key):
-                self._late_keys[key] = None
+            self._late_keys[update.blob_key] = None
             self.collected_update_number = update.update_number
         for key in [key for key in self._index.blobs if key in self._late_keys]:
             self._delete_blob(key)
-        while len(self._late_keys) > self._settings.max_late_key_count:
+        while len(self._late_keys) > _MAX_LATE_KEY_COUNT:
             self._late_keys.popitem(last=False)
 
     async def _discard_abandoned_uploads(self, expired_session_ids: frozenset[int]) -> None:
@@ -140,25 +157,26 @@ class Collector:
 
         await self._storage.discard_partial_uploads(is_abandoned)
 
-    def _collect_models(self) -> None:
+    def _collect_models(self, downloaded_versions: list[int]) -> None:
+        """A version's slices are on many stores, so `downloaded_versions` covers all stores."""
         if self.model is None:
             return
         now = asyncio.get_running_loop().time()
         published_keys = self.model.blob_keys
-        superseded_byte_count = 0
-        for key, blob in reversed(list(self._index.models.items())):
-            if key in published_keys or parse_blob_name(*key).model_version > self.model.version:
+        missing_byte_count = self._required_free_bytes - self._storage.free_byte_count
+        supersession_times = {}
+        for key, blob in list(self._index.models.items()):  # The oldest come first.
+            version = parse_blob_name(*key).model_version
+            if key in published_keys or version > self.model.version:
                 continue
-            if blob.last_use_time is None:
-                blob.last_use_time = now
-            superseded_byte_count += blob.info.byte_count
-            retention_seconds = self._settings.model_retention_seconds
-            if superseded_byte_count > self._settings.max_superseded_model_bytes:
-                retention_seconds = min(retention_seconds, self._settings.min_model_retention_seconds)
-            if now - blob.last_use_time >= retention_seconds:
+            supersession_times[version] = time = self._supersession_times.get(version, now)
+            is_due = (
+                now - time >= self._settings.model_retention_seconds and version not in downloaded_versions
+            )
+            if is_due or missing_byte_count > 0:
                 self._delete_blob(key)
+                missing_byte_count -= blob.info.byte_count
+        self._supersession_times = supersession_times
 
-    def _delete_blob(self, key: BlobKey) -> bool:
-        was_present = self._index.remove_blob(key)
-        self.deleted_blob_count += was_present
-        return was_present
+    def _delete_blob(self, key: BlobKey) -> None:
+        self.deleted_blob_count += self._index.remove_blob(key)

@@ -18,6 +18,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.tensors import UpdateValidator
 from bodega.runtime.disk import Disk
+from bodega.runtime.waiting import ChangeSignal
 
 PARTIAL_SUFFIX = ".partial"
 BLOB_SUFFIX = ".blob"
@@ -38,6 +39,7 @@ class PartialUpload:
         self.path = path
         self.next_offset = 0
         self.lock = asyncio.Lock()
+        self.changed = ChangeSignal()  # After a chunk, and when the upload ends.
         self.last_activity_time = asyncio.get_running_loop().time()
         self._disk = disk
         self._validator = validator  # None for a model.
@@ -61,6 +63,10 @@ class PartialUpload:
         self._hasher.update(data)
         self._checksums += compute_checksum(data)
         self.next_offset += len(data)
+
+    def describe_blob(self) -> StoredBlob:
+        """Return where to read the chunks before `next_offset`. It does not block."""
+        return StoredBlob(self.info, bytes(self._checksums), self.path, self._data_offset)
 
     def finish_file(self) -> StoredBlob:
         """Make the complete blob durable under its final name."""

@@ -10,6 +10,7 @@ from bodega.aggregation.settings import StoreSettings
 from bodega.aggregation.store.blob_format import BlobInfo
 from bodega.aggregation.store.blob_storage import BlobStorage
 from bodega.aggregation.store.collector import Collector
+from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
@@ -18,6 +19,9 @@ from bodega.transport.blobs import BlobReader
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
+
+_WORKER_COUNT = 4
+_STALL_TIMEOUT_SECONDS = 30.0
 
 
 class Repairer:
@@ -39,43 +43,51 @@ class Repairer:
         self._settings = settings
         self._batch_size = compute_batch_size(update_byte_count)
         self._reader = BlobReader(context.router, excluded_store=context.process_name)
+        self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
         self._assignments: dict[BlobKey, bool] = {}  # Whether an absent blob belongs here.
         self._assignment_topology: Topology | None = None
 
     async def run(self) -> None:
-        """Repair after each pass of the collector; after the first, only what two passes found missing.
-
-        That delay keeps a copy that its uploader is still sending from being fetched as well.
-        """
-        previous_keys: frozenset[BlobKey] | None = None
+        """Repair after each pass of the collector."""
+        pass_count = 0
         while True:
-            await self._wait_for_pass(self._collector.pass_count + 1 if previous_keys is not None else 1)
-            keys = self._find_missing_keys()
-            due_keys = [key for key in keys if previous_keys is None or key in previous_keys]
-            await self._repair_blobs(due_keys)
-            self.has_caught_up = self.has_caught_up or not any(map(self._is_missing, due_keys))
-            previous_keys = frozenset(keys)
-            self.missing_blob_count = sum(map(self._is_missing, keys))
+            await self._wait_for_pass(pass_count + 1)
+            locations = self._find_missing_blobs(is_first_pass=not pass_count)
+            pass_count = self._collector.pass_count
+            self.missing_blob_count = len(locations)
+            await self._repair_blobs(locations)
+            self.missing_blob_count = sum(self._is_missing(location.key) for location in locations)
+            self.has_caught_up = self.has_caught_up or not self.missing_blob_count
 
     async def _wait_for_pass(self, pass_count: int) -> None:
         await self._collector.pass_finished.wait_until(lambda: self._collector.pass_count >= pass_count)
 
-    def _list_needed_keys(self) -> list[BlobKey]:
+    def _find_missing_blobs(self, is_first_pass: bool) -> list[BlobLocation]:
+        """A holder's copy is due at once. The third waits, as most blobs are needed only briefly."""
+        now, topology = asyncio.get_running_loop().time(), self._router.topology
         model = self._collector.model
-        return [*(model.blob_keys if model else []), *self._collector.pending_updates]
-
-    def _find_missing_keys(self) -> list[BlobKey]:
-        topology = self._router.topology
-        known = self._assignments if topology is self._assignment_topology else {}
+        pending_locations = (update.location for update in self._collector.pending_updates.values())
+        known_assignments = self._assignments if topology is self._assignment_topology else {}
+        known_times, self._absence_times, self._assignments = self._absence_times, {}, {}
         self._assignment_topology = topology
-        self._assignments = {
-            key: known[key] if key in known else self._name in topology.get_blob_stores(key[0])
-            for key in self._list_needed_keys()
-            if key not in self._storage.index.blobs
-        }
-        keys = [key for key, is_assigned in self._assignments.items() if is_assigned]
-        self.missing_blob_count = len(keys)
-        return keys
+        delay_seconds = self._settings.third_copy_delay_seconds
+        locations = []
+        for location in (*(model.blob_locations if model else []), *pending_locations):
+            if (key := location.key) in self._storage.index.blobs:
+                continue
+            # After a start, the blob may have been waiting for any length of time.
+            time = self._absence_times[key] = known_times.get(
+                key, now - delay_seconds if is_first_pass else now
+            )
+            holders = location.holders
+            if self._name in holders or time <= now - delay_seconds or not topology.is_blob_quorum(holders):
+                is_assigned = known_assignments.get(key)
+                if is_assigned is None:
+                    is_assigned = self._name in topology.get_blob_stores(location.name, holders)
+                self._assignments[key] = is_assigned
+                if is_assigned:
+                    locations.append(location)
+        return locations
 
     def _is_missing(self, key: BlobKey) -> bool:
         model = self._collector.model
@@ -83,27 +95,31 @@ class Repairer:
             key in self._collector.pending_updates or (model is not None and key in model.blob_keys)
         )
 
-    async def _repair_blobs(self, keys: list[BlobKey]) -> None:
-        batches = (keys[start : start + self._batch_size] for start in range(0, len(keys), self._batch_size))
+    async def _repair_blobs(self, locations: list[BlobLocation]) -> None:
+        size = self._batch_size
+        batches = (locations[start : start + size] for start in range(0, len(locations), size))
         async with asyncio.TaskGroup() as workers:
-            for _ in range(min(len(keys), self._settings.repair_concurrency)):
+            for _ in range(min(len(locations), _WORKER_COUNT)):
                 workers.create_task(self._repair_batches(batches))
 
-    async def _repair_batches(self, batches: Iterator[list[BlobKey]]) -> None:
+    async def _repair_batches(self, batches: Iterator[list[BlobLocation]]) -> None:
         for batch in batches:
-            keys = list(filter(self._is_missing, batch))
-            contents = await self._reader.read_small_blobs(keys) if len(keys) > 1 else {}
-            await asyncio.gather(*(self._repair_blob(key, data) for key, data in contents.items()))
-            for key in keys:
+            locations = {location.key: location for location in batch if self._is_missing(location.key)}
+            contents = (
+                await self._reader.read_small_blobs([*locations.values()]) if len(locations) > 1 else {}
+            )
+            await asyncio.gather(*(self._repair_blob(locations[key], data) for key, data in contents.items()))
+            for key, location in locations.items():
                 if key not in contents:
-                    await self._repair_blob(key, None)
+                    await self._repair_blob(location, None)
 
-    async def _repair_blob(self, key: BlobKey, data: bytes | None) -> None:
+    async def _repair_blob(self, location: BlobLocation, data: bytes | None) -> None:
+        key = location.key
         if not self._is_missing(key):
             return
         try:
             if data is None:
-                await self._copy_chunks(key)
+                await self._copy_chunks(location)
             else:
                 await self._write_chunk(key, len(data), 0, data)
         except (BodegaError, TimeoutError) as error:
@@ -113,11 +129,11 @@ class Repairer:
             self.repaired_blob_count += 1
             self.missing_blob_count -= 1
 
-    async def _copy_chunks(self, key: BlobKey) -> None:
-        offset = 0
-        async with contextlib.aclosing(self._reader.iter_chunks(key)) as chunks:
+    async def _copy_chunks(self, location: BlobLocation) -> None:
+        key, offset = location.key, 0
+        async with contextlib.aclosing(self._reader.iter_blob(location)) as chunks:
             while self._is_missing(key):
-                async with asyncio.timeout(self._settings.repair_stall_seconds):
+                async with asyncio.timeout(_STALL_TIMEOUT_SECONDS):
                     chunk = await anext(chunks, None)
                 if (
                     chunk is None

@@ -116,7 +116,7 @@ async def collect_results(
     return summary
 
 
-async def _fetch_final_state(runner: ScheduleRunner) -> tuple[list[Call], bytes]:
+async def _fetch_final_state(runner: ScheduleRunner) -> tuple[list[Call], memoryview]:
     """Return calls that list every accepted update, and a model that was fetched after the last of them."""
     calls: list[Call] = []
     listed_count = 0

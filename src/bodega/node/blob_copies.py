@@ -1,10 +1,10 @@
 """Asks the stores which of the blobs that the ledger still needs they hold."""
 
 import asyncio
-from collections import Counter
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
+from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetLedgerSummary, GetModelVersion, ListUpdates
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobKey, FindBlobs
@@ -16,11 +16,8 @@ class BlobCopies(NamedTuple):
     key: BlobKey
     copy_count: int  # On the stores that should hold it.
     store_count: int
+    has_quorum: bool
     is_on_retiring_store: bool
-
-    @property
-    def has_majority(self) -> bool:
-        return self.copy_count > self.store_count // 2
 
 
 async def iter_accepted_updates(
@@ -43,31 +40,32 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     before = await router.call_leader(GetLedgerSummary(), CALL_TIMEOUT_SECONDS)
     if before.model is None:
         return []
-    model_keys = before.model.blob_keys
-    update_keys = {
-        update.update_number: update.blob_key
-        async for update in iter_accepted_updates(
-            router, before.model.last_update_number, before.accepted_update_count
-        )
-    }
+    blobs: list[tuple[BlobLocation, int]] = [(location, 0) for location in before.model.blob_locations]
+    async for update in iter_accepted_updates(
+        router, before.model.last_update_number, before.accepted_update_count
+    ):
+        if not update.is_lost:
+            blobs.append((update.location, update.update_number))
     retiring_stores = [store for store in topology.retiring_stores if store in topology.retiring_processes]
+    assignments = [topology.get_blob_stores(location.name, location.holders) for location, _ in blobs]
     keys_by_store: dict[str, list[BlobKey]] = {}
-    for key in (*model_keys, *update_keys.values()):
-        for store in topology.get_blob_stores(key[0]) + retiring_stores:
-            keys_by_store.setdefault(store, []).append(key)
+    for (location, _), stores in zip(blobs, assignments, strict=True):
+        for store in stores + retiring_stores:
+            keys_by_store.setdefault(store, []).append(location.key)
     found = await asyncio.gather(*(_find_blobs(router, store, keys) for store, keys in keys_by_store.items()))
-    copy_counts: Counter[BlobKey] = Counter()
-    retiring_keys: set[BlobKey] = set()
-    for store, keys in zip(keys_by_store, found, strict=True):
-        (retiring_keys if store in retiring_stores else copy_counts).update(keys)
+    found_keys = dict(zip(keys_by_store, map(frozenset, found), strict=True))
 
     # The stores may have deleted whatever a version published meanwhile has made obsolete.
     model = await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS) or before.model
-    needed_keys = [key for number, key in update_keys.items() if number > model.last_update_number]
-    if model == before.model:
-        needed_keys += model_keys
-    store_count = len(topology.get_blob_stores(before.model.blob_key[0]))
-    return [BlobCopies(key, copy_counts[key], store_count, key in retiring_keys) for key in needed_keys]
+    copies = []
+    for (location, update_number), stores in zip(blobs, assignments, strict=True):
+        if update_number > model.last_update_number or (not update_number and model == before.model):
+            key = location.key
+            holders = [store for store in stores if key in found_keys[store]]
+            is_retiring = any(key in found_keys[store] for store in retiring_stores)
+            has_quorum = topology.is_blob_quorum(holders)
+            copies.append(BlobCopies(key, len(holders), len(stores), has_quorum, is_retiring))
+    return copies
 
 
 async def _find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:

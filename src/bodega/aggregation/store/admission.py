@@ -1,0 +1,102 @@
+"""Decides whether a store takes a new blob: ownership, quotas, the aggregator's backlog and disk space."""
+
+from bodega.aggregation.settings import StoreSettings
+from bodega.aggregation.store.blob_format import BlobInfo
+from bodega.aggregation.store.blob_storage import BlobStorage
+from bodega.aggregation.store.collector import Collector
+from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, RequestRefusedError
+from bodega.protocol.identity import Peer
+from bodega.protocol.ledger_messages import GetSessionOwner
+from bodega.transport.service import ServiceContext
+
+_OWNER_TIMEOUT_SECONDS = 1.0
+_BACKLOG_RETRY_SECONDS = 0.5
+_MIN_QUOTA_BYTES = 8 * 2**30
+_QUOTA_UPDATE_COUNT = 4
+_MIN_BACKLOG_BYTES = 16 * 2**30
+_BACKLOG_UPDATE_COUNT = 32
+
+
+def compute_reserved_bytes(settings: StoreSettings, version_byte_count: int) -> int:
+    """Return what an update must leave free. Publishing a model is what frees space, so it needs room."""
+    return settings.min_free_bytes + version_byte_count
+
+
+class Admission:
+    def __init__(
+        self,
+        context: ServiceContext,
+        storage: BlobStorage,
+        collector: Collector,
+        settings: StoreSettings,
+        update_byte_count: int,
+        reserved_byte_count: int,
+    ) -> None:
+        self._name = context.process_name
+        self._router = context.router
+        self._storage = storage
+        self._collector = collector
+        self._settings = settings
+        self._update_byte_count = update_byte_count
+        self._reserved_byte_count = reserved_byte_count
+        self._quota_bytes = settings.member_quota_bytes or max(
+            _MIN_QUOTA_BYTES, _QUOTA_UPDATE_COUNT * update_byte_count
+        )
+        backlog_bytes = settings.max_pending_bytes or max(
+            _MIN_BACKLOG_BYTES, _BACKLOG_UPDATE_COUNT * update_byte_count
+        )
+        self._max_pending_count = min(
+            settings.max_pending_update_count, -(-backlog_bytes // update_byte_count)
+        )
+
+    @property
+    def is_refusing_updates(self) -> bool:
+        return (
+            self._storage.free_byte_count - self._update_byte_count < self._reserved_byte_count
+            or len(self._collector.pending_updates) >= self._max_pending_count
+        )
+
+    def get_min_free_bytes(self, info: BlobInfo) -> int:
+        return self._settings.min_free_bytes // 4 if info.session_id is None else self._reserved_byte_count
+
+    async def check_owner(self, peer: Peer, session_id: int) -> None:
+        owners = self._collector.session_owners
+        if session_id not in owners:
+            self._check_ledger_contact()
+            owners[session_id] = await self._router.call_leader(
+                GetSessionOwner(session_id), _OWNER_TIMEOUT_SECONDS
+            )
+        if owners[session_id] != peer.member_number:
+            raise AccessDeniedError(f"session {session_id} does not belong to member {peer.name!r}")
+
+    def admit_blob(self, info: BlobInfo) -> None:
+        """Raise unless the store can start on this blob now."""
+        if self._name not in self._router.topology.active_stores:
+            raise RequestRefusedError(f"{self._name} takes no new blobs")
+        self._check_ledger_contact()
+        if info.session_id is not None and info.key not in self._storage.index.blobs:
+            self._check_quotas(info)
+        self._storage.check_space(info, self.get_min_free_bytes(info))
+
+    def _check_ledger_contact(self) -> None:
+        """The leader may be unable to confirm this store's receipts, so another store serves sooner."""
+        if not self._collector.has_ledger_contact:
+            raise RequestRefusedError(f"{self._name} does not reach the ledger's leader")
+
+    def _check_quotas(self, info: BlobInfo) -> None:
+        member_quota_bytes = self._quota_bytes
+        if info.byte_count > member_quota_bytes:
+            raise QuotaExceededError(f"an update of {info.byte_count} bytes exceeds {member_quota_bytes=}")
+        stored_byte_count = self._storage.index.member_byte_counts[info.member_number]
+        if stored_byte_count + info.byte_count > member_quota_bytes:
+            raise RequestRefusedError(
+                f"the member has {stored_byte_count} bytes on {self._name}, and {info.byte_count} more would "
+                f"exceed its quota of {member_quota_bytes}; aggregation of its updates or the end of its "
+                "session frees them",
+                retry_after_seconds=_BACKLOG_RETRY_SECONDS,
+            )
+        if (pending_count := len(self._collector.pending_updates)) >= self._max_pending_count:
+            raise RequestRefusedError(
+                f"the aggregator is {pending_count} updates behind, so {self._name} takes no new ones",
+                retry_after_seconds=_BACKLOG_RETRY_SECONDS,
+            )

@@ -1,0 +1,142 @@
+"""Transfers of model versions, and of parts of the tensors in a blob."""
+
+import collections
+import contextlib
+import hashlib
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from bodega.protocol.blobs import BlobLocation, UploadedBlob
+from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion
+from bodega.protocol.slices import ModelLayout, TensorRange
+from bodega.protocol.store_messages import BlobChunk, BlobKey
+from bodega.protocol.tensors import Header, HeaderEntry, Tensors, get_dtype, parse_header, read_header_length
+from bodega.runtime.disk import Disk
+from bodega.transport.blobs import BlobReader, ByteRange, copy_verified_blob
+from bodega.transport.router import Router
+
+_HEADER_PREFIX_BYTES = 2**16
+_MAX_CACHED_HEADERS = 8192
+
+
+def create_publication(
+    version: int,
+    last_update_number: int,
+    weight_uploads: Sequence[UploadedBlob],
+    state_uploads: Sequence[UploadedBlob | None],
+) -> PublishModelVersion:
+    """Both sequences have one item for each slice."""
+    slices = tuple(
+        ModelSlice(weights.digest, weights.byte_count, weights.holders, state.digest, state.holders)
+        if state
+        else ModelSlice(weights.digest, weights.byte_count, weights.holders)
+        for weights, state in zip(weight_uploads, state_uploads, strict=True)
+    )
+    digests = b"".join(upload.digest for upload in weight_uploads)
+    digest = hashlib.sha256(digests).digest() if len(slices) > 1 else digests
+    receipts = [upload.receipts for upload in (*weight_uploads, *state_uploads) if upload]
+    return PublishModelVersion(ModelVersion(version, digest, last_update_number, slices=slices), receipts)
+
+
+async def download_model(router: Router, version: ModelVersion) -> memoryview:
+    """Return the safetensors file. Raise NotFoundError if the stores have deleted the version."""
+    buffer = np.empty(0, np.uint8)
+
+    def write_bytes(offset: int, data: bytes, byte_count: int) -> None:
+        nonlocal buffer
+        if not offset:
+            buffer = np.empty(byte_count, np.uint8)
+        buffer[offset : offset + len(data)] = np.frombuffer(data, np.uint8)
+
+    await _copy_model(router, version, write_bytes)
+    return buffer.data
+
+
+async def download_model_file(router: Router, version: ModelVersion, descriptor: int) -> None:
+    """Like `download_model`, into an empty file, which is not synced."""
+    await _copy_model(router, version, lambda offset, data, _: Disk().write_at(descriptor, data, offset))
+
+
+async def _copy_model(
+    router: Router, version: ModelVersion, write_bytes: Callable[[int, bytes, int], None]
+) -> None:
+    """`write_bytes` gets the offset in the file, the bytes and the size of the file."""
+    reader = BlobReader(router)
+    locations = version.weight_locations
+    if len(locations) == 1:
+        await reader.copy_blob(locations[0], lambda at, chunk: write_bytes(at, chunk.data, chunk.byte_count))
+        return
+    ranges = [ByteRange(at, 0, part.byte_count) for at, part in zip(locations, version.slices, strict=True)]
+    byte_count = sum(part.byte_count for part in version.slices)
+    slice_offset = 0
+
+    def write_chunk(offset: int, chunk: BlobChunk) -> None:
+        write_bytes(slice_offset + offset, chunk.data, byte_count)
+
+    async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
+        for location, _, slice_byte_count in ranges:
+            await copy_verified_blob(chunks, location, write_chunk)
+            slice_offset += slice_byte_count
+
+
+class TensorReader:
+    """Reads a slice of an update or a model, with memory in proportion to the slice."""
+
+    def __init__(self, router: Router) -> None:
+        self.blob_reader = BlobReader(router)
+        self._headers: collections.OrderedDict[BlobKey, Header] = collections.OrderedDict()
+        self._last_entries: dict[str, HeaderEntry] = {}
+
+    async def read_model_slice(self, layout: ModelLayout, version: ModelVersion, index: int) -> Tensors:
+        if len(version.slices) <= 1:  # Format 1 stored every model as one blob, with any header.
+            return await self.read_ranges(version.weight_locations[0], layout.slices[index])
+        return layout.view_slice(index, await self.blob_reader.read_blob(version.weight_locations[index]))
+
+    async def read_ranges(self, location: BlobLocation, ranges: Sequence[TensorRange]) -> Tensors:
+        """Return a flat, writable array for each range of a safetensors blob, in the blob's dtype."""
+        data_start, entries, _ = await self.read_header(location)
+        spans: list[ByteRange] = []
+        buffer_offsets = {}
+        byte_count = 0
+        for name, start, stop in sorted(ranges, key=lambda part: entries[part.name].data_offsets):
+            item_size = get_dtype(entries[name].dtype).itemsize
+            start_offset = data_start + entries[name].data_offsets[0] + start * item_size
+            stop_offset = start_offset + (stop - start) * item_size
+            buffer_offsets[name] = byte_count
+            byte_count += stop_offset - start_offset
+            if spans and spans[-1].stop == start_offset:
+                start_offset = spans.pop().start
+            spans.append(ByteRange(location, start_offset, stop_offset))
+        buffer = await self._read_spans(spans, byte_count)
+        return {
+            name: np.require(
+                np.ndarray(stop - start, get_dtype(entries[name].dtype), buffer, buffer_offsets[name]),
+                requirements="A",
+            )
+            for name, start, stop in ranges
+        }
+
+    async def read_header(self, location: BlobLocation) -> Header:
+        if header := self._headers.get(location.key):
+            return header
+        chunk = await self.blob_reader.read_prefix(location, _HEADER_PREFIX_BYTES)
+        prefix: bytes | memoryview = chunk.data
+        if (data_start := read_header_length(prefix, chunk.byte_count)) > len(prefix):
+            prefix = await self._read_spans([ByteRange(location, 0, data_start)], data_start)
+        _, entries, buffer_names = parse_header(prefix, chunk.byte_count)
+        if entries != self._last_entries:  # Most updates can share one object.
+            self._last_entries = entries
+        header = self._headers[location.key] = Header(data_start, self._last_entries, buffer_names)
+        if len(self._headers) > _MAX_CACHED_HEADERS:
+            self._headers.popitem(last=False)
+        return header
+
+    async def _read_spans(self, spans: list[ByteRange], byte_count: int) -> memoryview:
+        buffer = np.empty(byte_count, np.uint8).data
+        offset = 0
+        async with contextlib.aclosing(self.blob_reader.iter_chunks(spans)) as chunks:
+            async for chunk in chunks:
+                buffer[offset : offset + len(chunk.data)] = chunk.data
+                offset += len(chunk.data)
+        return buffer
