@@ -79,7 +79,8 @@ def test_crash_between_writing_and_publishing_a_version(tmp_path):
 def test_one_of_two_aggregators_stands_by_and_takes_over(tmp_path):
     async def scenario(cluster):
         names = ["first", "second"]
-        for name in names:
+        for update_count, name in enumerate(names, 2):  # Equal versions would be no conflict.
+            cluster.config.settings["aggregator"]["max_version_update_count"] = update_count
             cluster.start_aggregator(name)
         expected = cluster.initial_weights.copy()
         while all(cluster.get_metric(name, "is_active") for name in names):

@@ -231,8 +231,7 @@ class Aggregator:
             except ConflictError:
                 await self._router.refresh_topology()
                 await asyncio.sleep(_RETRY_SECONDS)
-        published = version.version, version.last_update_number, version.blob_keys
-        if published != (version_number, last_update_number, request.model.blob_keys):
+        if version != request.model:
             self._become_standby()
             return False
         self._model = _Model(version, blobs)

@@ -25,7 +25,6 @@ from bodega.protocol.errors import (
     RetryableError,
     SessionExpiredError,
     TagKeyMismatchError,
-    encode_error,
 )
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
@@ -130,17 +129,6 @@ class LedgerLeader:
         return await self._request_lease(
             commands.Renewal(request.session_id, peer.member_number, request.progress)
         )
-
-    async def renew_relayed_sessions(self, peer: Peer, request: messages.RelayRenewals) -> Any:
-        results = await asyncio.gather(
-            *(
-                self._enqueue_lease_request(commands.Renewal(renewal.session_id, number, renewal.progress))
-                for number, renewal in request.renewals
-            )
-        )
-        if results and isinstance(results[0], RetryableError):  # The tick failed, for all of them.
-            raise results[0]
-        return [encode_error(result) if isinstance(result, BodegaError) else None for result in results]
 
     async def close_session(self, peer: Peer, request: messages.CloseSession) -> None:
         await self._commit_command(commands.CloseCommand(request.session_id, peer.member_number))

@@ -13,7 +13,6 @@ from bodega.ledger.commands import TimelineCommand, TopologyCommand, decode_comm
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.live_state import Feed, LiveState
-from bodega.ledger.relay import RenewalRelay
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.protocol import ledger_messages as messages
@@ -26,7 +25,6 @@ from bodega.transport.service import ServiceContext
 _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awaitable[Any]]] = {
     messages.OpenSession: LedgerLeader.open_session,
     messages.RenewSession: LedgerLeader.renew_session,
-    messages.RelayRenewals: LedgerLeader.renew_relayed_sessions,
     messages.CloseSession: LedgerLeader.close_session,
     messages.VerifyHistory: LedgerLeader.verify_history,
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
@@ -56,7 +54,6 @@ class LedgerService:
         self._database = database
         element_count = sum(math.prod(spec.shape) for spec in context.config.model_schema.values())
         self._state = LedgerState(context.config.manifest, element_count, live, database)
-        self._renewal_relay = RenewalRelay(context.router, self._settings)
         self._leader: LedgerLeader | None = None
 
     @classmethod
@@ -71,6 +68,10 @@ class LedgerService:
         return cls(
             context, database, live or LiveState([Feed() for _ in range(context.config.manifest.shard_count)])
         )
+
+    @property
+    def is_leading(self) -> bool:
+        return self._leader is not None
 
     @property
     def applied_index(self) -> int:
@@ -120,10 +121,12 @@ class LedgerService:
             except RetryableError:
                 await asyncio.sleep(self._settings.tick_seconds)
         self._leader = LedgerLeader(self._context, self._settings, self._state, self._database, leadership)
+        self._context.groups_changed.notify_waiters()
         try:
             await self._leader.run()
         finally:
             self._leader = None
+            self._context.groups_changed.notify_waiters()
 
     async def close(self) -> None:
         self._database.close()
@@ -131,10 +134,6 @@ class LedgerService:
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         if self._leader is not None:
             return await _HANDLERS[type(request)](self._leader, peer, request)
-        if isinstance(request, messages.RenewSession):
-            # The client may be unable to reach the leader. That must not cost it its lease.
-            await self._renewal_relay.relay_renewal(peer.member_number, request)
-            return messages.Lease(request.session_id, self._context.config.manifest.lease_seconds)
         if isinstance(request, messages.ReadEvents) and request.may_relay:
             return await self._context.router.call_leader(
                 msgspec.structs.replace(request, may_relay=False),

@@ -8,7 +8,6 @@ import msgspec
 
 from bodega.protocol.blobs import BlobLocation, BlobReceipt, format_model_blob_name, format_update_blob_name
 from bodega.protocol.contributions import LostLease, MemberTotals
-from bodega.protocol.errors import ErrorBody
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
 from bodega.protocol.request import (
@@ -54,7 +53,7 @@ class OpenSession(LedgerRequest[Lease]):
 
 
 class RenewSession(LedgerRequest[Lease]):
-    """Fails with SessionExpiredError or NoProgressError. Any ledger replica relays it to the leader.
+    """Fails with SessionExpiredError or NoProgressError.
 
     The client changes `progress` whenever it has finished a batch, holds no claims or is blocked by
     the service.
@@ -63,13 +62,6 @@ class RenewSession(LedgerRequest[Lease]):
     roles = MEMBERS
     session_id: Count
     progress: Count
-
-
-class RelayRenewals(LedgerRequest[list[ErrorBody | None]]):
-    """Return each renewal's refusal, or None if it is confirmed."""
-
-    roles = NODES
-    renewals: list[tuple[int, RenewSession]]  # With the member number of the sender.
 
 
 class CloseSession(LedgerRequest[None]):
