@@ -381,6 +381,7 @@ async def damage_preferred_leader(cluster, **damage_options):
         await asyncio.sleep(10)
         await cluster.wait_until(lambda: cluster.find_leader(group) is server)
         await cluster.wait_until(list_files)
+        await asyncio.sleep(1)  # The first run file is not part of the state until its checkpoint ends.
         commit_index = get_host(server).get_status()[group].commit_index
         server.kill()
         segment_sizes = {path: path.stat().st_size for path in list_files() if path.suffix == ".segment"}
