@@ -19,8 +19,7 @@ from bodega.simulation.deterministic.runner import run_scenario
 TRAINING_SECONDS = 60.0  # For one client to train all of its records alone.
 VARIANTS = {
     "plain order": ClientSettings(unique_first=False),
-    "unique first": ClientSettings(max_refresh_records_per_second=0),
-    "unique first, refreshed": ClientSettings(),
+    "unique first": ClientSettings(),
 }
 
 

@@ -171,7 +171,6 @@ async def measure_job(options, job):
             "records_per_second": len(record_ids) / elapsed_seconds,
             "duplicate_fraction": 1 - summary.accepted_record_count / len(record_ids),
             "claims_per_million": metrics["claim_requests_total"] / million_count,
-            "shard_log_entries_per_million": metrics["raft_commit_index"] / 3 / million_count,
             "registrations_per_record": metrics["registered_tags_total"] / len(record_ids),
             "lookup_reads_per_record": sum_index_metric(metrics, "disk_read_count") / len(record_ids),
             "read_pages_per_record": usage["read_bytes"] / mmap.PAGESIZE / len(record_ids),

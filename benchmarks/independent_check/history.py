@@ -12,8 +12,8 @@ import safetensors.numpy
 from recorder import decode_events
 from workload import TENSOR_NAME, Job
 
-UNCLAIMED, WON, CONTESTED, DONE = range(4)
-NOT_DONE = 4  # A registration's UNIQUE or SHARED.
+UNCLAIMED, WON, CONTESTED, DONE, DEFERRED = range(5)
+NOT_DONE = 5  # A registration's UNIQUE or SHARED.
 
 
 class Stream(NamedTuple):
@@ -182,6 +182,8 @@ class History:
             offsets = iter(np.frombuffer(response.get("offsets", b""), "<u4").tolist())
             session_id, position = request.get("session_id", 0), response.get("ledger_position", 0)
             for tag_bytes, state in zip(split_tags(request["tags"]), response["states"], strict=True):
+                if state == DEFERRED:  # The answer states nothing about the tag.
+                    continue
                 if call == "RegisterTags" and state != DONE:
                     state = NOT_DONE
                 tag = self.tags[tag_bytes]

@@ -60,7 +60,7 @@ class Harness:
         self.wait_until = cluster.wait_until
         self.get_time = cluster.loop.time
 
-    def create_client(self, corpus, record_filter=None, **settings):
+    def create_client(self, corpus, record_filter=None, state_directory=None, **settings):
         cluster = self.cluster
         peer = cluster.create_member()
 
@@ -75,6 +75,7 @@ class Harness:
             corpus,
             runtime,
             settings=ClientSettings(**settings),
+            state_directory=state_directory,
             record_filter=record_filter,
         )
         client.member = peer

@@ -13,8 +13,8 @@ import pytest
 import bodega
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
 from bodega.client.pipeline.backlog import create_entries, split_by_shard
-from bodega.client.pipeline.claimer import OffsetFilter
 from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
+from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import BlockStore, RecordQueue
 from bodega.client.session import encode_offset_ranges
 from bodega.client.state_directory import lock_state_directory
@@ -89,7 +89,12 @@ def test_offset_filter_passes_each_offset_once_in_any_order():
         ([0, 4, 1, 2], [0, 2, 3]),
         ([0, 5], [1]),
     ]:
-        assert offset_filter.select_new_offsets(np.array(offsets, np.uint32)).tolist() == expected_indexes
+        won = create_entries(np.zeros((len(offsets), 2), np.uint64), 0)
+        won["offset"] = offsets
+        assert offset_filter.select_new_offsets(won)["record_index"].tolist() == expected_indexes
+    offset_filter.record_acceptance([0, 1, 3])
+    assert offset_filter.pop_done_duplicates()["offset"].tolist() == [3, 0]
+    assert not len(offset_filter.pop_done_duplicates())
 
 
 @pytest.mark.parametrize(("offsets", "expected"), [([7], [7, 8]), ([9, 1, 0, 8, 2, 5], [0, 3, 5, 6, 8, 10])])

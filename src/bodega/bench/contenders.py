@@ -34,6 +34,7 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
 from bodega.protocol.request import Request, ResponseT
+from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import encode_update
 from bodega.transport.member_router import MemberRouter
@@ -102,7 +103,8 @@ class _Contender(Session):
         self._lease_seconds = credentials.manifest.lease_seconds
         # These clients do not register, so that all of them ask in the same order.
         settings = msgspec.structs.replace(options.client, unique_first=False)
-        self._watcher = ClaimWatcher(self.router, self._backlog)
+        self._backlog.is_shared_claimable = True  # Deferred tags are queued as shared.
+        self._watcher = ClaimWatcher(self.router, self._backlog, uses_sharing_hints=False)
         self._claimer = Claimer(self, self.router, self._backlog, self._watcher, settings)
         self._claimer.max_update_records = options.update_size
         self._update_count = 0
@@ -114,7 +116,8 @@ class _Contender(Session):
         outcome = await super().claim(shard, tags, timeout_seconds)
         indexes = get_record_indexes(tags)
         for state in np.flatnonzero(np.bincount(outcome.states)).tolist():
-            self._record_answer(Outcome(state), send_time, indexes[outcome.states == state])
+            if state != TagState.DEFERRED:
+                self._record_answer(Outcome(state), send_time, indexes[outcome.states == state])
         return outcome
 
     def get_state(self) -> ClientState:

@@ -105,7 +105,7 @@ class AsyncClient:
         runtime: Runtime,
         *,
         settings: ClientSettings | None = None,
-        spill_directory: Path | None = None,
+        state_directory: Path | None = None,
         use_renewal_process: bool = False,
         record_filter: RecordFilter | None = None,
     ) -> Self:
@@ -124,7 +124,7 @@ class AsyncClient:
                 router,
                 settings or ClientSettings(),
                 None,
-                spill_directory,
+                state_directory,
                 use_renewal_process,
                 record_filter,
             )

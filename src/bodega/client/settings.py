@@ -13,19 +13,14 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     unique_first: bool = True
     # At the start, shared records wait this long for registration to find unique ones.
     shared_delay_seconds: float = 1.0
-    # The first member to register a tag is told that it is unique, even if others follow. So a trainer
-    # below this rate registers unique records again just before claiming them; 0 turns that off.
-    max_refresh_records_per_second: float = 3000.0
-    # After this timeout the records are claimed on the old answer, and refreshes pause.
-    refresh_timeout_seconds: float = 0.5
-    refresh_pause_seconds: float = 30.0
 
     # Mix records from the whole source; False keeps its order within a shard (journal/client-shuffle.md).
     shuffle: bool = True
 
+    # The claims of a trainer above 400 records/s grow, to at most 16 times this.
     claim_tag_count: int = 1000
     max_claims_in_flight: int = 16
-    # The hot queue is refilled to what the trainer consumes in this time, up to one update.
+    # The hot queue is refilled to what the trainer consumes in this time, up to one update or claim.
     lookahead_seconds: float = 10.0
     # A task that has run out of records waits this long for imminent ones before it ends.
     linger_seconds: float = 3.0
@@ -33,8 +28,6 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     stall_seconds: float = 1.0
 
     register_tag_count: int = MAX_REGISTER_TAGS
-    # While there is enough to claim, a shard's tags are registered once it has this many.
-    min_register_tag_count: int = 1024
     max_registrations_in_flight: int = 8
 
     # No new records are claimed while this many are contested.

@@ -245,7 +245,7 @@ class TaskState:
                 self._engine.declining_update_ids.discard(self.update_id)
             raise
         if verdict.accepted:
-            self._claimer.held_record_count -= len(trained)
+            self._claimer.record_acceptance(trained)
             self._claimer.return_entries(untrained)
             self._engine.record_declined(len(declined))
         else:

@@ -1,4 +1,4 @@
-"""Tells each member of the ended claims and freed tags that concern it.
+"""Tells each member of the ended claims, freed tags and newly shared tags that concern it.
 
 The shards are asked once per gateway about all watched claims, so their work does not grow with the
 number of members. Everything here is a hint to claim again, and each poll repeats what the member is
@@ -16,8 +16,9 @@ from bodega.gateway.wakeups import StagedWakeups
 from bodega.protocol import limits
 from bodega.protocol.errors import BodegaError, InputError, RequestRefusedError
 from bodega.protocol.gateway_messages import RecordNotices, ShardNews, WatchRecords
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import Peer, get_holder_value
 from bodega.protocol.shard_messages import FreedTags, ListFreedTags
+from bodega.protocol.tags import SHARING_HINT_DTYPE
 from bodega.protocol.topology import format_shard_group
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
@@ -30,6 +31,8 @@ _PAGE_TIMEOUT_SECONDS = 1.0
 _MAX_REPLY_FINGERPRINT_BYTES = 2**18  # 2 s on a link of 1 Mbit/s, during which no claim is answered.
 _MAX_PAGES_PER_REPLY = 32
 _INCOMPLETE_WAIT_SECONDS = 2.0
+_HINT_INTERVAL_SECONDS = 0.05
+_MAX_HINT_BYTES = 2**17  # That wait for one watcher. Further ones are dropped.
 
 
 @dataclasses.dataclass(eq=False, slots=True)
@@ -38,8 +41,10 @@ class _Watcher:
     ended_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # By shard; a part of `claims`.
     freed_positions: npt.NDArray[np.uint64] | None = None
     wake_on_done: bool = False
-    has_expired_claim: bool = False  # Set when its stage has come, as is the next one.
+    has_expired_claim: bool = False  # Set when its stage has come, as are the next two.
     may_read_freed_tags: bool = False
+    has_due_hints: bool = False
+    sharing_hints: bytes = b""
     poll_count: int = 0
     deadline: float = 0.0
     changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
@@ -49,6 +54,7 @@ class _Watcher:
         return (
             self.has_expired_claim
             or self.may_read_freed_tags
+            or self.has_due_hints
             or done_count >= (1 if self.wake_on_done else _MAX_UNREPORTED_DONE_CLAIMS)
         )
 
@@ -67,6 +73,11 @@ class Notices:
         # records must search its queues, and is woken early enough for P4 with half of the time to spare.
         self._expiry_wakeups = StagedWakeups(_report_expiry, 0.01, 4, 5.0)
         self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 15.0)
+        # Hints go with any reply. In a crowd they cause about as many as the polls' timeouts would.
+        self._hint_wakeups = StagedWakeups(_report_hints, _HINT_INTERVAL_SECONDS, 1, 25.0)
+        self._unsorted_hints: list[bytes] = []
+        self._hint_signal = ChangeSignal()
+        self.hint_positions = [0] * shard_count
 
     @property
     def watcher_count(self) -> int:
@@ -76,6 +87,8 @@ class Notices:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._expiry_wakeups.run())
             tasks.create_task(self._freed_tag_wakeups.run())
+            tasks.create_task(self._hint_wakeups.run())
+            tasks.create_task(self._distribute_hints())
             while True:
                 await asyncio.sleep(_WATCHER_RETENTION_SECONDS)
                 self._remove_idle_watchers()
@@ -91,6 +104,10 @@ class Notices:
             for index, watcher in enumerate(self._end_claim(shard, claim_id)):
                 # The first watcher of a claim wins its tags, so it passes those that will lose.
                 self._expiry_wakeups.add_item(watcher, is_first=not index)
+        self.hint_positions[shard] = news.hint_position
+        if news.sharing_hints:
+            self._unsorted_hints.append(news.sharing_hints)
+            self._hint_signal.notify_waiters()
         has_advanced = news.freed_position > self._freed_positions[shard]
         self._freed_positions[shard] = news.freed_position
         if has_advanced:
@@ -126,10 +143,29 @@ class Notices:
             # They stay in `ended_ids` until a poll no longer names them, since this reply may be lost.
             notices.ended_claim_ids = {shard: sorted(ids) for shard, ids in watcher.ended_ids.items()}
             notices.is_incomplete = self._is_incomplete()
-            watcher.has_expired_claim = False
+            notices.sharing_hints, watcher.sharing_hints = watcher.sharing_hints, b""
+            watcher.has_expired_claim = watcher.has_due_hints = False
             if watcher.may_read_freed_tags:
                 notices.freed_tags = await self._read_freed_tags(watcher)
         return notices
+
+    async def _distribute_hints(self) -> None:
+        """Sort the hints of all shards by member. The interval grows with the watchers, as the cost does."""
+        while True:
+            await self._hint_signal.wait_until(lambda: self._unsorted_hints)
+            hints, self._unsorted_hints = (
+                np.frombuffer(b"".join(self._unsorted_hints), SHARING_HINT_DTYPE),
+                [],
+            )
+            hints = hints.take(hints["holder"].argsort(kind="stable"))
+            holders = np.fromiter(map(get_holder_value, self._watchers), np.int64)
+            starts, stops = hints["holder"].searchsorted([holders, holders + 1]).tolist()
+            for watchers, start, stop in zip(self._watchers.values(), starts, stops, strict=True):
+                for watcher in watchers.values() if start < stop else ():
+                    data = watcher.sharing_hints + hints[start:stop].tobytes()
+                    watcher.sharing_hints = data[:_MAX_HINT_BYTES]
+                    self._hint_wakeups.add_item(watcher)
+            await asyncio.sleep(max(_HINT_INTERVAL_SECONDS, len(holders) / 1000))
 
     def _validate_request(self, request: WatchRecords) -> None:
         shard_count = len(self._claim_watchers)
@@ -238,6 +274,11 @@ class Notices:
 
 def _report_expiry(watcher: _Watcher) -> None:
     watcher.has_expired_claim = bool(watcher.ended_ids)
+    watcher.changed.notify_waiters()
+
+
+def _report_hints(watcher: _Watcher) -> None:
+    watcher.has_due_hints = bool(watcher.sharing_hints)
     watcher.changed.notify_waiters()
 
 

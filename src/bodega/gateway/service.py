@@ -71,9 +71,10 @@ class GatewayService:
         loop, terms = asyncio.get_running_loop(), self._leaders.get_terms(name)
         shards = [parse_shard_group(group) for group in terms if group != LEDGER_GROUP]
         claims = {shard: ids for shard in shards if (ids := self._notices.encode_watched_claims(shard))}
+        hint_positions = {shard: self._notices.hint_positions[shard] for shard in shards}
         channel = self._router.get_channel(name) if name in self._router.topology.processes else None
         try:
-            request = WatchGroups(terms, claims, wait_seconds)
+            request = WatchGroups(terms, claims, wait_seconds, hint_positions)
             news = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
         except BodegaError:
             if channel is None or channel.is_closed:

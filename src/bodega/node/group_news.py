@@ -6,7 +6,7 @@ import numpy as np
 
 from bodega.protocol.gateway_messages import GroupNews, WatchGroups
 from bodega.protocol.identity import Peer
-from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
+from bodega.protocol.topology import LEDGER_GROUP, format_shard_group, parse_shard_group
 from bodega.raft.host import ReplicaHost
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.service import ShardService
@@ -31,4 +31,10 @@ async def watch_groups(
         return news.terms != request.known_terms or any(s.expired_claim_ids for s in news.shards.values())
 
     await changed.wait_until(collect_news, request.wait_seconds)
+    for shard, shard_news in news.shards.items():
+        group = format_shard_group(shard)
+        is_same_term = request.known_terms.get(group) == news.terms[group]
+        shard_news.sharing_hints, shard_news.hint_position = cast(
+            ShardService, host.get_state_machine(group)
+        ).read_sharing_hints(request.hint_positions.get(shard, 0) if is_same_term else 0)
     return news

@@ -17,6 +17,7 @@ class RecordNotices(msgspec.Struct):
     ended_claim_ids: dict[int, list[int]] = {}  # By shard.
     freed_tags: dict[int, FreedTags] = {}  # By shard.
     is_incomplete: bool = False  # The gateway reaches no leader of some shard, so ask another one next.
+    sharing_hints: bytes = b""  # SHARING_HINT_DTYPE: tags that are no longer unique. Hints may be lost.
 
 
 class WatchRecords(Request[RecordNotices]):
@@ -40,6 +41,8 @@ class ShardNews(msgspec.Struct, array_like=True):
     freed_position: int  # The end of the list of freed tags.
     expired_claim_ids: list[int]  # Also those whose outcome the leader does not know.
     done_claim_ids: list[int]
+    sharing_hints: bytes = b""  # SHARING_HINT_DTYPE, for all members.
+    hint_position: int = 0  # For the next poll.
 
 
 class GroupNews(msgspec.Struct):
@@ -54,3 +57,4 @@ class WatchGroups(Request[GroupNews]):
     known_terms: dict[str, int]
     claims: dict[Count, bytes]  # By shard: uint64 claim ids.
     wait_seconds: WaitSeconds
+    hint_positions: dict[Count, Count] = msgspec.field(default_factory=dict)  # By shard, in `known_terms`.

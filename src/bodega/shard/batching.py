@@ -11,16 +11,25 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
+from bodega.index.kernel import WordArray
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.shard_messages import ClaimResult, ClaimTags
 from bodega.protocol.tags import TAG_BYTES
 from bodega.shard.settings import ShardSettings
 
 
+class DoneLookup(msgspec.Struct, gc=False):
+    """A claim's values in the runs of the done index. They hold until the next flush."""
+
+    values: WordArray
+    flushed_chunk_count: int
+
+
 class PendingClaim(msgspec.Struct, gc=False):
     member_number: int
     request: ClaimTags
-    reply: asyncio.Future[ClaimResult]
+    lookup: DoneLookup | None
+    reply: asyncio.Future[ClaimResult | None]  # None if it needs a `lookup`: a batch never reads the disk.
 
 
 class ClaimBatcher:
@@ -35,9 +44,11 @@ class ClaimBatcher:
         self._batch_time = -math.inf
         self._overlap_count = 0  # Consecutive batches that were due before the previous one was answered.
 
-    def submit_claim(self, member_number: int, request: ClaimTags) -> asyncio.Future[ClaimResult]:
-        reply: asyncio.Future[ClaimResult] = self._loop.create_future()
-        self._queue.append(PendingClaim(member_number, request, reply))
+    def submit_claim(
+        self, member_number: int, request: ClaimTags, lookup: DoneLookup | None
+    ) -> asyncio.Future[ClaimResult | None]:
+        reply: asyncio.Future[ClaimResult | None] = self._loop.create_future()
+        self._queue.append(PendingClaim(member_number, request, lookup, reply))
         self._queued_tag_count += len(request.tags) // TAG_BYTES
         settings = self._settings
         if self._is_full():

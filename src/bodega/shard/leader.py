@@ -14,6 +14,7 @@ from typing import Any, cast
 
 import numpy as np
 
+from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray
 from bodega.index.tag_index import SHARED_VALUE
 from bodega.protocol import limits
@@ -48,13 +49,14 @@ from bodega.protocol.shard_messages import (
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
-from bodega.shard.batching import ClaimBatcher, PendingClaim, fail_claim
-from bodega.shard.claim_kernels import find_foreign_tag
+from bodega.shard.batching import ClaimBatcher, DoneLookup, PendingClaim, fail_claim
+from bodega.shard.claim_kernels import DONE_VALUE, find_foreign_tag
 from bodega.shard.claim_outcomes import ClaimOutcomes
 from bodega.shard.claim_table import ClaimTable, SessionTail
 from bodega.shard.feed import LedgerFeed
 from bodega.shard.freed_tags import FreedTagFeed
 from bodega.shard.settings import ShardSettings
+from bodega.shard.sharing_hints import SharingHints
 from bodega.shard.state import AddHolder, ApplyEvents, EventEffects, GrantTags, encode_command
 from bodega.shard.storage import ShardStorage
 from bodega.transport.service import ServiceContext
@@ -92,6 +94,7 @@ class ShardLeader:
         self.freed_tags = FreedTagFeed(
             storage.release_log, storage.holders, self.claim_table, leadership, settings
         )
+        self.sharing_hints = SharingHints(shard)
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False
@@ -154,12 +157,16 @@ class ShardLeader:
         _check_tag_count(request.tags, limits.MAX_CLAIM_TAGS)
         if request.session_id > self._state.progress.ledger_position:
             await self._wait_for_session(request.session_id)
-        self._check_term()
-        return await self._batcher.submit_claim(peer.member_number, request)
+        done, lookup = self._storage.done, None
+        while True:
+            self._check_term()
+            if result := await self._batcher.submit_claim(peer.member_number, request, lookup):
+                return result
+            lookup = DoneLookup(await done.lookup_values(decode_tags(request.tags)), done.flushed_chunk_count)
 
     async def lookup_tags(self, request: LookUpTags) -> LookupResult:
         tags = self._decode_own_tags(request.tags, limits.MAX_CLAIM_TAGS)
-        done_values = await self._storage.done.lookup_values(tags)
+        done_values = await self._storage.done.lookup_values(tags, is_bulk=True)
         self._check_term()
         states = self.claim_table.lookup_states(tags, done_values).tobytes()
         await self._leadership.confirm_leadership()
@@ -168,19 +175,22 @@ class ShardLeader:
 
     async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
         tags = self._decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
-        done_values = await self._storage.done.lookup_values(tags)
+        done_values = await self._storage.done.lookup_values(tags, is_bulk=True)
         self._check_term()
         is_undone = self.claim_table.lookup_states(tags, done_values) != TagState.DONE.value
         undone_tags = tags.compress(is_undone, axis=0)
-        holders = await self._storage.holders.lookup_values(undone_tags)
+        holders = await self._storage.holders.lookup_values(undone_tags, is_bulk=True)
         is_foreign = holders != get_holder_value(peer.member_number)
-        new_tags = undone_tags.compress(is_foreign & (holders != SHARED_VALUE), axis=0)
+        is_new = is_foreign & (holders != SHARED_VALUE)
+        new_tags = undone_tags.compress(is_new, axis=0)
         sharing = np.full(len(tags), Sharing.DONE, np.uint8)
         sharing[is_undone] = is_foreign & (holders != 0)
         if len(new_tags):
             self._check_disk_space()
             command = AddHolder(peer.member_number, new_tags.tobytes(), int((holders == 0).sum()))
             await self._leadership.propose_command(encode_command(command))
+            is_second = is_new & (holders != 0)
+            self.sharing_hints.add_hints(undone_tags.compress(is_second, axis=0), holders[is_second])
         else:
             await self._leadership.confirm_leadership()
         self._counters["registered_tags_total"] += len(tags)
@@ -195,29 +205,49 @@ class ShardLeader:
         tags = decode_tags(b"".join([claim.request.tags for claim in claims]))
         has_foreign_tags = self._find_foreign_tag(tags) >= 0
         await self.claim_table.wait_for_capacity(len(tags))
-        done_values = await self._storage.done.lookup_values(tags)
+        done_values, unread_indexes = await self._storage.done.probe_values(tags)
 
         # From here on is one event-loop step, in which `done_values` is current.
         known_values = self.claim_table.compute_known_values(tags, done_values)
+        if len(unread_indexes):  # The claim table answers for a claimed or recently done tag.
+            states = self.claim_table.lookup_states(tags[unread_indexes], done_values[unread_indexes])
+            unread_indexes = np.unique(unread_indexes[states == TagState.UNCLAIMED.value])
         self._last_commit = None
-        outcomes: list[ClaimResult | BodegaError] = []
+        outcomes: list[ClaimResult | BodegaError | None] = []
         stop = 0
         for claim in claims:
             start, stop = stop, stop + len(claim.request.tags) // TAG_BYTES
+            values, deferred_indexes = known_values[start:stop], unread_indexes
+            if len(unread_indexes):
+                deferred_indexes = unread_indexes[slice(*unread_indexes.searchsorted([start, stop]))] - start
             try:
                 if has_foreign_tags:
                     self._check_own_tags(tags[start:stop])
-                outcomes.append(self._evaluate_claim(claim, tags[start:stop], known_values[start:stop]))
+                if (
+                    claim.lookup
+                    and claim.lookup.flushed_chunk_count == self._storage.done.flushed_chunk_count
+                ):
+                    values[claim.lookup.values != 0] = DONE_VALUE
+                    deferred_indexes = deferred_indexes[:0]
+                if len(deferred_indexes) and not claim.request.may_defer:
+                    _answer_claim(claim, None)
+                    outcomes.append(None)
+                else:
+                    outcomes.append(self._evaluate_claim(claim, tags[start:stop], values, deferred_indexes))
             except (InputError, QuotaExceededError, RetryableError) as error:
                 fail_claim(claim, error)
                 outcomes.append(error)
             except (SessionExpiredError, HistoryLostError) as error:
                 outcomes.append(error)
+        if not any(outcomes):
+            return
         barrier = self._last_commit or asyncio.ensure_future(self._leadership.confirm_leadership())
         barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
         self._leadership.start_replication()
 
-    def _evaluate_claim(self, claim: PendingClaim, tags: TagArray, known_values: WordArray) -> ClaimResult:
+    def _evaluate_claim(
+        self, claim: PendingClaim, tags: TagArray, known_values: WordArray, deferred_indexes: IntegerArray
+    ) -> ClaimResult:
         session_id = claim.request.session_id
         claim_id = self._leadership.next_index
         if session_id not in self._state.sessions or session_id in self._expiring_session_ids:
@@ -237,12 +267,15 @@ class ShardLeader:
                 encode_command(GrantTags(session_id, cast(bytes, new_tags)))
             )
 
-        decision = self.claim_table.claim_tags(tail, claim_id, tags, known_values, propose_grant)
+        decision = self.claim_table.claim_tags(
+            tail, claim_id, tags, known_values, deferred_indexes, propose_grant
+        )
         contested_count = len(decision.claim_ids) // 8
         self._counters["claim_requests_total"] += 1
         self._counters["won_tags_total"] += decision.new_tag_count
         self._counters["contested_tags_total"] += contested_count
-        self._counters["done_answers_total"] += len(tags) - contested_count - len(decision.offsets) // 4
+        self._counters["done_answers_total"] += decision.states.count(TagState.DONE)
+        self._counters["deferred_tags_total"] += len(deferred_indexes)
         mac = sign_claims(self._context.config.receipt_key, session_id, self._shard, tail.granted_count)
         return ClaimResult(
             decision.states,
@@ -326,7 +359,7 @@ def _check_tag_count(data: bytes, max_tag_count: int) -> None:
 
 
 def _answer_claims(
-    claims: list[PendingClaim], outcomes: list[ClaimResult | BodegaError], barrier: asyncio.Future[Any]
+    claims: list[PendingClaim], outcomes: list[ClaimResult | BodegaError | None], barrier: asyncio.Future[Any]
 ) -> None:
     failure = barrier.exception()
     for claim, outcome in zip(claims, outcomes, strict=True):
@@ -334,5 +367,10 @@ def _answer_claims(
             fail_claim(claim, failure)
         elif isinstance(outcome, BodegaError):
             fail_claim(claim, outcome)
-        elif not claim.reply.done():
-            claim.reply.set_result(outcome)
+        else:
+            _answer_claim(claim, outcome)
+
+
+def _answer_claim(claim: PendingClaim, result: ClaimResult | None) -> None:
+    if not claim.reply.done():
+        claim.reply.set_result(result)

@@ -50,6 +50,7 @@ _COUNTER_NAMES = (
     "won_tags_total",
     "contested_tags_total",
     "done_answers_total",
+    "deferred_tags_total",
     "registered_tags_total",
     "refused_requests_total",
     "claim_table_compactions_total",
@@ -103,6 +104,12 @@ class ShardService:
         return ShardNews(
             storage.state.progress.ledger_position, storage.release_log.stop_position, expired_ids, done_ids
         )
+
+    def read_sharing_hints(self, position: int) -> tuple[bytes, int]:
+        """Also return the next position."""
+        if self._leader is None:
+            return b"", 0
+        return self._leader.sharing_hints.read_hints(position), self._leader.sharing_hints.position
 
     def apply_command(self, index: int, command: bytes) -> None:
         effects = self._storage.state.apply_command(index, decode_command(command))

@@ -9,6 +9,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
+from bodega.client.pipeline.record_states import RecordState, RecordStates, StateArray
 from bodega.protocol.errors import InputError
 from bodega.protocol.tags import TagArray, compute_shards
 from bodega.runtime.waiting import ChangeSignal
@@ -37,13 +38,15 @@ def split_by_shard(entries: Entries, shard_count: int) -> Iterator[tuple[int, En
             start += count
 
 
-def create_entries(tags: TagArray, first_record_index: int) -> Entries:
-    stop_index = first_record_index + len(tags)
-    if stop_index > _MAX_RECORD_COUNT:
+def create_entries(
+    tags: TagArray, first_record_index: int, is_selected: npt.NDArray[np.bool_] | None = None
+) -> Entries:
+    if first_record_index + len(tags) > _MAX_RECORD_COUNT:
         raise InputError(f"the source has over {_MAX_RECORD_COUNT} records; split it among several clients")
-    entries = np.zeros(len(tags), ENTRY_DTYPE)
-    entries["tag"] = tags
-    entries["record_index"] = np.arange(first_record_index, stop_index)
+    indexes = np.arange(len(tags)) if is_selected is None else np.flatnonzero(is_selected)
+    entries = np.zeros(len(indexes), ENTRY_DTYPE)
+    entries["tag"] = tags.take(indexes, axis=0)
+    entries["record_index"] = indexes + first_record_index
     return entries
 
 
@@ -51,10 +54,15 @@ class Backlog:
     """State that the stages of the pipeline share. It outlives sessions."""
 
     def __init__(
-        self, shard_count: int, store: BlockStore, shuffle_generator: random.Random | None = None
+        self,
+        shard_count: int,
+        store: BlockStore,
+        shuffle_generator: random.Random | None = None,
+        states: RecordStates | None = None,
     ) -> None:
         self.shard_count = shard_count
         self.store = store
+        self._states = states
         self.changed = ChangeSignal()  # Notified for any change in the client, not only in these queues.
         self.counts = np.zeros((len(Stage), shard_count), np.int64)
         self.total_counts = [0] * len(Stage)
@@ -75,13 +83,22 @@ class Backlog:
             for stage in Stage
         ]
 
-    def add_tags(self, tags: TagArray, is_kept: npt.NDArray[np.bool_] | None = None) -> None:
-        entries = create_entries(tags, self.record_count)
-        if is_kept is not None:
-            entries = entries.compress(is_kept)
-        self.distribute_entries(Stage.UNREGISTERED, entries)
+    def add_tags(self, tags: TagArray, states: StateArray, is_kept: npt.NDArray[np.bool_]) -> None:
+        for stage in (Stage.UNREGISTERED, *_UNASKED_STAGES):
+            is_selected = is_kept & (states == RecordState[stage.name].value)
+            self.distribute_entries(stage, create_entries(tags, self.record_count, is_selected))
+        self.count_registered_records(kept_states := states[is_kept])
         self.record_count += len(tags)
-        self.declined_record_count += len(tags) - len(entries)
+        self.declined_record_count += len(tags) - len(kept_states)
+        self.changed.notify_waiters()
+
+    def set_states(self, entries: Entries, states: StateArray | RecordState) -> None:
+        if self._states is not None and len(entries):
+            self._states.set_states(entries["record_index"], states)
+
+    def count_registered_records(self, states: StateArray) -> None:
+        self.registered_record_count += int(np.count_nonzero(states))
+        self.skipped_record_count += int(np.count_nonzero(states == RecordState.DONE.value))
 
     def distribute_entries(self, stage: Stage, entries: Entries) -> None:
         for shard, shard_entries in split_by_shard(entries, self.shard_count):
@@ -99,7 +116,7 @@ class Backlog:
     async def free_matching_entries(
         self, shard: int, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
     ) -> None:
-        """UNIQUE is searched too, because the first member to register a tag is not told of the others."""
+        """UNIQUE is searched too, because the hint that another member has registered a tag may be lost."""
         for stage in _UNASKED_STAGES:
             for entries in self._queues[stage][shard].remove_matching_entries(match_entries):
                 if len(entries):
@@ -107,6 +124,17 @@ class Backlog:
                     self.append_entries(Stage.FREED, shard, entries)
                 await asyncio.sleep(0)
             self.search_counts[shard] += stage == Stage.UNIQUE
+
+    async def demote_matching_entries(
+        self, shard: int, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
+    ) -> None:
+        """Move entries from UNIQUE to SHARED. No other search may run meanwhile."""
+        for entries in self._queues[Stage.UNIQUE][shard].remove_matching_entries(match_entries):
+            if len(entries):
+                self._add_count(Stage.UNIQUE, shard, -len(entries))
+                self.append_entries(Stage.SHARED, shard, entries)
+                self.set_states(entries, RecordState.SHARED)
+            await asyncio.sleep(0)
 
     def record_saved_position(self, shard: int, ledger_position: int) -> None:
         self.saved_positions[shard] = max(self.saved_positions[shard], ledger_position)

@@ -5,37 +5,28 @@ import contextlib
 import math
 
 import numpy as np
-import numpy.typing as npt
 
-from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.backlog import Backlog, Stage, split_by_shard
+from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import Entries, RecordQueue
+from bodega.client.pipeline.record_states import RecordState
 from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
-from bodega.protocol.errors import OutcomeUnknownError, SessionExpiredError
-from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, WaitUntilSaved
+from bodega.protocol.errors import SessionExpiredError
+from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.shard_messages import TagState, WaitUntilSaved
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
 _MIN_CLAIMS_PER_SHARD_VISIT = 8
 _MAX_STALL_FACTOR = 16
-
-
-class OffsetFilter:
-    """Remembers one shard's granted offsets. Local duplicates of a record are granted the same one."""
-
-    def __init__(self) -> None:
-        self._is_seen = np.zeros(0, np.bool_)
-
-    def select_new_offsets(self, offsets: npt.NDArray[np.uint32]) -> npt.NDArray[np.intp]:
-        """Return the index of the first occurrence of each offset that no earlier call had."""
-        distinct_offsets, first_indexes = np.unique(offsets, return_index=True)
-        if len(offsets) and (required_length := int(distinct_offsets[-1]) + 1) > len(self._is_seen):
-            self._is_seen = np.pad(self._is_seen, (0, required_length * 5 // 4 - len(self._is_seen)))
-        new_indexes = first_indexes[~self._is_seen[distinct_offsets]]
-        self._is_seen[distinct_offsets] = True
-        return new_indexes
+# A claim costs the servers a round of replication, which is as much as several thousand of its tags. So a
+# fast trainer's claims grow to this fraction of what it consumes in `lookahead_seconds`, up to this multiple
+# of `claim_tag_count`.
+_CLAIM_LOOKAHEAD_FRACTION = 0.25
+_MAX_CLAIM_GROWTH_FACTOR = 16
 
 
 class Claimer:
@@ -67,7 +58,6 @@ class Claimer:
         self._needs_probes = False
         self._stalled = ChangeSignal()
 
-        self._next_refresh_time = -math.inf
         self._backoff_timers: dict[Stage, asyncio.TimerHandle] = {}  # These stages are not claimed now.
         self._win_ratio = 1.0
         self._recent_record_count = 0.0  # Consumed by the trainer, decaying over lookahead_seconds.
@@ -91,8 +81,18 @@ class Claimer:
         self._backlog.changed.notify_waiters()
         return entries
 
+    def record_acceptance(self, entries: Entries) -> None:
+        self.held_record_count -= len(entries)
+        self._backlog.set_states(entries, RecordState.DONE)
+        for shard, shard_entries in split_by_shard(entries, self._backlog.shard_count):
+            self._offset_filters[shard].record_acceptance(shard_entries["offset"])
+            self._mark_done_duplicates(shard)
+
     def return_entries(self, entries: Entries) -> None:
-        """Take back entries that no accepted update covers."""
+        """Take back entries that no accepted update covers. They do not count as consumed."""
+        unconsumed_count = min(self._last_take_count, len(entries))
+        self._last_take_count -= unconsumed_count
+        self._recent_record_count = max(0.0, self._recent_record_count - len(entries) + unconsumed_count)
         if self.session.has_ended:
             self._backlog.distribute_entries(Stage.UNIQUE, entries)
         else:
@@ -144,16 +144,24 @@ class Claimer:
 
     def _needs_records(self) -> bool:
         settings, in_flight_count = self._settings, self.calls.active_record_count
-        lookahead = min(self.max_update_records, max(self._recent_record_count, self._base_claim_count / 2))
+        max_count = max(self.max_update_records, self._target_win_count)
+        lookahead = min(max_count, max(self._recent_record_count, self._target_win_count / 2))
         return (
             len(self.hot_queue) + self._win_ratio * in_flight_count < lookahead
-            and in_flight_count < self.max_update_records
+            and in_flight_count < max_count
             and self._watcher.record_count < settings.max_contested_record_count
         )
 
     @property
     def _base_claim_count(self) -> int:
         return min(self._settings.claim_tag_count, self.max_update_records)
+
+    @property
+    def _target_win_count(self) -> int:
+        """The records that one claim should add to the hot queue."""
+        max_count = min(_MAX_CLAIM_GROWTH_FACTOR * self._settings.claim_tag_count, MAX_CLAIM_TAGS)
+        grown_count = min(int(_CLAIM_LOOKAHEAD_FRACTION * self._recent_record_count), max_count)
+        return max(self._base_claim_count, grown_count)
 
     def _find_shard_index(self, stage: Stage) -> int | None:
         if not self._backlog.total_counts[stage]:
@@ -170,10 +178,10 @@ class Claimer:
 
     def _prepare_claim(self, stage: Stage, order_index: int) -> ShardCall:
         settings, shard = self._settings, int(self._shard_order[order_index])
-        tag_count = settings.claim_tag_count
+        tag_count = max(settings.claim_tag_count, self._target_win_count)
         if stage != Stage.FREED:
             # Small updates make small claims, which grow while most tags turn out done or contested.
-            tag_count = min(tag_count, round(self._base_claim_count / max(self._win_ratio, 1 / tag_count)))
+            tag_count = min(tag_count, round(self._target_win_count / max(self._win_ratio, 1 / tag_count)))
         entries = self._backlog.pop_entries(stage, shard, tag_count)
         if settings.shuffle:  # Tags are pseudorandom, so this interleaves the queue's blocks.
             entries = entries.take(entries["tag"][:, 0].argsort())
@@ -195,12 +203,6 @@ class Claimer:
             self._order_index, self._visit_record_count = order_index + 1, 0
 
     async def _claim_entries(self, stage: Stage, call: ShardCall, search_count: int) -> None:
-        if stage == Stage.UNIQUE and self._should_refresh_sharing():
-            await self._defer_shared_entries(call, search_count)
-            if not len(call.entries):
-                self.calls.remove_call(call)
-                self._backlog.changed.notify_waiters()
-                return
         # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
         with contextlib.suppress(SessionExpiredError):
             outcome = await self.session.claim(call.shard, call.entries["tag"])
@@ -210,13 +212,19 @@ class Claimer:
 
             won = entries.compress(outcome.states == TagState.WON)
             won["offset"] = outcome.offsets
-            won = won.take(self._offset_filters[shard].select_new_offsets(outcome.offsets))
+            won = self._offset_filters[shard].select_new_offsets(won)
+            self._mark_done_duplicates(shard)
             self.hot_queue.append_entries(won)
             self.held_record_count += len(won)
             if len(outcome.claim_ids):
                 contested = entries.compress(outcome.states == TagState.CONTESTED)
                 self._watcher.add_entries(shard, contested, outcome.claim_ids)
-            backlog.skipped_record_count += len(entries) - len(won) - len(outcome.claim_ids)
+            if len(deferred := entries.compress(outcome.states == TagState.DEFERRED)):
+                has_missed_search = backlog.search_counts[shard] != search_count
+                backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, deferred)
+            done = entries.compress(outcome.states == TagState.DONE)
+            backlog.set_states(done, RecordState.DONE)
+            backlog.skipped_record_count += len(done) + len(outcome.offsets) - len(won)
 
             if stage == Stage.FREED:
                 backlog.taken_over_record_count += len(won)
@@ -232,31 +240,9 @@ class Claimer:
         del self._backoff_timers[stage]
         self._backlog.changed.notify_waiters()
 
-    def _should_refresh_sharing(self) -> bool:
-        """The first claim is never delayed, and a fast trainer is done before it is likely to leave."""
-        settings = self._settings
-        records_per_second = self._recent_record_count / settings.lookahead_seconds
-        return (
-            settings.unique_first
-            and self.held_record_count > 0
-            and asyncio.get_running_loop().time() >= self._next_refresh_time
-            and records_per_second < settings.max_refresh_records_per_second
-        )
-
-    async def _defer_shared_entries(self, call: ShardCall, search_count: int) -> None:
-        entries = call.entries
-        request = RegisterTags(call.shard, entries["tag"].tobytes())
-        try:
-            result = await self._router.call_leader(request, self._settings.refresh_timeout_seconds)
-        except OutcomeUnknownError:  # Registration has the lowest priority, as during a join storm.
-            self._next_refresh_time = asyncio.get_running_loop().time() + self._settings.refresh_pause_seconds
-            return
-        if (
-            self._backlog.search_counts[call.shard] == search_count
-        ):  # Otherwise a search has missed these entries.
-            is_shared = np.frombuffer(result.sharing, np.uint8) == Sharing.SHARED
-            self.calls.replace_entries(call, entries.compress(~is_shared))
-            self._backlog.append_entries(Stage.SHARED, call.shard, entries.compress(is_shared))
+    def _mark_done_duplicates(self, shard: int) -> None:
+        duplicates = self._offset_filters[shard].pop_done_duplicates()
+        self._backlog.set_states(duplicates, RecordState.DONE)
 
     def _handle_stall(self) -> None:
         self._needs_probes = True

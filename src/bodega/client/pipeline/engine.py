@@ -7,6 +7,8 @@ from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+import numpy as np
+
 from bodega.client.corpus import Corpus
 from bodega.client.history import HistoryVerifier
 from bodega.client.model_cache import ModelCache
@@ -14,6 +16,7 @@ from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import BlockStore
+from bodega.client.pipeline.record_states import RecordStates
 from bodega.client.pipeline.registrar import Registrar
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.record_filter import RecordFilter, match_records
@@ -23,7 +26,7 @@ from bodega.client.statistics import Statistics
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError, InputError, SessionExpiredError
 from bodega.protocol.shard_messages import WaitUntilSaved
-from bodega.protocol.tags import TagArray
+from bodega.protocol.tags import TagArray, decode_tags
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
 from bodega.transport.member_router import MemberRouter
@@ -43,7 +46,7 @@ class Engine:
         router: MemberRouter,
         settings: ClientSettings,
         tagger: Tagger | None,
-        spill_directory: Path | None,
+        state_directory: Path | None,
         use_renewal_process: bool,
         record_filter: RecordFilter | None = None,
     ) -> None:
@@ -61,14 +64,19 @@ class Engine:
         self._renewal_identity = credentials.tls if use_renewal_process else None
 
         shard_count = credentials.manifest.shard_count
+        owner = (self.manifest.run_id, credentials.name)
+        self._states = None
+        if state_directory is not None:
+            self._states = RecordStates(state_directory, router.runtime.disk, owner, self.history)
         self._backlog = Backlog(
             shard_count,
-            BlockStore(spill_directory, settings.max_queue_memory_bytes),
+            BlockStore(state_directory, settings.max_queue_memory_bytes),
             router.runtime.random if settings.shuffle else None,
+            self._states,
         )
         self.changed = self._backlog.changed
         self._registrar = Registrar(router, self._backlog, settings, self.history)
-        self._watcher = ClaimWatcher(router, self._backlog)
+        self._watcher = ClaimWatcher(router, self._backlog, settings.unique_first)
         self._claimer: Claimer | None = None
         self._required_positions = [0] * shard_count  # Of this client's last update on each shard.
         self._max_update_records = 0
@@ -275,6 +283,8 @@ class Engine:
                 tasks.create_task(self._watcher.run())
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self.history.run())
+                if self._states:
+                    tasks.create_task(self._states.run())
                 tasks.create_task(self._outage_monitor.run())
         except Exception as error:
             self._error = self._error or list_leaf_errors(error)[0]
@@ -287,23 +297,34 @@ class Engine:
         )
         await cancel_tasks([*self._submissions, *([self._pipeline] if self._pipeline else [])])
         self._backlog.store.close()
+        if self._states:
+            await self._states.save()
 
     async def _read_tags(self) -> None:
         windows = cast(AsyncGenerator[TagArray, None], self.corpus.iter_tags())
         try:
             async with contextlib.aclosing(windows):
+                if self._states:
+                    await self._states.load()
                 async for tags in windows:
-                    is_kept = None
-                    if self._record_filter:
-                        indexes = range(self._backlog.record_count, self._backlog.record_count + len(tags))
-                        is_kept = await match_records(self.corpus, self._record_filter, indexes)
-                    self._backlog.add_tags(tags, is_kept)
-                    await asyncio.sleep(0)
+                    await self._add_tags(tags, is_last=False)
+            await self._add_tags(decode_tags(b""), is_last=True)
         except (BodegaError, OSError) as error:
             # Raised when the next task is requested, so that the running one can still be submitted.
             self._source_error = error
         self._backlog.is_tagging = False
         self.changed.notify_waiters()
+
+    async def _add_tags(self, tags: TagArray, is_last: bool) -> None:
+        backlog, states = self._backlog, np.zeros(len(tags), np.uint8)
+        if self._states:
+            tags, states = self._states.match_tags(tags, is_last)
+        is_kept = np.ones(len(tags), np.bool_)
+        if self._record_filter and len(tags):
+            indexes = range(backlog.record_count, backlog.record_count + len(tags))
+            is_kept = await match_records(self.corpus, self._record_filter, indexes)
+        backlog.add_tags(tags, states, is_kept)
+        await asyncio.sleep(0)
 
     async def _run_sessions(self) -> None:
         while True:

@@ -6,10 +6,17 @@ import numpy as np
 
 from bodega.client.history import HistoryVerifier
 from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.record_states import RecordState
 from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.settings import ClientSettings
 from bodega.protocol.shard_messages import RegisterTags, Sharing
 from bodega.transport.router import Router
+
+# While more tags are coming, a request is sent before it is full only if the trainer is short of records.
+# A trainer that is faster than its tagging always is, so a token bucket limits those requests. That delays
+# its records, but does not lower their rate.
+_PARTIAL_REQUESTS_PER_SECOND = 4.0
+_PARTIAL_REQUEST_BURST_PER_SHARD = 2
 
 
 class Registrar:
@@ -23,6 +30,7 @@ class Registrar:
         self._backlog = backlog
         self._settings = settings
         self._is_idle = np.ones(backlog.shard_count, np.bool_)
+        self._max_token_count = self._token_count = _PARTIAL_REQUEST_BURST_PER_SHARD * backlog.shard_count
         self.calls = ShardCalls(backlog.shard_count, backlog.changed.notify_waiters)
 
     def is_progressing(self) -> bool:
@@ -35,12 +43,14 @@ class Registrar:
         backlog, settings = self._backlog, self._settings
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._release_shared_records())
+                tasks.create_task(self._admit_shared_records())
+                tasks.create_task(self._refill_tokens())
                 while True:
                     await backlog.changed.wait_until(lambda: self._choose_shard() is not None)
                     while (shard := self._choose_shard()) is not None:
                         self._is_idle[shard] = False
                         entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
+                        self._token_count = max(0, self._token_count - 1)
                         call = self.calls.add_call(shard, entries, settings.stall_seconds)
                         tasks.create_task(self._register_entries(call))
         finally:
@@ -56,8 +66,17 @@ class Registrar:
         counts = backlog.counts[Stage.UNREGISTERED] * self._is_idle
         shard = int(counts.argmax())
         claimable_count = backlog.total_counts[Stage.UNIQUE] + backlog.total_counts[Stage.SHARED]
-        can_wait = backlog.is_tagging and claimable_count >= 2 * settings.claim_tag_count
-        return shard if counts[shard] >= (settings.min_register_tag_count if can_wait else 1) else None
+        is_urgent = self._token_count > 0 and claimable_count < 2 * settings.claim_tag_count
+        min_count = 1 if is_urgent or not backlog.is_tagging else settings.register_tag_count
+        return shard if counts[shard] >= min_count else None
+
+    async def _refill_tokens(self) -> None:
+        backlog = self._backlog
+        while backlog.is_tagging:
+            await asyncio.sleep(1 / _PARTIAL_REQUESTS_PER_SECOND)
+            self._token_count = min(self._token_count + 1, self._max_token_count)
+            if self._token_count == 1:
+                backlog.changed.notify_waiters()
 
     async def _register_entries(self, call: ShardCall) -> None:
         backlog, shard, entries = self._backlog, call.shard, call.entries
@@ -67,14 +86,15 @@ class Registrar:
         self.calls.remove_call(call)
         self._is_idle[shard] = True
         sharing = np.frombuffer(result.sharing, np.uint8)
-        is_done = sharing == Sharing.DONE
-        is_deferred = (sharing == Sharing.SHARED) & self._settings.unique_first
-        backlog.registered_record_count += len(entries)
-        backlog.skipped_record_count += int(np.count_nonzero(is_done))
-        backlog.append_entries(Stage.UNIQUE, shard, entries.compress(~(is_done | is_deferred)))
-        backlog.append_entries(Stage.SHARED, shard, entries.compress(is_deferred))
+        states = np.full(len(entries), RecordState.UNIQUE, np.uint8)
+        states[(sharing == Sharing.SHARED) & self._settings.unique_first] = RecordState.SHARED
+        states[sharing == Sharing.DONE] = RecordState.DONE
+        backlog.set_states(entries, states)
+        backlog.count_registered_records(states)
+        backlog.append_entries(Stage.UNIQUE, shard, entries.compress(states == RecordState.UNIQUE))
+        backlog.append_entries(Stage.SHARED, shard, entries.compress(states == RecordState.SHARED))
 
-    async def _release_shared_records(self) -> None:
+    async def _admit_shared_records(self) -> None:
         backlog = self._backlog
         await backlog.changed.wait_until(lambda: backlog.registered_record_count)
         await backlog.changed.wait_until(

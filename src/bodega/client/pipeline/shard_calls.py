@@ -40,11 +40,6 @@ class ShardCalls:
         self.active_record_count += len(entries)
         return call
 
-    def replace_entries(self, call: ShardCall, entries: Entries) -> None:
-        if not call.is_stalled:
-            self.active_record_count += len(entries) - len(call.entries)
-        call.entries = entries
-
     def remove_call(self, call: ShardCall) -> None:
         call.stall_timer.cancel()
         self.calls.remove(call)

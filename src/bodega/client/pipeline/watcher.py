@@ -1,7 +1,7 @@
 """The cold queue's one stream of notices from the gateway.
 
 Contested records wait here until the claim that holds them ends. Records that were never asked for stay in
-the backlog, and are searched for the tags that expiries have freed.
+the backlog, and are searched for the tags that expiries have freed or other members have registered.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
 from bodega.client.pipeline.record_queue import Entries, decode_entries
 from bodega.protocol.gateway_messages import RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
+from bodega.protocol.tags import FINGERPRINT_DTYPE, SHARING_HINT_DTYPE
 from bodega.transport.member_router import MemberRouter
 
 _WAIT_SECONDS = 25.0
@@ -22,6 +23,8 @@ _WAIT_SECONDS = 25.0
 _IDLE_WAIT_SECONDS = 8.0
 _MIN_POLL_SECONDS = 0.5  # A poll that lacks newer claims is replaced no sooner than this.
 _MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer may be on its way.
+# A search reads a shard's whole queue of unique records, so it waits until the hints name this share of them.
+_MIN_HINTED_FRACTION = 0.02
 
 
 @dataclasses.dataclass
@@ -34,13 +37,15 @@ class _ContestedRecords:
 class ClaimWatcher:
     """Runs whichever session is open."""
 
-    def __init__(self, router: MemberRouter, backlog: Backlog) -> None:
+    def __init__(self, router: MemberRouter, backlog: Backlog, uses_sharing_hints: bool) -> None:
         self.record_count = 0  # Of contested records.
         self._router = router
         self._backlog = backlog
         self._watcher_id = router.runtime.random.getrandbits(52)
         self._contested: dict[int, _ContestedRecords] = {}  # By shard, if it has any.
         self._freed_positions = np.zeros(backlog.shard_count, "<u8")
+        self._uses_sharing_hints = uses_sharing_hints
+        self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
         self._search_lock = asyncio.Lock()
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
@@ -150,4 +155,16 @@ class ClaimWatcher:
                     if freed.fingerprints:
                         await self._backlog.free_matching_entries(
                             shard, create_fingerprint_matcher(freed.fingerprints)
+                        )
+        hints = np.frombuffer(notices.sharing_hints if self._uses_sharing_hints else b"", SHARING_HINT_DTYPE)
+        for shard in np.unique(hints["shard"]).tolist():
+            fingerprints = self._shared_fingerprints[shard]
+            fingerprints += hints["fingerprint"][hints["shard"] == shard].tobytes()
+            unique_count = self._backlog.counts[Stage.UNIQUE, shard]
+            if len(fingerprints) >= _MIN_HINTED_FRACTION * unique_count * FINGERPRINT_DTYPE.itemsize:
+                self._shared_fingerprints[shard] = bytearray()
+                if unique_count:
+                    async with self._search_lock:
+                        await self._backlog.demote_matching_entries(
+                            shard, create_fingerprint_matcher(fingerprints)
                         )

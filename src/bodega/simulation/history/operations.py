@@ -15,8 +15,8 @@ from bodega.simulation.history.calls import Call
 Column: TypeAlias = npt.NDArray[Any]
 
 # Beside the values of TagState:
-MAYBE_WON = 4  # A claim with an unknown outcome.
-NOT_DONE = 5  # From a registration.
+MAYBE_WON = 5  # A claim with an unknown outcome.
+NOT_DONE = 6  # From a registration.
 
 
 @dataclasses.dataclass
@@ -74,7 +74,8 @@ def flatten_operations(history: list[Call], find_registrant: Callable[[Call], in
     call_columns = {
         name: np.repeat(call_table[name], lengths) for name in ("session", "shard", "start", "end")
     }
-    return Operations(tag=tag, state=state, offset=offset, **call_columns), tag_count
+    operations = Operations(tag=tag, state=state, offset=offset, **call_columns)
+    return operations.select_rows(state != TagState.DEFERRED), tag_count  # That answer states nothing.
 
 
 def number_groups(*keys: Column) -> tuple[Column, int]:

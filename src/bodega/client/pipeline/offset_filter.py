@@ -1,0 +1,42 @@
+"""Finds a member's own duplicates without a table of tags: a shard grants them all the same offset."""
+
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from bodega.client.pipeline.record_queue import Entries, decode_entries
+
+_UNSEEN, _HELD, _ACCEPTED = range(3)
+
+
+class OffsetFilter:
+    """For one session and shard."""
+
+    def __init__(self) -> None:
+        self._offset_states = np.zeros(0, np.uint8)
+        self._duplicates = bytearray()  # Entries whose offset is not known to be accepted.
+
+    def select_new_offsets(self, won: Entries) -> Entries:
+        """Return the first entry of each offset that no earlier call had."""
+        offsets, first_indexes = np.unique(won["offset"], return_index=True)
+        if len(offsets) and (required_length := int(offsets[-1]) + 1) > len(self._offset_states):
+            padding_length = required_length * 5 // 4 - len(self._offset_states)
+            self._offset_states = np.pad(self._offset_states, (0, padding_length))
+        is_new = self._offset_states[offsets] == _UNSEEN
+        self._offset_states[offsets[is_new]] = _HELD
+        if len(new_indexes := first_indexes[is_new]) < len(won):
+            is_duplicate = np.ones(len(won), np.bool_)
+            is_duplicate[new_indexes] = False
+            self._duplicates += won.compress(is_duplicate).tobytes()
+        distinct: Entries = won.take(new_indexes)
+        return distinct
+
+    def record_acceptance(self, offsets: npt.NDArray[Any]) -> None:
+        self._offset_states[offsets] = _ACCEPTED
+
+    def pop_done_duplicates(self) -> Entries:
+        duplicates = decode_entries(self._duplicates)
+        is_done = self._offset_states[duplicates["offset"]] == _ACCEPTED
+        self._duplicates = bytearray(duplicates.compress(~is_done).tobytes())
+        return duplicates.compress(is_done)

@@ -1,0 +1,163 @@
+"""What the registry has said about each record, saved so that a member that rejoins does not ask again.
+
+The file is only a cache, and a state is used only if all of this holds:
+
+- the file matches its checksum, the run and the member;
+- the ledger's history contains the marks that were saved with it, so no restore has undone an answer;
+- the record's block has the same tags as before. States are stored by record index, at two bits each, so
+  an edit of the source costs the states of its block, and an insertion those of all later blocks.
+"""
+
+import asyncio
+import enum
+import logging
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from bodega.client.history import HistoryVerifier
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.history import HistoryMark
+from bodega.protocol.tags import TagArray
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import run_blocking
+
+logger = logging.getLogger(__name__)
+
+FILE_NAME = "record-states"
+FORMAT_VERSION = 1
+
+_BLOCK_RECORD_COUNT = 8192
+_MIN_SAVE_INTERVAL_SECONDS = 5.0
+_SAVED_RECORDS_PER_SECOND = 500_000  # Each save rewrites the file, so this limits the writes to 125 kB/s.
+
+StateArray = npt.NDArray[np.uint8]
+
+
+class RecordState(enum.IntEnum):
+    UNREGISTERED = 0
+    UNIQUE = 1
+    SHARED = 2
+    DONE = 3  # In an accepted update, which is final.
+
+
+class _Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    record_count: int  # Its later records are UNREGISTERED.
+    tag_digest: bytes
+
+
+class _SavedStates(msgspec.Struct):
+    owner: tuple[str, str]
+    marks: list[HistoryMark]
+    blocks: list[_Block]
+    low_bits: bytes
+    high_bits: bytes
+
+
+class RecordStates:
+    """`owner` is the run id and the member's name."""
+
+    def __init__(self, directory: Path, disk: Disk, owner: tuple[str, str], history: HistoryVerifier) -> None:
+        self._path = directory / FILE_NAME
+        self._disk = disk
+        self._owner = owner
+        self._history = history
+        # Both also cover loaded blocks whose tags have not arrived yet, which a save must keep.
+        self._blocks: list[_Block] = []
+        self._states = bytearray()
+        self._record_count = 0  # Returned by `match_tags`.
+        self._block_digest = xxhash.xxh3_128()
+        self._pending_tags: TagArray = np.zeros((0, 2), np.uint64)
+        self._has_changed = False
+
+    async def load(self) -> None:
+        """Call this before `match_tags`. It waits for the ledger if there is a file."""
+        try:
+            saved = await asyncio.to_thread(read_checked_file, self._path, _SavedStates, FORMAT_VERSION)
+        except FileNotFoundError:
+            return
+        except (BodegaError, OSError) as error:
+            logger.warning("asking about all records again: %s", error)
+            return
+        if saved.owner != self._owner:
+            return
+        if await self._history.adopt_marks(saved.marks):
+            self._states, self._blocks = await asyncio.to_thread(_unpack_states, saved), saved.blocks
+        else:
+            logger.warning("asking about all records again: the cluster has lost part of its history")
+
+    def match_tags(self, tags: TagArray, is_last: bool) -> tuple[TagArray, StateArray]:
+        """Take the source's next tags, and return the next tags with their states.
+
+        The tags of a loaded block are held back until all of them have arrived, or `is_last`.
+        """
+        tags = np.concatenate([self._pending_tags, tags]) if len(self._pending_tags) else tags
+        first_record = self._record_count
+        while len(remaining := tags[self._record_count - first_record :]):
+            block_index, offset = divmod(self._record_count, _BLOCK_RECORD_COUNT)
+            part = np.ascontiguousarray(remaining[: _BLOCK_RECORD_COUNT - offset]).data
+            if offset == 0 and not self._start_block(block_index, part, is_last):
+                break
+            self._block_digest.update(part)
+            self._blocks[block_index] = _Block(offset + len(part), self._block_digest.digest())
+            self._record_count += len(part)
+        self._pending_tags = remaining
+        states = np.frombuffer(self._states[first_record : self._record_count], np.uint8)
+        return tags[: len(states)], states
+
+    def set_states(self, record_indexes: npt.NDArray[Any], states: StateArray | RecordState) -> None:
+        """`history` must have observed the mark of the answer."""
+        np.frombuffer(self._states, np.uint8)[record_indexes] = states
+        self._has_changed = True
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(
+                max(_MIN_SAVE_INTERVAL_SECONDS, len(self._states) / _SAVED_RECORDS_PER_SECOND)
+            )
+            await self.save()
+
+    async def save(self) -> None:
+        if not self._has_changed:
+            return
+        path, states, self._has_changed = self._path, np.frombuffer(bytes(self._states), np.uint8), False
+        marks, blocks = self._history.get_marks(), self._blocks.copy()
+
+        def write_states() -> None:
+            low_bits, high_bits = (np.packbits(states & mask).tobytes() for mask in (1, 2))
+            saved = _SavedStates(self._owner, marks, blocks, low_bits, high_bits)
+            write_checked_file(self._disk, path, saved, FORMAT_VERSION)
+
+        try:
+            await run_blocking(write_states)
+        except OSError as error:
+            logger.warning("cannot save %s, so the next start will ask about more records: %s", path, error)
+        except asyncio.CancelledError:
+            self._has_changed = True
+            raise
+
+    def _start_block(self, block_index: int, tags: memoryview, is_last: bool) -> bool:
+        """Clear the block's states unless `tags` start with its loaded ones. False if more are needed."""
+        if block_index == len(self._blocks):
+            self._blocks.append(_Block(0, b""))
+        block = self._blocks[block_index]
+        if len(tags) < block.record_count and not is_last:
+            return False
+        if not block.record_count or xxhash.xxh3_128_digest(tags[: block.record_count]) != block.tag_digest:
+            self._states[self._record_count : self._record_count + _BLOCK_RECORD_COUNT] = bytes(
+                _BLOCK_RECORD_COUNT
+            )
+        self._block_digest.reset()
+        return True
+
+
+def _unpack_states(saved: _SavedStates) -> bytearray:
+    states = np.unpackbits(np.frombuffer(saved.high_bits, np.uint8))
+    states *= 2
+    states += np.unpackbits(np.frombuffer(saved.low_bits, np.uint8))
+    return bytearray(states.data)
