@@ -32,8 +32,8 @@ def describe_process(name, role=ProcessRole.REGISTRY):
 
 
 @contextlib.asynccontextmanager
-async def serve_handlers(process, handlers):
-    server = RpcServer(create_peer_runtime(Peer(Role.NODE, process.node)).network, handlers)
+async def serve_handlers(process, handlers, role=Role.NODE):
+    server = RpcServer(create_peer_runtime(Peer(role, process.node)).network, handlers)
     task = asyncio.create_task(server.run(process.address))
     await asyncio.wait_for(server.listening.wait(), 30)
     try:

@@ -1,0 +1,162 @@
+"""What a member's network may do to its connections: proxies, load balancers, dead addresses, time."""
+
+import asyncio
+import contextlib
+import datetime
+import socket
+from unittest import mock
+
+import msgspec
+import pytest
+
+from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.gateway_messages import PingGateway
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.key_messages import EvaluateElements
+from bodega.protocol.topology import ProcessRole, Topology
+from bodega.transport import certificates
+from bodega.transport.framing import HEADER, FrameKind
+from bodega.transport.member_router import MemberRouter
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime, split_address
+from tests.transport.loopback import AUTHORITY, MEMBER, create_peer_runtime, describe_process, serve_handlers
+
+
+async def answer_ping(peer, request):
+    return peer.member_number
+
+
+async def echo_elements(peer, request):
+    return request.elements
+
+
+@contextlib.asynccontextmanager
+async def serve_gateway():
+    gateway = describe_process("server-1", ProcessRole.GATEWAY)
+    async with serve_handlers(gateway, {PingGateway: answer_ping}, Role.GATEWAY):
+        yield gateway
+
+
+async def ping_gateway(gateway, runtime=None):
+    router = MemberRouter(runtime or create_peer_runtime(MEMBER), Topology(1, {gateway.name: gateway}, {}))
+    try:
+        return await asyncio.wait_for(router.call_gateway(PingGateway()), 60)
+    finally:
+        await router.close()
+
+
+@contextlib.asynccontextmanager
+async def serve_proxy(target_address, status):
+    """Yield its port and the requests that it got. It connects every client to `target_address`."""
+    requests = []
+
+    async def copy_stream(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(2**16):
+                writer.write(data)
+
+    async def serve_client(reader, writer):
+        requests.append((await reader.readuntil(b"\r\n\r\n")).decode())
+        writer.write(f"HTTP/1.1 {status} Status\r\n\r\n".encode())
+        target_reader, target_writer = await asyncio.open_connection(*split_address(target_address))
+        await asyncio.gather(copy_stream(reader, target_writer), copy_stream(target_reader, writer))
+
+    with contextlib.closing(await asyncio.start_server(serve_client, "127.0.0.1", 0)) as server:
+        yield server.sockets[0].getsockname()[1], requests
+
+
+@pytest.mark.parametrize("status", [200, 407])
+def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
+    async def run_scenario():
+        async with serve_gateway() as gateway, serve_proxy(gateway.address, status) as (port, requests):
+            monkeypatch.setenv("https_proxy", f"http://user:secret@127.0.0.1:{port}")
+            published = msgspec.structs.replace(gateway, member_address="registry.test:443")
+            if status == 200:
+                assert await ping_gateway(published) == MEMBER.member_number
+            else:
+                with pytest.raises(AccessDeniedError, match=r"HTTPS_PROXY.*407") as refusal:
+                    await ping_gateway(published)
+                assert "secret" not in str(refusal.value)
+            assert requests[0].startswith("CONNECT registry.test:443 ")
+            assert "Basic dXNlcjpzZWNyZXQ=" in requests[0]
+
+    asyncio.run(run_scenario())
+
+
+def test_malformed_proxy_is_named_unless_no_proxy_covers_the_host(monkeypatch):
+    async def run_scenario():
+        async with serve_gateway() as gateway:
+            monkeypatch.setenv("https_proxy", "gopher://127.0.0.1:1")
+            monkeypatch.setenv("no_proxy", "other.test")
+            with pytest.raises(InputError, match="HTTPS_PROXY must be"):
+                await ping_gateway(gateway)
+            monkeypatch.setenv("no_proxy", "127.0.0.1")
+            assert await ping_gateway(gateway) == MEMBER.member_number
+
+    asyncio.run(run_scenario())
+
+
+def test_load_balancer_may_lead_to_another_nodes_key_service():
+    async def run_scenario():
+        serving = describe_process("key-2", ProcessRole.KEY_SERVICE)
+        listed = msgspec.structs.replace(serving, name="key-1", node="key-1", member_address=serving.address)
+        router = MemberRouter(create_peer_runtime(MEMBER), Topology(1, {"key-1": listed}, {}))
+        async with serve_handlers(serving, {EvaluateElements: echo_elements}, Role.KEY_SERVICE):
+            assert await router.call_process("key-1", EvaluateElements(b"x"), 60) == b"x"
+        await router.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_gateway_cannot_pass_for_its_node():
+    async def run_scenario():
+        async with serve_gateway() as gateway:
+            registry = msgspec.structs.replace(gateway, role=ProcessRole.REGISTRY)
+            router = Router(create_peer_runtime(Peer(Role.NODE, "other")), Topology(1, {"r": registry}, {}))
+            with pytest.raises(AccessDeniedError, match="is not server-1"):
+                await router.call_process("r", PingGateway(), 60)
+            await router.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_second_address_is_used_if_the_first_drops_packets():
+    async def run_scenario():
+        async with serve_gateway() as gateway:
+            _, port = split_address(gateway.address)
+            hosts = ("127.0.0.2", "127.0.0.1")
+            addresses = [(socket.AF_INET, socket.SOCK_STREAM, 6, "", (host, port)) for host in hosts]
+            with (
+                socket.create_server((hosts[0], port), backlog=0),
+                socket.create_connection((hosts[0], port)),  # Fills the queue, so later SYNs are dropped.
+                mock.patch("socket.getaddrinfo", return_value=addresses),
+            ):
+                named = msgspec.structs.replace(gateway, address=f"server.test:{port}")
+                assert await ping_gateway(named) == MEMBER.member_number
+
+    asyncio.run(run_scenario())
+
+
+def test_expired_certificate_ends_the_retries():
+    async def run_scenario():
+        with mock.patch.object(certificates, "_CERTIFICATE_VALIDITY", datetime.timedelta(seconds=-5)):
+            identity = certificates.issue_identity(AUTHORITY, MEMBER)
+        async with serve_gateway() as gateway:
+            with pytest.raises(AccessDeniedError, match="certificate expired"):
+                await ping_gateway(gateway, create_runtime(identity))
+
+    asyncio.run(run_scenario())
+
+
+def test_client_of_protocol_version_1_gets_a_refusal_that_it_can_read():
+    async def run_scenario():
+        async with serve_gateway() as gateway:
+            reader = asyncio.StreamReader()
+            stream = asyncio.StreamReaderProtocol(reader)
+            await create_peer_runtime(MEMBER).network.connect(gateway, lambda: stream)
+            stream._transport.write(HEADER.pack(1, 1, FrameKind.REQUEST, 1) + b"\xc0")
+            length, *header = HEADER.unpack(await reader.readexactly(HEADER.size))
+            assert header == [1, FrameKind.ERROR, 0]
+            assert "upgrade bodega" in msgspec.msgpack.decode(await reader.readexactly(length))["message"]
+
+    asyncio.run(run_scenario())
