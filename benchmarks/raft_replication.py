@@ -4,7 +4,7 @@ The state machine does nothing and payloads travel over plain loopback TCP, so t
 its log and the sockets, kernel time included. The load generator's own CPU is part of the leader's.
 With --fault, process c restarts as the measurement begins, and prints how long its recovery took.
 
-Usage: python benchmarks/raft_replication.py DIRECTORY [--rate 1000] [--set batch_interval_seconds=0]
+Usage: python benchmarks/raft_replication.py DIRECTORY [--rate 1000] [--set heartbeat_ticks=1]
 """
 
 import argparse
@@ -27,6 +27,7 @@ from bodega.raft.host import ReplicaHost
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.disk import Disk
+from bodega.runtime.loop_executor import LoopExecutor
 
 NAMES = ["a", "b", "c"]
 LENGTH = struct.Struct("<I")
@@ -97,6 +98,7 @@ class NullStateMachine:
 
 async def run_process(name, directory, listeners, options):
     loop, transports, latencies = asyncio.get_running_loop(), {}, []
+    loop.set_default_executor(LoopExecutor(256))
     settings = RaftSettings(**{key: json.loads(value) for key, value in (s.split("=") for s in options.set)})
 
     def send_payload(peer, payload):

@@ -23,7 +23,6 @@ SMALL_SETTINGS = RaftSettings(
     election_ticks=20,
     disk_stall_ticks=20,
     preferred_leader_ticks=10,
-    batch_interval_seconds=0.001,
     max_append_bytes=2048,
     entry_cache_bytes=2048,
     segment_bytes=2048,

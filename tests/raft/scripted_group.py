@@ -92,8 +92,11 @@ class ScriptedGroup:
     def deliver_message(self, sender, receiver, message):
         """Return what `receiver` sends in reaction, which also stays in flight."""
         start = len(self.messages)
-        self.cores[receiver].handle_message(sender, message)
-        self.flush_core(receiver)
+        if not isinstance(message, tuple):
+            self.cores[receiver].handle_message(sender, message)
+            self.flush_core(receiver)
+        elif self.cores[receiver].handle_heartbeat(sender, message):
+            self.flush_core(receiver)
         return [message for _, _, message in self.messages[start:]]
 
     def exchange_messages(self, names=None, is_delivered=lambda message: True):
@@ -113,8 +116,10 @@ class ScriptedGroup:
         """Every tick is a heartbeat. What the replicas send stays in flight."""
         for _ in range(tick_count):
             for name in names:
-                self.cores[name].handle_tick(0)
-                self.flush_core(name)
+                core = self.cores[name]
+                if core.handle_tick(0):
+                    self.flush_core(name)
+                self.messages += [(name, peer, core.get_heartbeat()) for peer in core.list_heartbeat_peers()]
 
     def run_rounds(self, names, round_count, is_delivered=lambda message: True):
         for _ in range(round_count):
@@ -137,13 +142,11 @@ class ScriptedGroup:
 
     def propose_command(self, name, command=b"command"):
         self.cores[name].leader.append_command(command)
-        self.cores[name].leader.start_batch()
         self.flush_core(name)
         return self.cores[name].log.last_index
 
     def request_read(self, name):
         sequence = self.cores[name].leader.request_read()
-        self.cores[name].leader.start_batch()
         self.flush_core(name)
         return sequence
 

@@ -171,6 +171,9 @@ class Simulation:
 
     def _tick(self, node, tick_count):
         node.core.handle_tick(tick_count)
+        if tick_count % self.settings.heartbeat_ticks == 0:
+            for peer in node.core.list_heartbeat_peers():
+                self._send_message(node.name, peer, node.core.get_heartbeat())
         if node.core.snapshot_source:
             self._fetch_snapshot(node, self.nodes[node.core.snapshot_source].core)
         self._schedule_input(self.settings.tick_seconds, node, self._tick, node, tick_count + 1)
@@ -209,7 +212,8 @@ class Simulation:
             self.counts["stale_acknowledgement"] += bool(
                 isinstance(message, AppendResponse) and core.leader and message.epoch != core.fence.epoch
             )
-            self._run_input(node, core, core.handle_message, (sender, message))
+            handle = core.handle_heartbeat if isinstance(message, tuple) else core.handle_message
+            self._run_input(node, core, handle, (sender, message))
 
     def _complete_write(self, node):
         disk = node.disk
@@ -253,7 +257,6 @@ class Simulation:
         if leader.transfer_target is None and not is_full and not is_read_only:
             leader.append_command(self.random.randbytes(8))
         node.reads.append((leader, leader.request_read(), log.last_index, len(self.committed) - 1))
-        leader.start_batch()
         self._flush(node, core)
 
     # Safety

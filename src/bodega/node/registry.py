@@ -30,6 +30,7 @@ from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
+from bodega.shard.settings import ShardSettings
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
 
@@ -50,6 +51,7 @@ class RegistryService:
             send_payload=lambda name, payload: context.router.send_notification(
                 name, DeliverRaftPayload(payload)
             ),
+            min_free_disk_bytes=context.config.get_settings("shard", ShardSettings).min_free_disk_bytes,
         )
         self._healer = Healer(
             context.router,

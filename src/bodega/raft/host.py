@@ -1,6 +1,7 @@
 """All the replicas of one process: one tick, and one payload per peer and event loop iteration.
 
-A payload is MessagePack [format version, sender, [[group, message], ...]], so byte 1 is the version.
+A payload is MessagePack [format version, sender, [[group, message], ...], [[group, heartbeat], ...]], so
+byte 1 is the version. Heartbeats wait up to one tick for a payload that is sent anyway.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.replica import Replica
 from bodega.raft.driver.supervisor import ReplicaSupervisor
 from bodega.raft.interface import StateMachine, StateMachineOpener
-from bodega.raft.messages import AnyMessage
+from bodega.raft.messages import AnyMessage, Heartbeat
 from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
 from bodega.raft.storage import ReplicaDirectory, delete_directory, validate_voters
@@ -60,8 +61,11 @@ class ReplicaHost:
         self._is_flush_scheduled = False
         self._groups_to_flush: dict[str, None] = {}
         self._outboxes: dict[str, list[tuple[str, AnyMessage]]] = {}
+        self._heartbeats: dict[str, list[tuple[str, Heartbeat]]] = {}  # Unsent, by peer.
         self._encoder = msgspec.msgpack.Encoder()
-        self._decoder = msgspec.msgpack.Decoder(tuple[int, str, list[tuple[str, AnyMessage]]])
+        self._decoder = msgspec.msgpack.Decoder(
+            tuple[int, str, list[tuple[str, AnyMessage]], list[tuple[str, Heartbeat]]]
+        )
 
     async def run(self) -> None:
         """Run until cancelled. Raises FormatVersionError if a newer release wrote a group's data."""
@@ -95,9 +99,12 @@ class ReplicaHost:
     def _handle_tick(self, tick_count: int) -> None:
         if tick_count % _SPACE_CHECK_TICKS == 1:
             self._check_free_space()
+        for peer in list(self._heartbeats):
+            self._send_messages(peer, [])
+        heartbeats = self._heartbeats if tick_count % self._settings.heartbeat_ticks == 0 else None
         for supervisor in self._supervisors.values():
             if supervisor.replica is not None:
-                supervisor.replica.handle_tick(tick_count)
+                supervisor.replica.handle_tick(tick_count, heartbeats)
 
     def set_group(
         self, group: str, desired_voters: Sequence[str], open_state_machine: StateMachineOpener
@@ -164,11 +171,6 @@ class ReplicaHost:
         replica = self._get_replica(group)
         return None if replica is None else replica.core.leader_name
 
-    async def wait_for_live_leader(self, group: str) -> None:
-        """Wait out an election, if this replica expects one."""
-        if (replica := self._get_replica(group)) is not None:
-            await replica.wait_for_live_leader(self._settings.election_ticks * self._settings.tick_seconds)
-
     def get_status(self) -> dict[str, ReplicaStatus]:
         return {group: supervisor.get_status() for group, supervisor in self._supervisors.items()}
 
@@ -215,9 +217,12 @@ class ReplicaHost:
             raise InputError(f"the Raft payload of {len(payload)} bytes has no format version")
         check_format_version("the Raft payload", payload[1], PAYLOAD_VERSION)
         try:
-            _, sender, messages = self._decoder.decode(payload)
+            _, sender, messages, heartbeats = self._decoder.decode(payload)
         except msgspec.DecodeError as error:
             raise InputError(f"the Raft payload of {len(payload)} bytes is malformed: {error}") from error
+        for group, heartbeat in heartbeats:
+            if (replica := self._get_replica(group)) is not None:
+                replica.handle_heartbeat(sender, heartbeat)
         for group, message in messages:
             if (replica := self._get_replica(group)) is not None:
                 replica.handle_message(sender, message)
@@ -248,8 +253,11 @@ class ReplicaHost:
             self._send_messages(peer, messages)
 
     def _send_messages(self, peer: str, messages: list[tuple[str, AnyMessage]]) -> None:
-        payload = self._encoder.encode((PAYLOAD_VERSION, self._name, messages))
-        if len(payload) <= MAX_PAYLOAD_BYTES or len(messages) == 1:
+        payload = self._encoder.encode(
+            (PAYLOAD_VERSION, self._name, messages, self._heartbeats.get(peer, []))
+        )
+        if len(payload) <= MAX_PAYLOAD_BYTES or len(messages) <= 1:
+            self._heartbeats.pop(peer, None)
             self._send_payload(peer, payload)
         else:
             self._send_messages(peer, messages[: len(messages) // 2])

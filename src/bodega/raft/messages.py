@@ -55,6 +55,11 @@ class Readiness(enum.IntEnum):
     READY = 3
 
 
+# (term, commit index, readiness). A leader and its followers send each other one per heartbeat interval,
+# without a reply. It is a tuple because a process sends those of all its groups in one list.
+Heartbeat: TypeAlias = tuple[int, int, Readiness]
+
+
 class Damage(msgspec.Struct, frozen=True, array_like=True):
     """A replica moved its data aside. `position` is the end of the lost log, if it was readable."""
 

@@ -22,10 +22,6 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     # because the alternative is a snapshot of the whole index; see journal/index-at-size.md.
     follower_retention_ticks: int = 3000
 
-    # Under concurrent load a leader starts at most one batch per interval; see journal/raft-log.md.
-    batch_interval_seconds: float = 0.008
-    # A batch of this size starts without waiting for the interval.
-    batch_bytes: int = 256 * KIB
     max_append_bytes: int = 1 * MIB
     max_in_flight_bytes: int = 8 * MIB
     # Proposals are refused while this many bytes are uncommitted or unapplied.

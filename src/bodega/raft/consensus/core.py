@@ -1,12 +1,15 @@
 """One replica's Raft state machine, without I/O or a clock.
 
-The driver calls `handle_message` and `handle_tick`, and then in this order: saves `take_mark`, applies the
-committed entries, sends `take_messages` and starts `take_write`. At most one write is outstanding;
-`complete_write` reports it durable. The vote is not stored, because a restarted replica treats the highest
-term that it knows or hears of as one in which it has voted.
+The driver calls the `handle_` methods, and then in this order: saves `take_mark`, applies the committed
+entries, sends `take_messages` and starts `take_write`. At most one write is outstanding; `complete_write`
+reports it durable. Once per heartbeat interval it sends `get_heartbeat` to `list_heartbeat_peers`.
+
+The vote is not stored, because a restarted replica treats the highest term that it knows or hears of as
+one in which it has voted.
 """
 
 import random
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from bodega.protocol.errors import InvariantError
@@ -22,6 +25,7 @@ from bodega.raft.messages import (
     Damage,
     FetchRequest,
     FetchResponse,
+    Heartbeat,
     LogBase,
     PollRequest,
     PollResponse,
@@ -89,16 +93,13 @@ class RaftCore(ReplicaState):
     def readiness(self) -> Readiness:
         if self.recovery is not None:
             return Readiness.RECOVERING
-        unapplied_bytes = self.log.count_bytes(self.applied_index, self.commit_index)
-        if not self._can_campaign() or unapplied_bytes > self.settings.max_uncommitted_bytes:
+        if not self._can_campaign() or (
+            self.applied_index < self.commit_index
+            and self.log.count_bytes(self.applied_index, self.commit_index)
+            > self.settings.max_uncommitted_bytes
+        ):
             return Readiness.VOTING
         return Readiness.RESIGNED if self._is_declining_leadership() else Readiness.READY
-
-    @property
-    def has_live_leader(self) -> bool:
-        """Whether this replica leads, or has heard from its leader within about two heartbeats."""
-        is_recent = self._elapsed_ticks <= 2 * self.settings.heartbeat_ticks
-        return self.leader is not None or (self.leader_name is not None and is_recent)
 
     def _is_declining_leadership(self) -> bool:
         return self._resignation_ticks > 0 or self.is_low_on_space
@@ -132,7 +133,7 @@ class RaftCore(ReplicaState):
 
     def take_write(self) -> WriteBatch | None:
         log = self.log
-        last_index = log.last_index if self.leader is None else self.leader.batched_index
+        last_index = log.last_index
         if self._write_ticks is not None or (
             log.written_index >= last_index and self._written_term == self.term
         ):
@@ -159,19 +160,21 @@ class RaftCore(ReplicaState):
         self._count_votes()
         self._advance_recovery()
 
-    def handle_tick(self, tick_count: int) -> None:
-        """`tick_count` is shared by the groups of a process, so that their heartbeats share a payload."""
+    def handle_tick(self, tick_count: int) -> bool:
+        """Return whether the driver may have work. The groups of a process share `tick_count`."""
         if self._write_ticks is not None:
             self._write_ticks += 1
-        self._resignation_ticks = max(0, self._resignation_ticks - 1)
+        if self._resignation_ticks:
+            self._resignation_ticks -= 1
         self.log.evict_loaded_range()
         if self.leader is not None:
-            self.leader.handle_tick(tick_count % self.settings.heartbeat_ticks == 0)
+            if self.leader.handle_tick(tick_count % self.settings.heartbeat_ticks == 0):
+                return False
             if self.leader.has_active_majority(self.log.membership):  # Thesis, section 6.2.
                 self.leader.reconcile_group()
             else:
                 self.become_follower()
-            return
+            return True
         # A vote leaves only once it is durable. Counting that time lets a slow disk depose each new leader.
         self._elapsed_ticks += self._write_ticks is None or self.leader_name is not None
         if self._elapsed_ticks >= self.settings.election_ticks:
@@ -181,8 +184,36 @@ class RaftCore(ReplicaState):
             self._advance_recovery()
         elif self._elapsed_ticks >= self._timeout_ticks:
             self._start_campaign(is_pre_vote=True)
-        else:
+        elif self.campaign is not None:
             self._request_votes()
+        else:
+            return self.snapshot_source is not None
+        return True
+
+    def list_heartbeat_peers(self) -> Iterable[str]:
+        """Return the peers that get `get_heartbeat` at this heartbeat interval."""
+        if self.leader is not None:
+            return self.leader.followers
+        if self.leader_name is None or self._elapsed_ticks > self.max_heartbeat_gap_ticks:
+            return ()  # The leader then sends requests again, and steps down if no majority hears them.
+        return (self.leader_name,)
+
+    def get_heartbeat(self) -> Heartbeat:
+        return self.term, self.commit_index, self.readiness
+
+    def handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> bool:
+        """Return whether the driver has work."""
+        term, commit_index, _ = heartbeat
+        if term != self.term:
+            return False
+        if self.leader is not None:
+            self.leader.handle_heartbeat(peer, heartbeat)
+        elif peer == self.leader_name and (state := self._acknowledgement) is not None:
+            self._elapsed_ticks = 0
+            if (commit_index := min(commit_index, state.received_index)) > self.commit_index:
+                self.commit_index = commit_index
+                return True
+        return False
 
     def handle_message(self, peer: str, message: AnyMessage) -> None:
         if isinstance(message, TermMessage) and message.term > self.term:
@@ -315,7 +346,6 @@ class RaftCore(ReplicaState):
             raise InvariantError(f"{self.name} and {peer} both lead term {self.term}")
         if self.leader_name != peer:
             self.leader_name, self.campaign = peer, None
-            self._voted_for = self._voted_for or peer
             self._reset_timeout()
         self._elapsed_ticks = 0
         state = self._acknowledgement

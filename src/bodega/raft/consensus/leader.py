@@ -5,7 +5,15 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from bodega.raft.consensus.state import ReplicaState
-from bodega.raft.messages import AppendRequest, AppendResponse, Entry, Membership, Readiness, TimeoutNow
+from bodega.raft.messages import (
+    AppendRequest,
+    AppendResponse,
+    Entry,
+    Heartbeat,
+    Membership,
+    Readiness,
+    TimeoutNow,
+)
 
 # A follower is caught up if it holds what was committed this many ticks ago.
 _CATCH_UP_TICKS = 4
@@ -15,7 +23,7 @@ _CATCH_UP_TICKS = 4
 class Progress:
     """The leader's view of one follower or learner, for one term.
 
-    Invariant: 0 <= counted_index <= match_index, and next_index <= batched_index + 1.
+    Invariant: 0 <= counted_index <= match_index, and next_index <= last_index + 1.
     """
 
     # The first entry to send. Unless probing, the entries from match_index + 1 up to it are in flight.
@@ -33,9 +41,9 @@ class Progress:
     counted_read_sequence: int = 0
     # Invariant: counted_read_sequence <= sent_read_sequence <= the leader's read_sequence.
     sent_read_sequence: int = 0
-    # From the latest response of the current epoch.
+    # From the latest heartbeat, or response of the current epoch. It decides no commit.
     readiness: Readiness = Readiness.VOTING
-    # Since the latest response of any epoch. Check-quorum and log retention use it.
+    # Since the latest heartbeat or response. Check-quorum and log retention use it.
     silent_ticks: int = 0
     # Consecutive ticks for which it was READY and caught up. A failed transfer to it resets them.
     ready_ticks: int = 0
@@ -48,14 +56,11 @@ class Leader:
         self._settings = state.settings
         self.term = state.term
         self.first_index = state.log.last_index + 1
-        # Entries are written and sent only up to here, so that the driver decides the batch size.
-        self.batched_index = state.log.last_index
         self.read_sequence = 0
         self.confirmed_read_sequence = 0
         self.transfer_target: str | None = None
         self.is_resigning = False
         self.followers: dict[str, Progress] = {}
-        self._is_read_requested = False
         self._transfer_ticks = 0
         self._is_timeout_sent = False
         self._recent_commit_indexes = deque([self.first_index], maxlen=_CATCH_UP_TICKS)
@@ -67,15 +72,10 @@ class Leader:
 
     def request_read(self) -> int:
         """Return the read sequence whose confirmation proves leadership after this call."""
-        self._is_read_requested = True
-        return self.read_sequence + 1
-
-    def start_batch(self) -> None:
-        self.batched_index = self._log.last_index
-        if self._is_read_requested:
-            self._is_read_requested = False
-            self.read_sequence += 1
+        self.read_sequence += 1
+        if len(self._log.membership.voters) == 1:
             self.advance_commit()
+        return self.read_sequence
 
     def discard_acknowledgements(self) -> None:
         for progress in self.followers.values():
@@ -139,13 +139,11 @@ class Leader:
                 progress.next_index, progress.is_probing = log.base.index + 1, True
             while (
                 not progress.is_probing
-                and progress.next_index <= self.batched_index
+                and progress.next_index <= log.last_index
                 and log.count_bytes(progress.match_index, progress.next_index - 1)
                 < settings.max_in_flight_bytes
                 and (
-                    entries := log.get_entries(
-                        progress.next_index, self.batched_index, settings.max_append_bytes
-                    )
+                    entries := log.get_entries(progress.next_index, log.last_index, settings.max_append_bytes)
                 )
             ):
                 self._send_append(peer, progress, entries)
@@ -175,13 +173,43 @@ class Leader:
         progress.next_index += len(entries)
         progress.sent_read_sequence = self.read_sequence
 
-    def handle_tick(self, is_heartbeat_due: bool) -> None:
+    def handle_tick(self, is_heartbeat_due: bool) -> bool:
+        """Return whether the group is idle: every follower is in sync, and there is nothing to reconcile."""
+        is_idle = True
         for progress in self.followers.values():
             progress.silent_ticks += 1
-            progress.is_heartbeat_due |= is_heartbeat_due
-            is_ready = progress.readiness is Readiness.READY and self._is_caught_up(progress)
+            if self._is_in_sync(progress):
+                is_ready = progress.readiness is Readiness.READY
+            else:
+                is_idle = False
+                progress.is_heartbeat_due |= is_heartbeat_due
+                is_ready = progress.readiness is Readiness.READY and self._is_caught_up(progress)
             progress.ready_ticks = progress.ready_ticks + 1 if is_ready else 0
         self._recent_commit_indexes.append(max(self._state.commit_index, self.first_index))
+        return is_idle and self._is_reconciled()
+
+    def handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
+        """It shows that the follower is alive, and counts toward no quorum."""
+        if (progress := self.followers.get(peer)) is not None:
+            progress.silent_ticks, progress.readiness = 0, heartbeat[2]
+
+    def _is_in_sync(self, progress: Progress) -> bool:
+        """A follower that has acknowledged everything needs only its process's `Heartbeat`."""
+        return (
+            progress.counted_index == self._log.last_index
+            and progress.counted_read_sequence == self.read_sequence
+            and progress.silent_ticks <= self._state.max_heartbeat_gap_ticks
+        )
+
+    def _is_reconciled(self) -> bool:
+        state, membership = self._state, self._log.membership
+        return (
+            self.transfer_target is None
+            and not (self.is_resigning or state.is_retiring or state.is_low_on_space or state.is_disk_stalled)
+            and state.desired_voters[:1] == (state.name,)
+            and set(state.desired_voters) == set(membership.voters)
+            and not membership.learners
+        )
 
     def reconcile_group(self) -> None:
         """Once per tick, advance a transfer of leadership or a change of membership."""
@@ -245,7 +273,6 @@ class Leader:
             self.transfer_target = max(ranks, key=ranks.__getitem__)
             self._transfer_ticks = 0
             self._is_timeout_sent = False
-            self.start_batch()
 
     def _reconcile_membership(self, desired_voters: tuple[str, ...]) -> None:
         """Take one step: set the learners, promote one, remove one voter, or hand over leadership."""
@@ -286,12 +313,11 @@ class Leader:
     def _append_internal_entry(self, membership: Membership | None) -> None:
         self._log.append_entries((Entry(self.term, None, membership),))
         self._update_followers()
-        self.start_batch()
 
     def _update_followers(self) -> None:
         membership = self._log.membership
         self.followers = {
-            member: self.followers.get(member) or Progress(self.batched_index + 1)
+            member: self.followers.get(member) or Progress(self._log.last_index + 1)
             for member in membership.voters + membership.learners
             if member != self._state.name
         }

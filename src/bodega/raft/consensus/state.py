@@ -12,6 +12,8 @@ class ReplicaState:
         self.name = name
         self.log = log
         self.settings = settings
+        # A heartbeat may wait one tick for a payload to join, and the two ends' ticks are not aligned.
+        self.max_heartbeat_gap_ticks = settings.heartbeat_ticks + 2
         self.incarnation = incarnation  # Random for each start. It is the nonce of this replica's polls.
         self.fence = RestartFence(incarnation)
         # Invariant: durable_term <= term. Neither decreases.

@@ -1,4 +1,7 @@
-"""The `Leadership` that a state machine gets: proposals and reads as futures, and their batching."""
+"""The `Leadership` that a state machine gets: proposals and reads as futures.
+
+Those of one event loop iteration share a message, and those that arrive during a log write share the next.
+"""
 
 import asyncio
 from collections import deque
@@ -28,11 +31,6 @@ class TermLeadership:
         self._loop = asyncio.get_running_loop()
         self._proposals: deque[tuple[int, asyncio.Future[Any]]] = deque()
         self._reads: deque[tuple[int, int, asyncio.Future[None]]] = deque()  # Sequence, index, future.
-        self._batch_handle: asyncio.Handle | None = None
-        self._batch_time = 0.0
-        self._is_batch_delayed = False
-        self._batch_read_count = 0
-        self._was_batch_shared = False
 
     @property
     def next_index(self) -> int:
@@ -59,21 +57,18 @@ class TermLeadership:
         self.leader.append_command(command)
         future = self._loop.create_future()
         self._proposals.append((log.last_index, future))
-        self._schedule_batch()
+        self._request_flush()
         return future
 
     def confirm_leadership(self) -> asyncio.Future[None]:
         self._check_term()
         future = self._loop.create_future()
-        self._batch_read_count += 1
         self._reads.append((self.leader.request_read(), self._core.log.last_index, future))
-        self._schedule_batch()
+        self._request_flush()
         return future
 
     def start_replication(self) -> None:
-        if self._batch_handle is not None:
-            self._batch_handle.cancel()
-            self._start_batch()
+        pass
 
     def resign_leadership(self) -> None:
         self._check_term()
@@ -87,31 +82,6 @@ class TermLeadership:
     def _build_not_leader_error(self) -> NotLeaderError:
         message = f"{self._core.name} no longer leads group {self._group} in term {self.leader.term}"
         return NotLeaderError(message, leader=self._core.leader_name)
-
-    def _schedule_batch(self) -> None:
-        """Start a batch at once for a lone caller; with concurrent callers, once per interval or size."""
-        log, settings = self._core.log, self._core.settings
-        is_full = log.count_bytes(self.leader.batched_index, log.last_index) >= settings.batch_bytes
-        if self._batch_handle is not None:
-            if not (is_full and self._is_batch_delayed):
-                return
-            self._batch_handle.cancel()
-        is_concurrent = self._was_batch_shared or len(self._proposals) + len(self._reads) > 1
-        delay_seconds = self._batch_time + settings.batch_interval_seconds - self._loop.time()
-        self._is_batch_delayed = is_concurrent and delay_seconds > 0 and not is_full
-        if self._is_batch_delayed:
-            self._batch_handle = self._loop.call_later(delay_seconds, self._start_batch)
-        else:
-            self._batch_handle = self._loop.call_soon(self._start_batch)
-
-    def _start_batch(self) -> None:
-        self._batch_handle = None
-        self._batch_time = self._loop.time()
-        request_count = self._batch_read_count + self._core.log.last_index - self.leader.batched_index
-        self._was_batch_shared, self._batch_read_count = request_count > 1, 0
-        if self._core.leader is self.leader:
-            self.leader.start_batch()
-            self._request_flush()
 
     def resolve_proposal(self, index: int, result: Any) -> None:
         if self._proposals and self._proposals[0][0] == index:
@@ -127,8 +97,6 @@ class TermLeadership:
                 future.set_result(None)
 
     def end_term(self) -> None:
-        if self._batch_handle is not None:
-            self._batch_handle.cancel()
         for index, future in self._proposals:
             message = f"term {self.leader.term} of group {self._group} ended before {index=} was applied"
             _fail_future(future, OutcomeUnknownError(message, leader=self._core.leader_name))

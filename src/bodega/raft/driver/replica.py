@@ -13,7 +13,7 @@ from bodega.raft.driver.log_writer import LogWriter
 from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.runner import StateMachineRunner
 from bodega.raft.errors import is_resource_error
-from bodega.raft.messages import AnyMessage, LogBase, SnapshotMessage
+from bodega.raft.messages import AnyMessage, Heartbeat, LogBase, SnapshotMessage
 from bodega.raft.segments import SegmentStore
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask, wait_uninterrupted
@@ -22,6 +22,8 @@ from bodega.runtime.waiting import ChangeSignal
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
+
+_IDLE_FLUSH_TICKS = 10  # An idle replica asks this often whether a checkpoint is due.
 
 
 class Replica:
@@ -38,9 +40,9 @@ class Replica:
         self._failure: asyncio.Future[Exception] = asyncio.get_running_loop().create_future()
         self._resource_error: str | None = None
         self._is_installing = False
+        self._is_repairing = False
         self._has_missing_entries = asyncio.Event()
         self._recovery_progress = ChangeSignal()
-        self._leader_heard = ChangeSignal()
 
     @property
     def runner(self) -> StateMachineRunner | None:
@@ -62,6 +64,7 @@ class Replica:
                 tasks.create_task(self._load_entries())
                 tasks.create_task(self._run_state_machines())
                 if (recovery := self.core.recovery) is not None and recovery.damage is not None:
+                    self._is_repairing = True
                     tasks.create_task(self._finish_repair(recovery))
                 self.core.start_recovery()
                 self._context.request_flush()
@@ -91,16 +94,26 @@ class Replica:
         except Exception as error:
             self.stop(error)
 
-    def handle_tick(self, tick_count: int) -> None:
+    def handle_tick(self, tick_count: int, heartbeats: dict[str, list[tuple[str, Heartbeat]]] | None) -> None:
+        """At a heartbeat interval, add this group's to `heartbeats`, by peer."""
         if not self._is_active:
             return
+        core = self.core
         try:
-            self.core.handle_tick(tick_count)
-            if (runner := self.runner) is not None:
-                runner.handle_tick()
+            if core.handle_tick(tick_count) or tick_count % _IDLE_FLUSH_TICKS == 0:
+                self._context.request_flush()
+                if (runner := self.runner) is not None:
+                    runner.handle_tick()
+            if heartbeats is not None and (peers := core.list_heartbeat_peers()):
+                item = self._context.group, core.get_heartbeat()
+                for peer in peers:
+                    heartbeats.setdefault(peer, []).append(item)
         except Exception as error:
             self.stop(error)
-        self._context.request_flush()
+
+    def handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
+        if self._is_active and self.core.handle_heartbeat(peer, heartbeat):
+            self._context.request_flush()
 
     def flush(self) -> None:
         """Act on what the core has decided since the last call."""
@@ -119,12 +132,8 @@ class Replica:
             self.stop(error)
         if core.log.missing_index is not None:
             self._has_missing_entries.set()
-        self._recovery_progress.notify_waiters()
-        if core.has_live_leader:
-            self._leader_heard.notify_waiters()
-
-    async def wait_for_live_leader(self, timeout_seconds: float) -> None:
-        await self._leader_heard.wait_until(lambda: self.core.has_live_leader, timeout_seconds)
+        if self._is_repairing:
+            self._recovery_progress.notify_waiters()
 
     async def _run_with_retries(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         """Repeat a blocking call for as long as it fails for lack of a resource."""
@@ -192,6 +201,7 @@ class Replica:
             await self._run_with_retries(delete_directory, directory.damaged_path)
             await self._recovery_progress.wait_until(has_recovered)
         await self._run_with_retries(directory.finish_repair, bool(recovery.ignored_peers))
+        self._is_repairing = False
         logger.info("group %s: repaired from its peers", group)
 
     async def _run_state_machines(self) -> None:
