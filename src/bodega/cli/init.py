@@ -56,6 +56,13 @@ from bodega.runtime.config_file import read_config_file
     metavar="FILE",
     help="From `bodega key manifest`, where a separate operator holds the key.",
 )
+@click.option(
+    "--previous-run",
+    "previous_run_path",
+    type=PATH,
+    metavar="DIR",
+    help="Keep that run's members, certificate authority, tag key and machines. It must be stopped first.",
+)
 @click.option("--lease-seconds", type=float, default=ClusterOptions.lease_seconds, show_default=True)
 @click.option(
     "--progress-timeout-seconds",
@@ -93,6 +100,8 @@ def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) 
     )
     if "tag_manifest_path" in arguments:
         print_progress("The key's operator must run `bodega key install` on each key service node.")
+    if "previous_run_path" in arguments:
+        print_progress("Members keep their credentials files, and run `bodega refresh` once this run serves.")
     if cluster.list_local_processes():
         print_progress(f"Next: bodega up {directory} --detach")
     else:

@@ -25,6 +25,8 @@ _COMMANDS = {
     "audit": ("audit:run_audit", "Check that the stored state is consistent."),
     "model": ("model:manage_models", "Read the trained model."),
     "bench": ("bench:run_benchmark", "Measure a temporary cluster under load."),
+    "enroll": ("enroll:enroll_member", "Create a member's credentials from a token."),
+    "refresh": ("enroll:refresh_credentials", "Point credentials at the cluster's current run."),
     "train": ("train:train_records", "Train the records that no member has trained."),
     "overlap": ("overlap:report_overlap", "Count unique, shared and done records."),
     "lookup": ("lookup:look_up_records", "Tell whether a record has been trained."),

@@ -1,14 +1,19 @@
 """`bodega member`."""
 
 import asyncio
+import time
 from pathlib import Path
 
 import click
 
 from bodega.cli.operator_options import cluster_argument
-from bodega.cli.options import json_option, output_option, print_json, print_progress
-from bodega.cluster import revocation
+from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
+from bodega.cluster import invitations, revocation
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.members import escape_name, fetch_member_reports
+from bodega.protocol.errors import InputError
+
+_ROW_FORMAT = "{:>12}  {:<15}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
 
 
 @click.group("member")
@@ -24,6 +29,31 @@ def add_member(cluster: ClusterDirectory, name: str, output_path: Path) -> None:
     """Write the credentials file of a new member. The cluster need not be running."""
     cluster.add_member(name, output_path)
     print_progress(f"Wrote {output_path}. It holds a private key: send it to the member securely.")
+
+
+@manage_members.command("invite")
+@cluster_argument
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@click.option(
+    "--names-file", "names_path", type=PATH, metavar="FILE", help="UTF-8 text with one name per line."
+)
+@output_option
+def invite_members(
+    cluster: ClusterDirectory, names: tuple[str, ...], names_path: Path | None, output_path: Path
+) -> None:
+    """Add members, and write a CSV file with a single-use token for each one's `bodega enroll`."""
+    try:
+        lines = names_path.read_text(encoding="utf-8-sig").split("\n") if names_path else []
+    except (OSError, UnicodeDecodeError) as error:
+        raise InputError(f"cannot read {names_path} as UTF-8 text: {error}") from error
+    all_names = [*names, *filter(None, map(str.strip, lines))]
+    if not all_names:
+        raise InputError("give at least one NAME, or a --names-file with one")
+    invitations.invite_members(cluster, all_names, output_path)
+    print_progress(
+        f"Wrote {len(all_names):,} tokens to {output_path}. "
+        f"Each works once, within {invitations.TOKEN_VALIDITY.days} days."
+    )
 
 
 @manage_members.command("renew")
@@ -51,10 +81,30 @@ def revoke_member(cluster: ClusterDirectory, name: str) -> None:
 @cluster_argument
 @json_option
 def list_members(cluster: ClusterDirectory, as_json: bool) -> None:
-    """Print each member's number, state and name."""
-    members = cluster.list_members()
+    """Print each member's state and totals. The totals need the ledger, and are otherwise unknown."""
+    reports = asyncio.run(fetch_member_reports(cluster))
     if as_json:
-        print_json(members)
+        print_json(reports)
         return
-    for member in members:
-        click.echo(f"{member.number:>12}  {'revoked' if member.revoked else 'active':<7}  {member.name}")
+    click.echo(
+        _ROW_FORMAT.format(
+            "NUMBER", "STATE", "RECORDS", "UPDATES", "CLIPPED", "LEASES LOST", "LAST SEEN", "NAME"
+        )
+    )
+    for report in reports:
+        counts = (
+            report.trained_record_count,
+            report.update_count,
+            report.clipped_update_count,
+            report.lost_lease_count,
+        )
+        seen_time = report.last_seen_time
+        click.echo(
+            _ROW_FORMAT.format(
+                report.number,
+                report.state,
+                *("unknown" if count is None else f"{count:,}" for count in counts),
+                time.strftime("%Y-%m-%d %H:%M", time.localtime(seen_time)) if seen_time else "-",
+                escape_name(report.name),
+            )
+        )

@@ -7,7 +7,10 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.members import escape_name
 from bodega.cluster.status import ClusterStatus, ProcessReport, fetch_status
+
+_MAX_LISTED_MEMBER_COUNT = 8
 
 
 @click.command("status")
@@ -45,6 +48,13 @@ def _format_status(status: ClusterStatus) -> str:
     rows = [("PROCESS", "ADDRESS", "PID", "STATE", "LEADS"), *map(_format_process, status.processes)]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     lines += ["", *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)]
+    if status.clipped_members:
+        members = sorted(status.clipped_members, key=lambda member: -(member.clipped_update_count or 0))
+        lines += ["", f"{len(members):,} members had updates clipped; `bodega member list` shows all:"]
+        lines += [
+            f"  {member.clipped_update_count:,} of {member.update_count:,}: {escape_name(member.name)}"
+            for member in members[:_MAX_LISTED_MEMBER_COUNT]
+        ]
     for problem in status.problems:
         lines += ["", f"! {problem.description}", f"  {problem.action}"]
     return "\n".join(lines)

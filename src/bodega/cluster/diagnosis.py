@@ -63,6 +63,7 @@ class Diagnosis:
             *self._check_consistency(),
             *self._check_groups(),
             *self._check_roles(),
+            *self._check_gateways(),
             *self._check_processes(),
             *self._check_ledger(summary, control),
             *self._check_moves(),
@@ -203,6 +204,20 @@ class Diagnosis:
         for metric_name, problem in _SERVICE_PROBLEMS.items():
             if names := [name for name, status in statuses.items() if status.metrics.get(metric_name)]:
                 yield Problem(f"{problem.description}: {_format_names(names)}.", problem.action)
+
+    def _check_gateways(self) -> Iterator[Problem]:
+        led_group_count = sum(
+            self._survey.find_leader(group) is not None for group in self._topology.replicas
+        )
+        if names := [
+            name
+            for name, status in self._survey.statuses.items()
+            if status.metrics.get("reachable_group_count", led_group_count) < led_group_count
+        ]:
+            yield Problem(
+                f"Unable to reach the leaders of some groups: {_format_names(names)}.",
+                "Their members move to other gateways. If it lasts, check the network between nodes.",
+            )
 
     def _check_ledger(self, summary: LedgerSummary | None, control: ControlState | None) -> Iterator[Problem]:
         if summary is None and self._survey.find_leader(LEDGER_GROUP) is not None:

@@ -152,21 +152,33 @@ class ClusterDirectory:
 
     def add_member(self, name: str, output_path: str | os.PathLike[str]) -> Credentials:
         """Write a new member's credentials. The name of a revoked member may be used again."""
-        _validate_member_name(name)
+        with self.record_new_members([name]) as (member,):
+            return self._write_credentials(member, Path(output_path))
+
+    @contextlib.contextmanager
+    def record_new_members(self, names: list[str]) -> Iterator[list[Member]]:
+        """Add the members to members.toml, and take them out again if the block raises InputError.
+
+        They are listed first, so that no crash leaves credentials that cannot be revoked.
+        """
         with self.lock_files():
-            members = self.list_members()
-            existing = _find_member(members, name)
-            if existing is not None and not existing.revoked:
-                raise InputError(
-                    f"member {name!r} already exists; `bodega member renew` gives it new credentials"
-                )
-            if len(members) >= MAX_MEMBER_COUNT:
+            members, max_number = self.list_members(), self.read_config().max_member_number
+            if len(members) + len(names) > MAX_MEMBER_COUNT:
                 raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_COUNT} members")
-            member = Member(_choose_member_number(members, self.read_config().max_member_number), name)
-            # The member is listed first, so that no crash leaves credentials that cannot be revoked.
-            self.write_members([*members, member])
+            used_names = {_normalize_name(member.name) for member in members if not member.revoked}
+            used_values = {get_holder_value(member.number) for member in members}
+            new_members = []
+            for name in names:
+                _validate_member_name(name)
+                if _normalize_name(name) in used_names:
+                    raise InputError(
+                        f"member {name!r} already exists; `bodega member renew` gives it new credentials"
+                    )
+                used_names.add(_normalize_name(name))
+                new_members.append(Member(_choose_member_number(used_values, max_number), name))
+            self.write_members([*members, *new_members])
             try:
-                return self._write_credentials(member, Path(output_path))
+                yield new_members
             except InputError:
                 self.write_members(members)
                 raise
@@ -216,14 +228,18 @@ def _find_member(members: list[Member], name: str) -> Member | None:
 
 
 def _has_name(member: Member, name: str) -> bool:
-    return unicodedata.normalize("NFC", member.name) == unicodedata.normalize("NFC", name)
+    return _normalize_name(member.name) == _normalize_name(name)
 
 
-def _choose_member_number(members: list[Member], max_number: int) -> int:
+def _normalize_name(name: str) -> str:
+    return unicodedata.normalize("NFC", name)
+
+
+def _choose_member_number(used_values: set[int], max_number: int) -> int:
     """Numbers are random, because a members.toml from a backup lacks the numbers issued since."""
-    used_values = {get_holder_value(member.number) for member in members}
     while get_holder_value(number := 1 + secrets.randbelow(max_number)) in used_values:
         pass
+    used_values.add(get_holder_value(number))
     return number
 
 

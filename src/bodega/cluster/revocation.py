@@ -25,7 +25,7 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
         await deliver_revocations(cluster)
     except RetryableError as error:
         cluster.get_member(name)
-        _write_revocations_to_nodes(cluster)
+        write_revocations_to_nodes(cluster)
         if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
             raise OutcomeUnknownError(
                 f"the revocation of {name!r} is recorded but not yet in effect ({error}); "
@@ -51,7 +51,7 @@ async def _fetch_connected_members(cluster: ClusterDirectory) -> list[Member]:
     return [Member(session.member_number, session.member_name) for session in summary.sessions]
 
 
-def _write_revocations_to_nodes(cluster: ClusterDirectory) -> None:
+def write_revocations_to_nodes(cluster: ClusterDirectory) -> None:
     def add_revocations(config: NodeConfig) -> NodeConfig:
         numbers = sorted({*config.revoked_members, *cluster.list_revoked_numbers()})
         return msgspec.structs.replace(config, revoked_members=numbers)

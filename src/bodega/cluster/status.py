@@ -8,6 +8,7 @@ import msgspec
 
 from bodega.cluster.diagnosis import Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
 from bodega.node.survey import Survey
 from bodega.protocol.errors import ConflictError, RetryableError
@@ -59,6 +60,7 @@ class ClusterStatus(msgspec.Struct):
     session_count: int | None
     timed_out_session_count: int | None
     topology_version: int
+    clipped_members: list[MemberReport]  # Their updates were scaled down for an unusually large norm.
     problems: list[Problem]
     processes: list[ProcessReport]
     groups: list[GroupReport]
@@ -182,6 +184,11 @@ def _build_status(
         session_count=survey.get_highest_metric(LEDGER_GROUP, "session_count"),
         timed_out_session_count=survey.get_highest_metric(LEDGER_GROUP, "timed_out_sessions_total"),
         topology_version=topology.version,
+        clipped_members=[
+            report
+            for report in build_member_reports(cluster.list_members(), summary)
+            if report.clipped_update_count
+        ],
         problems=problems,
         processes=processes,
         groups=groups,

@@ -41,6 +41,7 @@ class ServerProcess:
         if info is None or info.node != config.name:
             raise InputError(f"node {config.name} has no process named {process_name!r}")
         self.info = info
+        self.host_metrics: dict[str, float] = {}  # Filled by node/host_probe.py, outside the simulator.
         self._control_path = get_control_path(node_directory, process_name)
         data_directory = get_data_directory(node_directory, process_name)
         for directory in (self._control_path.parent, data_directory.parent, data_directory):
@@ -86,7 +87,11 @@ class ServerProcess:
             cpu_seconds=time.process_time(),
             free_disk_bytes=self.context.runtime.disk.get_free_bytes(self.context.data_directory),
             topology_version=self.context.router.topology.version,
-            metrics={"connection_count": len(self.rpc_server.connections), **self.service.get_metrics()},
+            metrics={
+                "connection_count": len(self.rpc_server.connections),
+                **self.host_metrics,
+                **self.service.get_metrics(),
+            },
             groups=self.registry.get_group_statuses() if self.registry else {},
             claim_latency=self.registry.claim_latency if self.registry else None,
         )

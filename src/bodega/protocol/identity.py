@@ -9,6 +9,7 @@ from bodega.protocol.limits import MAX_MEMBER_COUNT
 
 class Role(enum.StrEnum):
     MEMBER = "member"
+    APPLICANT = "applicant"  # The holder of an enrolment token, which can do nothing but enrol.
     NODE = "node"
     GATEWAY = "gateway"  # It may speak for members, and has no rights of its own over any state.
     KEY_SERVICE = "key-service"
@@ -23,7 +24,7 @@ SHARED_SERVER_NAMES = {Role.GATEWAY: "gateway.bodega", Role.KEY_SERVICE: "key-se
 class Peer(msgspec.Struct, frozen=True):
     role: Role
     name: str  # A member's name, or the node's name for a server.
-    member_number: int = 0  # Positive for members. Never reused.
+    member_number: int = 0  # Positive for members and applicants. Never reused.
 
 
 def get_holder_value(member_number: int) -> int:
@@ -31,12 +32,14 @@ def get_holder_value(member_number: int) -> int:
     return (member_number - 1) % MAX_MEMBER_COUNT + 1
 
 
-class TlsIdentity(msgspec.Struct, frozen=True):
-    """PEM texts. `ca_certificate` may hold several certificates."""
+class TlsIdentity(msgspec.Struct, frozen=True, omit_defaults=True):
+    """PEM texts. `ca_certificate` may hold several certificates, and `certificate` may end with its issuer."""
 
     ca_certificate: str
     certificate: str
     private_key: str
+    # Follows a node's name in its DNS name. It keeps the nodes of runs that share an authority apart.
+    node_name_suffix: str = ""
 
     def __repr__(self) -> str:
         return "TlsIdentity(...)"

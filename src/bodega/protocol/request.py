@@ -19,7 +19,7 @@ MEMBERS = frozenset({Role.MEMBER})
 NODES = frozenset({Role.NODE})
 GATEWAYS = frozenset({Role.GATEWAY})
 OPERATORS = frozenset({Role.OPERATOR})
-EVERYONE = frozenset(Role)
+EVERYONE = frozenset(Role) - {Role.APPLICANT}
 
 
 class Request(msgspec.Struct, Generic[ResponseT], tag=True):

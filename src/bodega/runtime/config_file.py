@@ -39,12 +39,16 @@ def write_config_file(path: Path, config: msgspec.Struct) -> None:
 
 
 def create_config_file(path: Path, config: msgspec.Struct) -> None:
+    create_private_file(path, msgspec.toml.encode(config))
+
+
+def create_private_file(path: Path, data: bytes) -> None:
     """Write durably, with mode 0600, unless `path` exists."""
     disk = Disk()
     try:
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         try:
-            disk.write_at(descriptor, msgspec.toml.encode(config), 0)
+            disk.write_at(descriptor, data, 0)
             disk.sync_file(descriptor)
             disk.sync_directory(path.parent)
         except OSError:

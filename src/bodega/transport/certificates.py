@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import itertools
 
 import msgspec
 from cryptography import x509
@@ -17,10 +18,26 @@ _AUTHORITY_VALIDITY = datetime.timedelta(days=3650)
 _CERTIFICATE_VALIDITY = datetime.timedelta(days=730)
 _CLOCK_SKEW_MARGIN = datetime.timedelta(days=7)
 
+AUTHORITY_KEY_USAGE = x509.KeyUsage(
+    digital_signature=False,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    key_cert_sign=True,
+    crl_sign=True,
+    encipher_only=False,
+    decipher_only=False,
+)
 
-class CertificateAuthority(msgspec.Struct, frozen=True):
+
+class CertificateAuthority(msgspec.Struct, frozen=True, omit_defaults=True):
     certificate: str
     private_key: str
+    node_name_suffix: str = ""  # See TlsIdentity.
+
+    def load_key(self) -> ec.EllipticCurvePrivateKey:
+        return load_private_key(self.private_key, "the certificate authority's private key")
 
     def __repr__(self) -> str:
         return "CertificateAuthority(...)"
@@ -29,42 +46,24 @@ class CertificateAuthority(msgspec.Struct, frozen=True):
 def create_authority(run_id: str) -> CertificateAuthority:
     key = ec.generate_private_key(ec.SECP256R1())
     name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"Bodega {run_id}")])
-    usage = x509.KeyUsage(
-        digital_signature=False,
-        content_commitment=False,
-        key_encipherment=False,
-        data_encipherment=False,
-        key_agreement=False,
-        key_cert_sign=True,
-        crl_sign=True,
-        encipher_only=False,
-        decipher_only=False,
-    )
     builder = (
-        _start_certificate(name, name, key, _AUTHORITY_VALIDITY)
-        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-        .add_extension(usage, critical=True)
+        start_certificate(name, name, key.public_key(), _AUTHORITY_VALIDITY)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=1), critical=True)  # See member_issuer.py.
+        .add_extension(AUTHORITY_KEY_USAGE, critical=True)
     )
-    return CertificateAuthority(_sign_certificate(builder, key), _encode_private_key(key))
+    return CertificateAuthority(sign_certificate(builder, key), encode_private_key(key))
 
 
-def issue_identity(authority: CertificateAuthority, peer: Peer) -> TlsIdentity:
+def issue_identity(
+    authority: CertificateAuthority, peer: Peer, validity: datetime.timedelta | None = None
+) -> TlsIdentity:
     """Only servers get certificates that are valid for a server. A gateway's does not name its node."""
-    authority_key = serialization.load_pem_private_key(authority.private_key.encode(), password=None)
-    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
-        raise InputError("the certificate authority's private key is not an elliptic curve key")
     key = ec.generate_private_key(ec.SECP256R1())
-    subject = x509.Name(
-        [
-            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, peer.role.value),
-            x509.NameAttribute(NameOID.GIVEN_NAME, peer.name),  # A common name holds only 64 bytes.
-            x509.NameAttribute(NameOID.SERIAL_NUMBER, str(peer.member_number)),
-        ]
-    )
     issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
-    builder = _start_certificate(subject, issuer, key, _CERTIFICATE_VALIDITY)
+    builder = start_certificate(build_subject(peer), issuer, key.public_key(), validity)
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-    server_names = [peer.name] if peer.role in (Role.NODE, Role.KEY_SERVICE) else []
+    own_names = {Role.NODE: [peer.name + authority.node_name_suffix], Role.KEY_SERVICE: [peer.name]}
+    server_names = own_names.get(peer.role, [])
     if peer.role in SHARED_SERVER_NAMES:
         server_names.append(SHARED_SERVER_NAMES[peer.role])
     if server_names:
@@ -73,7 +72,10 @@ def issue_identity(authority: CertificateAuthority, peer: Peer) -> TlsIdentity:
         builder = builder.add_extension(names, critical=False)
     builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     return TlsIdentity(
-        authority.certificate, _sign_certificate(builder, authority_key), _encode_private_key(key)
+        authority.certificate,
+        sign_certificate(builder, authority.load_key()),
+        encode_private_key(key),
+        authority.node_name_suffix,
     )
 
 
@@ -82,7 +84,8 @@ def check_identity(identity: TlsIdentity) -> None:
 
     Under TLS 1.3 that refusal reaches a client as a lost connection, which it would retry for ever.
     """
-    certificate = x509.load_pem_x509_certificate(identity.certificate.encode())
+    chain = x509.load_pem_x509_certificates(identity.certificate.encode())
+    certificate = chain[0]
     if certificate.not_valid_after_utc < datetime.datetime.now(datetime.UTC):
         raise AccessDeniedError(
             f"the credentials' certificate expired on {certificate.not_valid_after_utc:%Y-%m-%d}; "
@@ -90,34 +93,56 @@ def check_identity(identity: TlsIdentity) -> None:
         )
     for authority in x509.load_pem_x509_certificates(identity.ca_certificate.encode()):
         with contextlib.suppress(ValueError, TypeError, InvalidSignature):
-            certificate.verify_directly_issued_by(authority)
+            for subject, issuer in itertools.pairwise([*chain, authority]):
+                subject.verify_directly_issued_by(issuer)
             return
     raise AccessDeniedError("the credentials' certificate was not issued by their cluster's authority")
 
 
-def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, validity: datetime.timedelta
+def build_subject(peer: Peer) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, peer.role.value),
+            x509.NameAttribute(NameOID.GIVEN_NAME, peer.name),  # A common name holds only 64 bytes.
+            x509.NameAttribute(NameOID.SERIAL_NUMBER, str(peer.member_number)),
+        ]
+    )
+
+
+def load_private_key(text: str, description: str) -> ec.EllipticCurvePrivateKey:
+    with contextlib.suppress(ValueError, TypeError):
+        key = serialization.load_pem_private_key(text.encode(), password=None)
+        if isinstance(key, ec.EllipticCurvePrivateKey):
+            return key
+    raise InputError(f"{description} is not an elliptic curve key in PEM format")
+
+
+def start_certificate(
+    subject: x509.Name,
+    issuer: x509.Name,
+    public_key: ec.EllipticCurvePublicKey,
+    validity: datetime.timedelta | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
     return (
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
-        .public_key(key.public_key())
+        .public_key(public_key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - _CLOCK_SKEW_MARGIN)
-        .not_valid_after(now + validity)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .not_valid_after(now + (validity or _CERTIFICATE_VALIDITY))
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )
 
 
-def _sign_certificate(builder: x509.CertificateBuilder, authority_key: ec.EllipticCurvePrivateKey) -> str:
+def sign_certificate(builder: x509.CertificateBuilder, authority_key: ec.EllipticCurvePrivateKey) -> str:
     key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
     certificate = builder.add_extension(key_identifier, critical=False).sign(authority_key, hashes.SHA256())
     return certificate.public_bytes(serialization.Encoding.PEM).decode()
 
 
-def _encode_private_key(key: ec.EllipticCurvePrivateKey) -> str:
+def encode_private_key(key: ec.EllipticCurvePrivateKey) -> str:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     ).decode()

@@ -106,7 +106,7 @@ class ServerConnection(FramedConnection):
         super().connection_made(transport)
         self.peer = self._server.network.get_peer(transport)
         self._server.connections[self] = None
-        if self.peer.role == Role.MEMBER:
+        if self.peer.role in (Role.MEMBER, Role.APPLICANT):
             self._usage = self._server.member_usage.setdefault(self.peer.member_number, self._usage)
         else:
             self.max_frame_bytes = limits.MAX_SERVER_FRAME_BYTES
@@ -164,7 +164,7 @@ class ServerConnection(FramedConnection):
     def _start_request(self, kind: int, call_id: int, body: memoryview) -> None:
         server, peer, encoded_request = self._server, self.peer, body
         try:
-            if peer.role == Role.MEMBER:
+            if peer.role in (Role.MEMBER, Role.APPLICANT):
                 if not server.accepts_members:  # A member with an older topology then asks for the new one.
                     raise RequestRefusedError("this process serves members only through a gateway")
                 self._check_capacity()

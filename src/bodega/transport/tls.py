@@ -81,7 +81,7 @@ class TlsNetwork:
         # An unreachable host fails the short first step. A busy one gets longer for the handshake.
         async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
             tcp_socket = await self._open_socket(*split_address(process.address))
-        server_name = _get_server_name(process)
+        server_name = _get_server_name(process, self._identity.node_name_suffix)
         try:
             await asyncio.get_running_loop().create_connection(
                 protocol_factory,
@@ -111,7 +111,8 @@ class TlsNetwork:
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
         certificate = transport.get_extra_info("ssl_object").getpeercert()
-        subject = dict(attribute for (attribute,) in certificate["subject"])
+        # The first of each attribute counts: a member's issuer is constrained only in how subjects begin.
+        subject = dict(name[0] for name in reversed(certificate["subject"]))
         return Peer(
             Role(subject["organizationalUnitName"]), subject["givenName"], int(subject["serialNumber"])
         )
@@ -131,8 +132,8 @@ class TlsNetwork:
         return tcp_socket
 
 
-def _get_server_name(process: ProcessInfo) -> str:
+def _get_server_name(process: ProcessInfo, node_name_suffix: str) -> str:
     is_balanced = process.role == ProcessRole.KEY_SERVICE and process.address == process.member_address
     if process.role == ProcessRole.GATEWAY or is_balanced:
         return SHARED_SERVER_NAMES[Role(process.role)]
-    return process.node
+    return process.node if process.role == ProcessRole.KEY_SERVICE else process.node + node_name_suffix

@@ -1,0 +1,111 @@
+"""Creates a member's credentials file from a token, and points an existing one at the cluster's current run."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from bodega.client.opening import load_credentials
+from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
+from bodega.protocol.enrollment_messages import DescribeRun, EnrollMember, RunDescription
+from bodega.protocol.enrollment_token import EnrollmentToken
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    InputError,
+    OutcomeUnknownError,
+    RetryableError,
+    TagKeyMismatchError,
+)
+from bodega.protocol.identity import TlsIdentity
+from bodega.protocol.request import Request, ResponseT
+from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
+from bodega.transport.certificates import check_identity, encode_private_key, load_private_key
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+
+_TIMEOUT_SECONDS = 30.0
+_RETRY_SECONDS = 0.25
+
+
+async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credentials:
+    """The key is saved before it is sent, so that a call that was interrupted can be repeated."""
+    if os.path.lexists(output_path):
+        raise InputError(f"{output_path} already exists; it was not overwritten, and the token was not used")
+    run = await _fetch_run(token.tls, token.gateways, token.tag_public_key)
+    key_path = output_path.with_name(f"{output_path.name}.key")
+    if not key_path.exists():
+        create_private_file(key_path, encode_private_key(ec.generate_private_key(ec.SECP256R1())).encode())
+    key = load_private_key(private_key := key_path.read_text(errors="replace"), str(key_path))
+    point = key.public_key().public_bytes(
+        serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
+    )
+    certificate = await _call_any_gateway(token.tls, token.gateways, EnrollMember(token.secret, point))
+    tls = TlsIdentity(token.tls.ca_certificate, certificate + token.issuer_certificate, private_key)
+    try:
+        check_identity(tls)
+    except AccessDeniedError as error:
+        raise AccessDeniedError("the token was issued for an earlier run; ask for a new one") from error
+    credentials = Credentials(
+        CONFIG_FORMAT_VERSION,
+        token.name,
+        run.manifest,
+        run.topology,
+        tls,
+        token.fake_trainer_seed,
+        token.shared_tag_key,
+    )
+    create_config_file(output_path, credentials)
+    key_path.unlink()
+    return credentials
+
+
+async def refresh_credentials(path: Path) -> Credentials:
+    """Replace the file's manifest and addresses. Its certificate authority and tag public key stay pinned."""
+    credentials = load_credentials(path)
+    processes = credentials.topology.processes.values()
+    gateways = [
+        process.describe_for_members() for process in processes if process.role == ProcessRole.GATEWAY
+    ]
+    run = await _fetch_run(credentials.tls, gateways, credentials.manifest.tags.public_key)
+    credentials = msgspec.structs.replace(credentials, manifest=run.manifest, topology=run.topology)
+    write_config_file(path, credentials)
+    return credentials
+
+
+async def _fetch_run(
+    tls: TlsIdentity, gateways: Iterable[ProcessInfo], tag_public_key: bytes
+) -> RunDescription:
+    run = await _call_any_gateway(tls, gateways, DescribeRun())
+    if run.manifest.tags.public_key != tag_public_key:
+        raise TagKeyMismatchError(
+            f"run {run.manifest.run_id} has another tag public key than the one that this member was given"
+        )
+    return run
+
+
+async def _call_any_gateway(
+    tls: TlsIdentity, gateways: Iterable[ProcessInfo], request: Request[ResponseT]
+) -> ResponseT:
+    runtime = create_runtime(tls)
+    check_identity(tls)
+    router = Router(runtime, Topology(0, {gateway.name: gateway for gateway in gateways}, {}))
+    cause = "the credentials name no gateway"
+    try:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                for name in itertools.cycle(router.topology.processes):
+                    try:
+                        return await router.call_process(name, request)
+                    except RetryableError as error:
+                        cause = str(error)
+                        await asyncio.sleep(_RETRY_SECONDS)
+    finally:
+        await router.close()
+    raise OutcomeUnknownError(f"no gateway answered, so repeat this command later: {cause}")

@@ -1,0 +1,96 @@
+"""Each member's totals and state, from members.toml and the ledger."""
+
+import enum
+import unicodedata
+from collections.abc import Iterable
+
+import msgspec
+
+from bodega.cluster.directory import ClusterDirectory, Member
+from bodega.protocol.contributions import MemberTotals
+from bodega.protocol.errors import RetryableError
+from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
+
+_LEDGER_TIMEOUT_SECONDS = 5.0
+
+
+class MemberState(enum.StrEnum):
+    CONNECTED = "connected"  # It has an open session.
+    DISCONNECTED = "disconnected"  # It has finished, stopped or crashed.
+    NEVER_CONNECTED = "never connected"
+    REVOKED = "revoked"
+    UNKNOWN = "unknown"
+
+
+class MemberReport(msgspec.Struct):
+    """The totals are None if the ledger did not answer."""
+
+    number: int
+    name: str
+    revoked: bool
+    state: MemberState
+    trained_record_count: int | None = None
+    update_count: int | None = None
+    clipped_update_count: int | None = None
+    lost_lease_count: int | None = None
+    last_seen_time: int | None = None  # Unix time; also None if it was never seen.
+
+
+async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
+    try:
+        cluster.check_started()
+        async with cluster.connect_as_operator() as router:
+            summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
+    except RetryableError:
+        summary = None
+    return build_member_reports(cluster.list_members(), summary)
+
+
+def build_member_reports(
+    listed_members: Iterable[Member], summary: LedgerSummary | None
+) -> list[MemberReport]:
+    """Also report the members that only the ledger knows, as after the restore of an old members.toml."""
+    if summary is None:
+        return [
+            MemberReport(
+                m.number, m.name, m.revoked, MemberState.REVOKED if m.revoked else MemberState.UNKNOWN
+            )
+            for m in listed_members
+        ]
+    members = {member.number: member for member in listed_members}
+    connected_names = {session.member_number: session.member_name for session in summary.sessions}
+    for number in (*connected_names, *summary.members):
+        members.setdefault(number, Member(number, connected_names.get(number, f"member {number}")))
+    reports = []
+    for number, member in members.items():
+        if member.revoked:
+            state = MemberState.REVOKED
+        elif number in connected_names:
+            state = MemberState.CONNECTED
+        else:
+            state = MemberState.DISCONNECTED if number in summary.members else MemberState.NEVER_CONNECTED
+        totals = summary.members.get(number) or MemberTotals()
+        reports.append(
+            MemberReport(
+                number,
+                member.name,
+                member.revoked,
+                state,
+                trained_record_count=totals.record_count,
+                update_count=totals.update_count,
+                clipped_update_count=totals.clipped_update_count,
+                lost_lease_count=totals.lost_lease_count,
+                last_seen_time=totals.last_seen_time or None,
+            )
+        )
+    return reports
+
+
+def escape_name(name: str) -> str:
+    """Spell out the characters that are invisible or that reorder text, so that no name imitates another."""
+
+    def escape_character(character: str) -> str:
+        is_filler = unicodedata.name(character, "").endswith(("FILLER", "BLANK", "GRAPHEME JOINER"))
+        return character if character.isprintable() and not is_filler else f"<U+{ord(character):04X}>"
+
+    return name if name.isascii() and name.isprintable() else "".join(map(escape_character, name))

@@ -1,0 +1,45 @@
+"""How a member gets its certificate, and the description of the run that the cluster now serves."""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.manifest import RunManifest
+from bodega.protocol.request import GATEWAYS, MEMBERS, Digest, Request
+from bodega.protocol.topology import Topology
+
+PublicKey: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=33, max_length=33)]  # P-256, compressed.
+
+_APPLICANTS = frozenset({Role.APPLICANT})
+
+
+class RunDescription(msgspec.Struct):
+    manifest: RunManifest
+    topology: Topology
+
+
+class DescribeRun(Request[RunDescription]):
+    """Answered by a gateway."""
+
+    roles = MEMBERS | _APPLICANTS
+
+
+class EnrollMember(Request[str]):
+    """Answered by a gateway, with the PEM certificate of `public_key`.
+
+    Fails with AccessDeniedError if the token has been used with another key.
+    """
+
+    roles = _APPLICANTS
+    secret: Digest
+    public_key: PublicKey
+
+
+class CertifyMember(LedgerRequest[str]):
+    """A gateway's EnrollMember, with the applicant that it has authenticated."""
+
+    roles = GATEWAYS
+    applicant: Peer
+    enrollment: EnrollMember
