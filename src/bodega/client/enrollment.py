@@ -1,4 +1,4 @@
-"""Creates a member's credentials file from a token, and points an existing one at the cluster's current run."""
+"""Creates a member's credentials file from a token, or points one at the cluster's current run."""
 
 import asyncio
 import contextlib

@@ -161,6 +161,11 @@ def _build_status(
     gateways = topology.get_process_names(ProcessRole.GATEWAY)  # A run of version 0.1.0 has none at first.
     has_gateway = not gateways or any(name in survey.statuses for name in gateways)
 
+    has_clipped = summary is not None and any(
+        totals.clipped_update_count for totals in summary.members.values()
+    )
+    members = build_member_reports(cluster.list_members(), summary) if has_clipped else []
+
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
         return confirmed_count if summary else survey.get_highest_metric(LEDGER_GROUP, metric_name)
 
@@ -184,11 +189,7 @@ def _build_status(
         session_count=survey.get_highest_metric(LEDGER_GROUP, "session_count"),
         timed_out_session_count=survey.get_highest_metric(LEDGER_GROUP, "timed_out_sessions_total"),
         topology_version=topology.version,
-        clipped_members=[
-            report
-            for report in build_member_reports(cluster.list_members(), summary)
-            if report.clipped_update_count
-        ],
+        clipped_members=[member for member in members if member.clipped_update_count],
         problems=problems,
         processes=processes,
         groups=groups,

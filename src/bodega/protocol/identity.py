@@ -33,7 +33,7 @@ def get_holder_value(member_number: int) -> int:
 
 
 class TlsIdentity(msgspec.Struct, frozen=True, omit_defaults=True):
-    """PEM texts. `ca_certificate` may hold several certificates, and `certificate` may end with its issuer."""
+    """PEM texts. `ca_certificate` may hold several certificates; `certificate` may end with its issuer."""
 
     ca_certificate: str
     certificate: str
