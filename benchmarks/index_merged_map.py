@@ -28,7 +28,7 @@ async def build_index(directory, kind, tag_count):
     index = await TagIndex.open(directory, kind, None, Disk(), IndexSettings(large_run_entry_count=1))
     await index.enable_lookups()
     for numbers in np.array_split(np.arange(tag_count), RUN_COUNT):
-        await index.preload_tags(derive_tags(numbers), 60_000 if kind is IndexKind.HOLDERS else 2**23)
+        await index.preload_tags([derive_tags(numbers)], 60_000 if kind is IndexKind.HOLDERS else 2**23)
     while index.get_metrics()["unloaded_filter_count"]:
         await index.flush_memtable()
     return index

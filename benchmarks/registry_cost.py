@@ -81,10 +81,16 @@ def compute_delta(record_ids):
 
 
 async def train_corpus(client, corpus, records_per_second=float("inf")):
+    """Return the ids of each accepted update."""
+    updates = []
     async for task in client.iter_tasks(4096):
-        indexes = np.concatenate([batch.record_indexes async for batch in task.iter_batches(1024)])
-        await asyncio.sleep(len(indexes) / records_per_second)
-        await task.submit({FAKE_TENSOR_NAME: compute_delta(corpus.record_ids[indexes])})
+        record_ids = np.zeros(0, np.uint64)
+        async for batch in task.iter_batches(1024):
+            record_ids = np.append(record_ids, corpus.record_ids[batch.record_indexes])
+            await asyncio.sleep(len(batch) / records_per_second)
+        if (await task.submit({FAKE_TENSOR_NAME: compute_delta(record_ids)})).accepted:
+            updates.append(record_ids)
+    return updates
 
 
 def run_member(credentials, member, job):

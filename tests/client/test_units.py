@@ -91,7 +91,7 @@ def test_offset_filter_passes_each_offset_once_in_any_order():
     ]:
         won = create_entries(np.zeros((len(offsets), 2), np.uint64), 0)
         won["offset"] = offsets
-        assert offset_filter.select_new_offsets(won)["record_index"].tolist() == expected_indexes
+        assert offset_filter.remove_duplicates(won)["record_index"].tolist() == expected_indexes
     offset_filter.record_acceptance([0, 1, 3])
     assert offset_filter.pop_done_duplicates()["offset"].tolist() == [3, 0]
     assert not len(offset_filter.pop_done_duplicates())

@@ -74,7 +74,7 @@ def test_large_run_drops_key_bytes_and_finds_every_tag(tmp_path, kind, distribut
     async def run_scenario():
         # 2**16 buckets or more imply two bytes of each key.
         index = await open_index(tmp_path, kind, settings=IndexSettings(small_run_bucket_size=8))
-        await index.preload_tags(tags[:tag_count], 300)
+        await index.preload_tags([tags[:tag_count]], 300)
         values = await index.lookup_values(tags)
         assert (values[:tag_count] == 300).all()
         assert not values[tag_count:].any()

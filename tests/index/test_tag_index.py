@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from bodega.index.merge_policy import plan_merges
 from bodega.index.tag_index import SHARED_VALUE, IndexKind, IndexSettings
 from bodega.protocol.errors import InvariantError, NotLeaderError
 from tests.index.index_harness import SMALL_SETTINGS, UnsyncedDisk, maintain_index, open_index, wait_until
@@ -131,6 +132,14 @@ def test_manifest_covers_exactly_the_tags_added_before_the_call(tmp_path):
     asyncio.run(run_scenario())
 
 
+def test_large_runs_merge_in_pairs_and_small_ones_in_eights():
+    large_count = IndexSettings().large_run_entry_count
+    small_counts = [large_count // 2] * 7
+    assert plan_merges([large_count, 2 * large_count, 4 * large_count, *small_counts], IndexSettings()) == []
+    assert plan_merges([2 * large_count, large_count, 3 * large_count], IndexSettings()) == [(4, [0, 2])]
+    assert plan_merges([*small_counts, large_count - 1], IndexSettings()) == [(2, list(range(8)))]
+
+
 def test_merged_files_stay_until_a_later_manifest_is_saved(tmp_path):
     async def run_scenario():
         index = await open_index(tmp_path, DONE)
@@ -152,7 +161,7 @@ def test_open_deletes_only_unnamed_runs_of_its_kind(tmp_path):
     async def run_scenario():
         index = await open_index(tmp_path, DONE)
         manifest = await write_runs(index, 1)
-        await index.preload_tags(TAGS[500:600], 9)
+        await index.preload_tags([TAGS[500:550], TAGS[550:600]], 9)
         await index.close()
         other_names = ["checkpoint", "holders-00000001.run"]
         for name in other_names:
@@ -254,7 +263,7 @@ def test_one_tag_repeated_by_many_members_becomes_one_shared_entry(tmp_path):
 def test_filter_rejects_most_absent_tags(tmp_path):
     async def count_reads(name, settings):
         index = await open_index(tmp_path / name, DONE, settings=settings)
-        await index.preload_tags(TAGS[:100_000], 1)
+        await index.preload_tags([TAGS[:100_000]], 1)
         await index.lookup_values(TAGS[100_000:])
         await index.close()
         return index.get_metrics()["bucket_read_count"]

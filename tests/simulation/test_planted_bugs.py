@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.client.pipeline.claimer import OffsetFilter
+from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import RecordQueue
-from bodega.index.tag_index import TagIndex
+from bodega.index.run_set import RunSet
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.incarnations import StoreIncarnations
 from bodega.ledger.leader import LedgerLeader
@@ -63,9 +63,7 @@ def vote_with_an_old_disk(monkeypatch):
 
 
 def forget_flushed_tags(monkeypatch):
-    monkeypatch.setattr(
-        TagIndex, "lookup_values", lambda self, tags: asyncio.sleep(0, self.lookup_recent(tags))
-    )
+    monkeypatch.setattr(RunSet, "_search_candidates", lambda *arguments: None)
 
 
 def forget_claims_on_election(monkeypatch):
@@ -118,7 +116,7 @@ def aggregate_twice(monkeypatch):
 
 def drop_won_records(monkeypatch):
     wrap_method(
-        monkeypatch, OffsetFilter, "select_new_offsets", lambda original, *arguments: original(*arguments)[1:]
+        monkeypatch, OffsetFilter, "remove_duplicates", lambda original, *arguments: original(*arguments)[1:]
     )
 
 

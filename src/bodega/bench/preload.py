@@ -7,6 +7,7 @@ import asyncio
 import logging
 import os
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -28,11 +29,12 @@ from bodega.shard.storage import ShardStorage
 
 logger = logging.getLogger(__name__)
 
-_RUN_TAG_COUNT = IndexSettings().large_run_entry_count
+_LARGE_RUN_TAG_COUNT = IndexSettings().large_run_entry_count
 _UPDATE_NUMBER = 2**23  # Three bytes per value, as after 80 billion records.
-_MEMORY_BYTES_PER_TAG = 40  # While a run is written.
+_MEMORY_BYTES_PER_TAG = 18  # While a run is written.
 _DISK_BYTES_PER_TAG = {False: 20, True: 30}  # Without and with `holders`.
-_CHUNK_TAG_COUNT = 2**16
+_CHUNK_TAG_COUNT = 2**16  # Its temporary arrays stay in the CPU cache.
+_ARRAY_TAG_COUNT = 2**22
 
 
 async def preload_cluster(cluster: ClusterDirectory, options: BenchOptions) -> None:
@@ -70,8 +72,9 @@ async def write_preloaded_shards(
     """Write the state of each shard in `directories`, with its share of `options.preload_count` tags."""
     row_count = options.preload_count // shard_count
     logger.info("preloading %d tags", row_count * len(directories))
-    run_memory_bytes = _MEMORY_BYTES_PER_TAG * max(1, min(row_count, _RUN_TAG_COUNT))
-    writer_slots = asyncio.Semaphore(max(1, psutil.virtual_memory().available // 2 // run_memory_bytes))
+    max_tag_count = psutil.virtual_memory().available // 2 // _MEMORY_BYTES_PER_TAG
+    runs = _split_rows(range(row_count), max_tag_count)
+    writer_slots = asyncio.Semaphore(max(1, max_tag_count // max(map(len, runs), default=1)))
 
     async def write_shard(shard: int) -> None:
         async with writer_slots:
@@ -79,23 +82,37 @@ async def write_preloaded_shards(
                 directories[shard],
                 Disk(),
                 ShardSettings(),
-                IndexSettings(step_pause_ratio=0.0),
+                IndexSettings(step_pause_ratio=0.0, step_entry_count=2**21),
                 options.seed % 2**64,
             )
-            for start in range(0, row_count, _RUN_TAG_COUNT):
-                rows = range(row_count)[start : start + _RUN_TAG_COUNT]
-                tags = await asyncio.to_thread(_compute_run_tags, rows, shard, shard_count)
-                await storage.done.preload_tags(tags, _UPDATE_NUMBER)
+            for rows in runs:
+                await storage.done.preload_tags(_iter_tags(rows, shard, shard_count), _UPDATE_NUMBER)
                 if options.register:
-                    await storage.holders.preload_tags(tags, MAX_MEMBER_COUNT)
-                del tags
+                    await storage.holders.preload_tags(_iter_tags(rows, shard, shard_count), MAX_MEMBER_COUNT)
             await storage.save_checkpoint()
             await storage.close()
 
     await asyncio.gather(*map(write_shard, directories))
 
 
-def _compute_run_tags(rows: range, shard: int, shard_count: int) -> TagArray:
+def _split_rows(rows: range, max_tag_count: int) -> list[range]:
+    """Return the runs that merges would leave, or smaller ones if those exceed `max_tag_count`."""
+    runs = []
+    while rows:
+        run_count = max(1, min(len(rows), max_tag_count) // _LARGE_RUN_TAG_COUNT)
+        # The margin keeps a run of holders in its tier although a few fingerprints repeat.
+        tag_count = (_LARGE_RUN_TAG_COUNT + 2**10) << (run_count.bit_length() - 1)
+        runs.append(rows[:tag_count])
+        rows = rows[tag_count:]
+    return runs
+
+
+def _iter_tags(rows: range, shard: int, shard_count: int) -> Iterator[TagArray]:
+    for start in range(0, len(rows), _ARRAY_TAG_COUNT):
+        yield _compute_tags(rows[start : start + _ARRAY_TAG_COUNT], shard, shard_count)
+
+
+def _compute_tags(rows: range, shard: int, shard_count: int) -> TagArray:
     tags = np.empty((len(rows), 2), np.uint64)
     for start in range(0, len(rows), _CHUNK_TAG_COUNT):
         chunk = rows[start : start + _CHUNK_TAG_COUNT]

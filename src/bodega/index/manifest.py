@@ -20,6 +20,7 @@ class IndexKind(enum.Enum):
 class IndexSettings(msgspec.Struct, frozen=True):
     # Tier 0 holds the runs with fewer than `tier_base_entry_count` entries, and each further tier
     # runs that are `merge_fan_in` times larger. A tier is merged when it has `merge_fan_in` runs.
+    # From `large_run_entry_count` on, both numbers are 2.
     merge_fan_in: int = 8
     tier_base_entry_count: int = 2**20
     # A flush waits for merges while the index has more runs than this.

@@ -6,7 +6,7 @@ position in its own log, and replays the later additions after a restart.
 
 import asyncio
 import secrets
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -17,7 +17,7 @@ from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
-from bodega.index.memtable import Memtable, sort_by_partition
+from bodega.index.memtable import Chunk, Memtable, sort_by_partition
 from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_set import RunSet
@@ -175,14 +175,20 @@ class TagIndex:
         self._unfrozen_tag_count = 0
         return self._flush_chunks(self._flushed_chunk_count + len(self._memtable.chunks))
 
-    async def preload_tags(self, tags: TagArray, value: int) -> None:
-        """Write `tags` directly as one run, which the next manifest names. Needs 18 bytes of RAM per tag."""
-        tags = self._validate_chunk(tags, value)
-        if len(tags):
-            async with self._flush_lock:
-                await self._store.limit_run_count()
-                tags = await self._store.workers.run_function(sort_by_partition, tags, self._directory.seed)
-                self._store.replace_runs([], [await self._store.write_run([(tags, value)])])
+    async def preload_tags(self, tag_arrays: Iterable[TagArray], value: int) -> None:
+        """Write one run directly, which the next manifest names. Needs 16 bytes of RAM per tag.
+
+        A worker thread iterates over `tag_arrays`.
+        """
+
+        def sort_chunks() -> list[Chunk]:
+            arrays = (self._validate_chunk(tags, value) for tags in tag_arrays)
+            return [(sort_by_partition(tags, self._directory.seed), value) for tags in arrays if len(tags)]
+
+        async with self._flush_lock:
+            await self._store.limit_run_count()
+            if chunks := await self._store.workers.run_function(sort_chunks):
+                self._store.replace_runs([], [await self._store.write_run(chunks)])
 
     def release_files(self, manifest: IndexManifest) -> None:
         """Delete the files that only manifests older than the durably saved `manifest` name."""

@@ -212,7 +212,7 @@ class Claimer:
 
             won = entries.compress(outcome.states == TagState.WON)
             won["offset"] = outcome.offsets
-            won = self._offset_filters[shard].select_new_offsets(won)
+            won = self._offset_filters[shard].remove_duplicates(won)
             self._mark_done_duplicates(shard)
             self.hot_queue.append_entries(won)
             self.held_record_count += len(won)

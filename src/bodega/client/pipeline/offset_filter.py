@@ -17,7 +17,7 @@ class OffsetFilter:
         self._offset_states = np.zeros(0, np.uint8)
         self._duplicates = bytearray()  # Entries whose offset is not known to be accepted.
 
-    def select_new_offsets(self, won: Entries) -> Entries:
+    def remove_duplicates(self, won: Entries) -> Entries:
         """Return the first entry of each offset that no earlier call had."""
         offsets, first_indexes = np.unique(won["offset"], return_index=True)
         if len(offsets) and (required_length := int(offsets[-1]) + 1) > len(self._offset_states):
