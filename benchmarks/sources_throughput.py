@@ -1,132 +1,149 @@
-"""Throughput and peak memory of the record sources and the tag cache, without the cost of the OPRF.
+"""CPU time and peak memory of the record sources and the tag cache, with SHA-256 but without the OPRF.
 
-Usage: python benchmarks/sources_throughput.py SCRATCH_DIRECTORY [--records N] [--formats jsonl,csv] [--keep]
+Usage: python benchmarks/sources_throughput.py SCRATCH_DIRECTORY [--records 1000,2000000] [--kinds jsonl,csv]
 
-Each measurement runs in a new process and prints one JSON line.
+Each measurement runs in a new process, checks every tag and a sample of the texts, and prints one JSON line.
 """
 
 import argparse
 import asyncio
+import bz2
 import csv
 import gzip
+import hashlib
 import io
 import json
+import lzma
 import multiprocessing
-import os
 import resource
 import shutil
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
-import psutil
+from backports import zstd
 
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
-from bodega.protocol.manifest import TagManifest, TagScheme
-from bodega.tagging.keys import compute_digests
+from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
+from bodega.tagging.keys import compute_digests, derive_tags
 
-FORMATS = "jsonl,jsonl.gz,jsonl.zst,parquet,arrow,csv,tsv,txt"
-MANIFEST = TagManifest(TagScheme.SHARED_KEY, bytes(32), "18.0.0", bytes(32), bytes(16))
-GROUP_ROW_COUNT = 100_000
-READ_SAMPLE_COUNT = 2**18
+KINDS = "jsonl,json,jsonl.gz,jsonl.zst,jsonl.xz,jsonl.bz2,parquet,arrow,csv,tsv,txt,pairs.jsonl,chat.jsonl"
+TEXT_FIELDS = {"pairs.jsonl": ["prompt", "text"], "chat.jsonl": "messages"}
+OPENERS: dict[str, Callable[..., Any]] = {
+    ".gz": lambda path: gzip.open(path, "wb", 1),  # noqa: SIM115 - closed by `write_source`.
+    ".bz2": lambda path: bz2.open(path, "wb", 1),  # noqa: SIM115
+    ".xz": lambda path: lzma.open(path, "wb", preset=0),  # noqa: SIM115
+    ".zst": lambda path: zstd.open(path, "wb"),
+}
+RUN_SALT = bytes(16)
+GROUP_ROW_COUNT = 10_000
+READ_SAMPLE_COUNT = 2**17
 
 
-class RandomTagger:
-    def __init__(self) -> None:
-        self.text_count = 0
-        self._random = np.random.default_rng(0)
-
+class HashTagger:
     def hash_texts(self, texts: list[bytes]) -> bytes:
         return compute_digests(texts)
 
     async def compute_keys_from_hashes(self, hashes: bytes) -> bytes:
-        self.text_count += len(hashes) // 32
-        return self._random.bytes(len(hashes) // 2)
+        return np.frombuffer(hashes, "V16")[::2].tobytes()
 
 
-def iter_row_groups(record_count: int) -> Iterator[list[dict[str, Any]]]:
-    """Yield rows with distinct texts of about 100 bytes, a tenth of them not ASCII."""
+def iter_texts(record_count: int) -> Iterator[str]:
+    """Yield distinct texts of about 100 bytes, a tenth of them not ASCII."""
     random = np.random.default_rng(0)
     words = np.array([random.bytes(3).hex() for _ in range(5000)])
     sentences = [" ".join(row) for row in words[random.integers(len(words), size=(GROUP_ROW_COUNT, 13))]]
     sentences[::10] = [f"café, {sentence}" for sentence in sentences[::10]]
-    for start in range(0, record_count, GROUP_ROW_COUNT):
-        indexes = range(start, min(start + GROUP_ROW_COUNT, record_count))
-        yield [{"id": i, "text": f"{i} {sentence}"} for i, sentence in zip(indexes, sentences, strict=False)]
+    return (f"{index} {sentences[index % GROUP_ROW_COUNT]}" for index in range(record_count))
 
 
-def write_source(path: Path, extension: str, record_count: int) -> None:
+def create_row(kind: str, index: int, text: str) -> dict[str, Any]:
+    if kind == "chat.jsonl":
+        return {"messages": [{"content": "Go on.", "role": "user"}, {"content": text, "role": "assistant"}]}
+    return {"prompt": "Go on.", "text": text} if kind == "pairs.jsonl" else {"id": index, "text": text}
+
+
+def encode_expected_record(kind: str, text: str) -> bytes:
+    if kind not in TEXT_FIELDS:
+        return text.encode()
+    row = create_row(kind, 0, text)
+    return b"\xff" + msgspec.json.encode(row.get("messages") or list(row.values()))
+
+
+def write_source(path: Path, kind: str, record_count: int) -> None:
     import pyarrow.parquet
 
-    groups = iter_row_groups(record_count)
-    if extension in ("parquet", "arrow"):
+    all_rows = (create_row(kind, index, text) for index, text in enumerate(iter_texts(record_count)))
+    groups = iter(lambda: list(islice(all_rows, 10 * GROUP_ROW_COUNT)), [])
+    if kind in ("parquet", "arrow"):
         schema = pyarrow.schema({"id": pyarrow.int64(), "text": pyarrow.string()})
-        create_writer = pyarrow.parquet.ParquetWriter if extension == "parquet" else pyarrow.ipc.new_file
+        create_writer = pyarrow.parquet.ParquetWriter if kind == "parquet" else pyarrow.ipc.new_file
         with create_writer(path, schema) as writer:
             for rows in groups:
                 writer.write_table(pyarrow.Table.from_pylist(rows, schema))
         return
-    with gzip.open(path, "wb", 1) if extension.endswith("gz") else pyarrow.output_stream(path) as stream:
+    with OPENERS[path.suffix](path) if path.suffix in OPENERS else path.open("wb") as stream:
         for index, rows in enumerate(groups):
-            if extension.startswith("jsonl"):
+            if "jsonl" in kind:
                 stream.write(msgspec.json.Encoder().encode_lines(rows))
-            elif extension == "txt":
+            elif kind == "json":
+                stream.write((b"," if index else b"[") + msgspec.json.format(msgspec.json.encode(rows))[1:-1])
+            elif kind == "txt":
                 stream.write("".join(row["text"] + "\n" for row in rows).encode())
             else:
                 buffer = io.StringIO()
                 table = [["id", "text"]] * (index == 0) + [row.values() for row in rows]
-                csv.writer(buffer, "excel" if extension == "csv" else "excel-tab").writerows(table)
+                csv.writer(buffer, "excel" if kind == "csv" else "excel-tab").writerows(table)
                 stream.write(buffer.getvalue().encode())
+        stream.write(b"]" * (kind == "json"))
 
 
-def measure_run(path: Path, state_directory: Path, run_name: str) -> None:
-    idle_bytes = psutil.Process().memory_info().rss
-    result: dict[str, Any] = {"source": path.name, "run": run_name}
-    tagger = RandomTagger()
+def measure_run(path: Path, kind: str, record_count: int, normalization: Normalization, name: str) -> None:
+    manifest = TagManifest(TagScheme.SHARED_KEY, bytes(32), "18.0.0", RUN_SALT, bytes(16), normalization)
+    options = SourceOptions(TEXT_FIELDS.get(kind, "text"))
+    result: dict[str, Any] = {"kind": kind, "records": record_count, "run": name}
+    tag_hash = hashlib.sha256()
     start_time, start_cpu = time.perf_counter(), time.process_time()
-    with closing(CachedCorpus(path, SourceOptions(), tagger, MANIFEST, state_directory)) as corpus:
+    with closing(CachedCorpus(path, options, HashTagger(), manifest, path.parent / "state")) as corpus:
 
         async def consume_tags() -> None:
-            async for _ in corpus.iter_tags():
-                result.setdefault("first_window_seconds", time.perf_counter() - start_time)
+            async for tags in corpus.iter_tags():
+                result.setdefault("first_window_ms", (time.perf_counter() - start_time) * 1e3)
+                tag_hash.update(tags.tobytes())
 
         asyncio.run(consume_tags())
-        result["seconds"] = time.perf_counter() - start_time
-        result["cpu_seconds"] = time.process_time() - start_cpu
-        result["records_per_second"] = round(corpus.tagged_record_count / result["seconds"])
-        result["tagged_texts"] = tagger.text_count
-        if run_name == "restart":
-            result |= measure_reads(corpus)
-            start_time = time.perf_counter()
-            corpus.count_distinct_records()
-            result["distinct_count_seconds"] = time.perf_counter() - start_time
-    result["idle_mb"] = idle_bytes // 10**6
-    result["peak_mb"] = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 // 10**6
+        result["ms"] = (time.perf_counter() - start_time) * 1e3
+        result["scan_us"] = (time.process_time() - start_cpu) * 1e6 / record_count
+        sample = np.random.default_rng(1).permutation(min(record_count, READ_SAMPLE_COUNT))
+        indexes = sample * (record_count // len(sample))
+        start_cpu = time.process_time()
+        for batch_indexes in np.array_split(indexes, -(-len(indexes) // 4096)):
+            texts = corpus.read_records(batch_indexes).texts
+        result["random_read_us"] = (time.process_time() - start_cpu) * 1e6 / len(indexes)
+    result["peak_mib"] = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
+    check_answers(
+        kind, record_count, tag_hash.digest(), dict(zip(batch_indexes.tolist(), texts, strict=True))
+    )
     print(
-        json.dumps(
-            {key: round(value, 3) if isinstance(value, float) else value for key, value in result.items()}
-        )
+        json.dumps({key: round(value, 2) if type(value) is float else value for key, value in result.items()})
     )
 
 
-def measure_reads(corpus: CachedCorpus) -> dict[str, float]:
-    random = np.random.default_rng(1)
-    corpus.read_records(np.arange(1))
-    result = {}
-    for batch_size in (32, 256, 4096):
-        batches = random.integers(
-            corpus.tagged_record_count, size=(READ_SAMPLE_COUNT // batch_size, batch_size)
-        )
-        start_time = time.perf_counter()
-        for indexes in batches:
-            corpus.read_records(indexes)
-        result[f"read_{batch_size}_us"] = (time.perf_counter() - start_time) * 1e6 / READ_SAMPLE_COUNT
-    return result
+def check_answers(kind: str, record_count: int, tag_digest: bytes, texts_by_index: dict[int, str]) -> None:
+    keys = bytearray()
+    for index, text in enumerate(iter_texts(record_count)):
+        record = encode_expected_record(kind, text)
+        keys += hashlib.sha256(record).digest()[:16]
+        if index in texts_by_index and texts_by_index[index].encode() != record.removeprefix(b"\xff"):
+            raise SystemExit(f"record {index} of {kind} was read as {texts_by_index[index]!r}")
+    if hashlib.sha256(derive_tags(bytes(keys), RUN_SALT).tobytes()).digest() != tag_digest:
+        raise SystemExit(f"the tags of {kind} are wrong")
 
 
 def run_in_process(function: Callable[..., None], *arguments: Any) -> None:
@@ -140,25 +157,20 @@ def run_in_process(function: Callable[..., None], *arguments: Any) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scratch_directory", type=Path)
-    parser.add_argument("--records", type=int, default=10_000_000)
-    parser.add_argument("--formats", default=FORMATS)
-    parser.add_argument("--keep", action="store_true", help="keep the generated files for the next run")
+    parser.add_argument("--records", default="1000,2000000")
+    parser.add_argument("--kinds", default=KINDS)
+    parser.add_argument("--normalization", type=Normalization, default=Normalization.LINES)
     arguments = parser.parse_args()
-    arguments.scratch_directory.mkdir(parents=True, exist_ok=True)
-    for extension in arguments.formats.split(","):
-        path = arguments.scratch_directory / f"{arguments.records}.{extension}"
-        state_directory = path.with_name(path.name + ".state")
-        if not path.exists():
-            run_in_process(write_source, path, extension, arguments.records)
-        shutil.rmtree(state_directory, ignore_errors=True)
-        run_in_process(measure_run, path, state_directory, "first")
-        run_in_process(measure_run, path, state_directory, "restart")
-        if extension == "jsonl":
-            os.utime(path)
-            run_in_process(measure_run, path, state_directory, "touched")
-        if not arguments.keep:
-            path.unlink()
-            shutil.rmtree(state_directory)
+    for kind in arguments.kinds.split(","):
+        for record_count in map(int, arguments.records.split(",")):
+            path = arguments.scratch_directory / f"{kind}-{record_count}" / f"source.{kind}"
+            path.parent.mkdir(parents=True)
+            try:
+                run_in_process(write_source, path, kind, record_count)
+                for name in ("first", "restart"):
+                    run_in_process(measure_run, path, kind, record_count, arguments.normalization, name)
+            finally:
+                shutil.rmtree(path.parent)
 
 
 if __name__ == "__main__":

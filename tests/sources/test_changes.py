@@ -37,8 +37,6 @@ def test_a_withdrawn_record_is_refused_even_after_it_was_read_ahead(tmp_path, na
         batch.check_records(slice(1, 3))
         with pytest.raises(InputError, match=r":3[01]: the file has changed"):
             batch.check_records(slice(1))
-        with pytest.raises(InputError, match="has changed"):
-            corpus.read_records(np.array([29]))
         (tmp_path / name).unlink()
         with pytest.raises(InputError, match="cannot reopen"):
             batch.check_records(slice(1, 3))

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import random
 from contextlib import closing
 
 import msgspec
@@ -10,7 +11,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
-from bodega.client.sources.identity import InvalidRecordError, encode_row
+from bodega.client.sources.identity import InvalidRecordError, encode_identities, encode_row
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.sequence_source import Texts
 from bodega.client.sources.source import iter_texts
@@ -183,3 +184,24 @@ def test_a_structured_record_is_trained_as_json_and_keeps_its_row(tmp_path):
 def test_invalid_field_lists_are_refused(text_field):
     with pytest.raises(InputError, match="text_field"):
         SourceOptions(text_field=text_field)
+
+
+@pytest.mark.parametrize("normalization", Normalization)
+def test_bulk_encoding_agrees_with_the_encoding_of_each_row(normalization):
+    generator = random.Random(3)
+
+    def create_text():
+        return "".join(generator.choices('a \r\n"e\u0301', k=generator.randrange(4)))
+
+    def create_message():
+        keys = generator.sample(["role", "content", "name", " padded"], generator.randrange(3))
+        return {key: generator.choice([create_text()] * 9 + [None, 1.0]) for key in keys}
+
+    for _ in range(300):
+        rows = [
+            {"a": create_text(), "b": create_text(), "chat": [create_message() for _ in range(index)]}
+            for index in range(3)
+        ]
+        for paths in (["a"], ["b", "a"], ["chat"], ["a", "chat"]):
+            expected = [encode_row(row, paths, normalization) for row in rows]
+            assert encode_identities(rows, paths, normalization) == expected

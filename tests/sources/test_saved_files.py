@@ -297,3 +297,19 @@ def test_the_state_directory_is_never_a_source(tmp_path, state_name):
     for _ in range(2):
         with closing(open_corpus(tmp_path / "data", tmp_path / state_name, format="text-file")) as corpus:
             check_corpus(corpus, ["a"])
+
+
+def test_documents_keep_their_locations_across_blocks_and_resumed_scans(tmp_path):
+    files = {f"{index:04}.md": b"\xff" if index % 400 == 7 else b"%d" % index for index in range(1500)}
+    write_tree(tmp_path / "data", files)
+    for last_text in (b"1499", b"edited"):
+        write_tree(tmp_path / "data", {"1499.md": last_text})
+        valid_files = {
+            name: data for name, data in (files | {"1499.md": last_text}).items() if data != b"\xff"
+        }
+        options = {"format": "text-file", "skip_invalid": True}
+        with closing(open_corpus(tmp_path / "data", tmp_path / "state", **options)) as corpus:
+            check_corpus(corpus, [data.decode() for data in valid_files.values()])
+            locations = corpus.locate_records(np.arange(len(valid_files)))
+            assert locations == [(str(tmp_path / "data" / name), 1) for name in valid_files]
+            assert corpus.invalid_record_count == 4

@@ -329,3 +329,17 @@ def test_cancellation_interrupts_a_scan_that_finds_no_record(tmp_path):
         with pytest.raises(TimeoutError):
             asyncio.run(cancel_scan(corpus))
         assert not corpus.is_tagging_complete
+
+
+def test_keys_cached_by_the_first_release_are_reused(tmp_path):
+    """Commit 4c48f5f wrote these bytes for the two texts and MANIFEST."""
+    (tmp_path / "state/tag-cache").mkdir(parents=True)
+    (tmp_path / "state/tag-cache/keys-ebce895871f6b284.log").write_bytes(
+        bytes.fromhex(
+            "424f4445474154430100000000000000f86b8c4fb2bccdd46debbbc4c6e3e5121e000000000000002000000000"
+            "0000009193c410d3dbc380a9b806f902725d2d5624107b20cfbc977aee823b10ed779acb91f1cde392fee172f9"
+            "51744df79883c13e4279980fe3f262ea93047f84"
+        )
+    )
+    texts = ["first\r\n", "caf\u00e9"]
+    assert run_and_count_tagged(write_json_lines(tmp_path / "a.jsonl", texts), tmp_path, texts) == 0

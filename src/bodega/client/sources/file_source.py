@@ -18,7 +18,13 @@ from bodega.client.sources.discovery import FileFinder, SourceFile, anchor_patte
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.client.sources.options import JSON_FORMATS, SourceFormat, SourceOptions
 from bodega.client.sources.parsing import check_file, iter_payload_blocks
-from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock, PayloadDecoder
+from bodega.client.sources.payloads import (
+    BLOCK_BYTES,
+    MAX_RECORD_BYTES,
+    OVERSIZED_REASON,
+    PayloadBlock,
+    PayloadDecoder,
+)
 from bodega.client.sources.range_reads import read_ranges
 from bodega.client.sources.records import (
     INDEX_ENTRY_DTYPE,
@@ -37,6 +43,7 @@ logger = logging.getLogger(__name__)
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
 # Increment when a file would be read differently. That invalidates the index, but not the keys.
 _PARSER_VERSION = 3
+_FILE_COST_BYTES = 1024  # Bounds the number of files in a block.
 _MAX_PRECHECKED_FILES = 1000  # Their first bytes are checked before any record is trained: about 50 ms.
 
 
@@ -99,6 +106,9 @@ class FileSource:
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         for source_file in self._files[start.file_index + 1 : start.file_index + _MAX_PRECHECKED_FILES]:
             check_file(source_file, self._options)
+        if self._options.format == SourceFormat.TEXT_FILE:
+            yield from self._iter_document_blocks(start, progress)
+            return
         total_bytes = max(sum(file.byte_count for file in self._files), 1)
         finished_bytes = sum(file.byte_count for file in self._files[: start.file_index])
         for file_index in range(start.file_index, len(self._files)):
@@ -111,13 +121,32 @@ class FileSource:
                 block = self._validate_block(payload_block, file_index, start_line, progress)
                 has_record |= len(block) > 0
                 yield block
-            # With one record per file, skipping the record is skipping the file.
-            if not has_record and source_file.format is not SourceFormat.TEXT_FILE:
+            if not has_record:
                 if progress.first_rejection:
                     raise InputError(f"{progress.first_rejection}; the file has no valid record")
                 logger.warning("%s has no records", source_file.path)
             finished_bytes += source_file.byte_count
         progress.fraction_read = 1.0
+
+    def _iter_document_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
+        """With one record per file, a block spans files: its fixed cost is several times a file's."""
+        first_index = start.file_index + (start.line > 0)
+        payloads: list[bytes] = []
+        byte_count = 0
+        for file_index in range(first_index, len(self._files)):
+            block, *_ = iter_payload_blocks(self._files[file_index], self._options)
+            is_valid = bool(block.payloads) and len(block.payloads[0]) <= MAX_RECORD_BYTES
+            if is_valid:
+                payloads += block.payloads
+                byte_count += len(payloads[-1]) + _FILE_COST_BYTES
+            progress.fraction_read = (file_index + 1) / len(self._files)
+            if not is_valid or byte_count >= BLOCK_BYTES or file_index + 1 == len(self._files):
+                records = self._validate_block(PayloadBlock(payloads, [1] * len(payloads)), 0, 0, progress)
+                records.entries["file_index"] = np.arange(first_index, first_index + len(payloads))
+                yield records
+                first_index, payloads, byte_count = file_index + 1, [], 0
+            if not is_valid:
+                yield self._validate_block(block, file_index, 0, progress)
 
     def check_records(self, entries: IndexEntries) -> None:
         self._change_detector.check_records(entries)
@@ -175,7 +204,6 @@ class FileSource:
     def read_batch(
         self, entries: IndexEntries, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
     ) -> FileBatch:
-        self.check_records(entries)
         file_indexes = entries["file_index"]
         offsets = entries["offset"] + np.where(self._is_in_place[file_indexes], 0, spool_offsets)
         payloads = self._read_payloads(file_indexes, entries["length"], offsets, spool_descriptor)

@@ -5,9 +5,11 @@ no UTF-8 text contains, followed by canonical JSON. That JSON drops what a chang
 key order, null members (Parquet adds them) and the type of a selected scalar (CSV has only strings).
 """
 
+import contextlib
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -56,7 +58,7 @@ def _iter_splits(path: str) -> Iterator[tuple[str, str | None]]:
 
 def encode_row(row: object, paths: Sequence[str], normalization: Normalization) -> bytes:
     """Return the identity of the record that `paths` select, or raise InvalidRecordError."""
-    if not isinstance(row, Mapping):
+    if not isinstance(row, (dict, Mapping)):
         raise InvalidRecordError(f"expected an object with field {paths[0]!r}, got {type(row).__name__}")
     values = [row[path] if path in row else _select_value(row, path) for path in paths]
     try:
@@ -69,13 +71,44 @@ def encode_row(row: object, paths: Sequence[str], normalization: Normalization) 
             return STRUCTURE_PREFIX + _encode_json(list(map(_convert_scalar_to_string, values)))
         if isinstance(value := values[0], str):
             return value.encode()
-        if isinstance(value, list | dict):
+        if isinstance(value, (list, dict)):
             return STRUCTURE_PREFIX + _encode_json(value)
     except UnicodeError as error:
         problem = "a lone surrogate" if isinstance(error, UnicodeEncodeError) else "bytes that are not UTF-8"
         raise InvalidRecordError(f"field {', '.join(map(repr, paths))} has {problem}") from None
     type_name = "null" if value is None else type(_select_value(row, paths[0])).__name__
     raise InvalidRecordError(f"field {paths[0]!r} is {type_name}, expected a string, a list or an object")
+
+
+def encode_identities(rows: Sequence[Any], paths: Sequence[str], normalization: Normalization) -> list[bytes]:
+    """Apply `encode_row`, in bulk if the selected fields are top-level strings."""
+    if set(map(type, rows)) == {dict}:
+        columns = [[row.get(path) for row in rows] for path in paths]
+        with contextlib.suppress(UnicodeEncodeError):
+            if all(set(map(type, column)) == {str} for column in columns):
+                return encode_columns(columns, normalization)
+            if len(paths) == 1 and (identities := _encode_messages(columns[0], normalization)):
+                return identities
+    return [encode_row(row, paths, normalization) for row in rows]
+
+
+def _encode_messages(values: list[Any], normalization: Normalization) -> list[bytes] | None:
+    """Encode conversations in bulk: lists of objects whose members are strings. Return None for others."""
+    if set(map(type, values)) != {list}:
+        return None
+    messages = list(chain.from_iterable(values))
+    if set(map(type, messages)) != {dict}:
+        return None
+    members = list(chain.from_iterable(map(dict.values, messages)))
+    keys = list(set(chain.from_iterable(messages)))
+    if set(map(type, chain(members, keys))) != {str} or normalize_texts(keys, normalization) != keys:
+        return None
+    if (normalized_members := normalize_texts(members, normalization)) != members:
+        remaining_members = iter(normalized_members)
+        values = [
+            [dict(zip(message, remaining_members, strict=False)) for message in value] for value in values
+        ]
+    return [STRUCTURE_PREFIX + _encode_json(value) for value in values]
 
 
 def encode_columns(columns: Sequence[Iterable[str]], normalization: Normalization) -> list[bytes]:
@@ -94,13 +127,13 @@ def decode_identities(identities: Iterable[bytes]) -> list[str]:
 def _select_value(value: Any, path: str | None) -> Any:
     while path is not None and value is not None:
         head, dot, tail = path.partition(".")
-        if isinstance(value, Mapping):
+        if isinstance(value, (dict, Mapping)):
             if path in value:
                 return value[path]
             is_plain_step = head in value and "." not in tail
             name, path = (head, tail) if is_plain_step else find_field(value, path)
             value = value[name]
-        elif isinstance(value, list | tuple) and head.isdecimal() and int(head[:20]) < len(value):
+        elif isinstance(value, (list, tuple)) and head.isdecimal() and int(head[:20]) < len(value):
             value, path = value[int(head[:20])], tail if dot else None
         else:
             raise InvalidRecordError(f"text_field selects {head!r} in a {type(value).__name__} that lacks it")
@@ -112,9 +145,9 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
         return normalize_text(str(value), normalization)  # msgspec does not encode subclasses.
     if depth >= _MAX_DEPTH:
         raise InvalidRecordError(f"the selected field is nested more than {_MAX_DEPTH} levels deep")
-    if isinstance(value, list | tuple):
+    if isinstance(value, (list, tuple)):
         return [_canonicalize_value(element, normalization, depth + 1) for element in value]
-    if isinstance(value, dict | Mapping):
+    if isinstance(value, (dict, Mapping)):
         members = {}
         for key, member in value.items():
             if (member := _canonicalize_value(member, normalization, depth + 1)) is not None:
@@ -139,4 +172,4 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
 def _convert_scalar_to_string(value: Any) -> Any:
     if value is None:
         return ""
-    return _encode_json(value).decode() if isinstance(value, bool | msgspec.Raw) else value
+    return _encode_json(value).decode() if isinstance(value, (bool, msgspec.Raw)) else value

@@ -14,7 +14,12 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.sources.identity import InvalidRecordError, decode_identities, encode_columns, encode_row
+from bodega.client.sources.identity import (
+    InvalidRecordError,
+    decode_identities,
+    encode_columns,
+    encode_identities,
+)
 from bodega.protocol.manifest import Normalization
 from bodega.tagging.normalization import normalize_texts
 
@@ -66,7 +71,7 @@ class PayloadDecoder:
         """Return the bytes to tag, or raise InvalidRecordError."""
         if columns := self._decode_columns(payloads):
             return encode_columns(columns, normalization)
-        return [encode_row(self.decode_row(payload), self._paths, normalization) for payload in payloads]
+        return encode_identities(list(map(self.decode_row, payloads)), self._paths, normalization)
 
     def decode_texts(self, payloads: Sequence[bytes]) -> list[str]:
         """Return the texts to train."""

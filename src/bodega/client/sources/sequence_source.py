@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.sources.identity import InvalidRecordError, decode_identities, encode_row
+from bodega.client.sources.identity import InvalidRecordError, decode_identities, encode_identities
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON
 from bodega.client.sources.records import (
@@ -74,17 +74,7 @@ class SequenceSource:
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         for first_index in range(start.line, self._record_count, _SCAN_ROW_COUNT):
             indexes = range(first_index, min(first_index + _SCAN_ROW_COUNT, self._record_count))
-            texts, lines, rejections = [], [], []
-            for line, row in enumerate(self._get_rows(indexes), first_index + 1):
-                try:
-                    text = encode_row(row, self._paths, self._normalization)
-                    if len(text) > MAX_RECORD_BYTES:
-                        raise InvalidRecordError(OVERSIZED_REASON)
-                except InvalidRecordError as error:
-                    rejections.append((line, str(error)))
-                else:
-                    texts.append(text)
-                    lines.append(line)
+            texts, lines, rejections = self._validate_rows(self._get_rows(indexes), first_index + 1)
             entries = np.zeros(len(texts), INDEX_ENTRY_DTYPE)
             entries["line"] = lines
             entries["length"] = list(map(len, texts))
@@ -97,12 +87,29 @@ class SequenceSource:
             yield RecordBlock(texts, [b""] * len(texts), entries, invalid_counts)
         progress.fraction_read = 1.0
 
+    def _validate_rows(
+        self, rows: list[Any], first_line: int
+    ) -> tuple[list[bytes], list[int], list[tuple[int, str]]]:
+        """Return the identities and lines of the valid rows, and the line and reason of the others."""
+        try:
+            texts = encode_identities(rows, self._paths, self._normalization)
+            if max(map(len, texts)) > MAX_RECORD_BYTES:
+                raise InvalidRecordError(OVERSIZED_REASON)
+        except InvalidRecordError as error:
+            if len(rows) == 1:
+                return [], [], [(first_line, str(error))]
+            middle = len(rows) // 2
+            first = self._validate_rows(rows[:middle], first_line)
+            second = self._validate_rows(rows[middle:], first_line + middle)
+            return first[0] + second[0], first[1] + second[1], first[2] + second[2]
+        return texts, list(range(first_line, first_line + len(rows))), []
+
     def read_batch(
         self, entries: IndexEntries, spool_descriptor: int, spool_offsets: npt.NDArray[Any]
     ) -> SequenceBatch:
         try:
             rows = self._get_rows((entries["line"] - 1).tolist())
-            identities = [encode_row(row, self._paths, self._normalization) for row in rows]
+            identities = encode_identities(rows, self._paths, self._normalization)
         except (IndexError, InvalidRecordError) as error:
             raise InputError(f"{self.get_name(0)} has changed since it was tagged: {error}") from error
         is_changed = compute_checksums(identities) != entries["checksum"]
@@ -110,7 +117,7 @@ class SequenceSource:
             line = entries["line"][is_changed][0]
             raise InputError(f"{self.get_name(0)}:{line}: the text has changed since it was tagged")
         if self._normalization != Normalization.EXACT:
-            identities = [encode_row(row, self._paths, Normalization.EXACT) for row in rows]
+            identities = encode_identities(rows, self._paths, Normalization.EXACT)
         return SequenceBatch(decode_identities(identities), rows)
 
     def check_records(self, entries: IndexEntries) -> None:
