@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import json
+import random
 import subprocess
 
 import numpy as np
@@ -13,7 +14,8 @@ import safetensors.numpy
 
 import bodega
 from bodega.cluster.model import fetch_model
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.manifest import Aggregation, Normalization
+from bodega.tagging.normalization import UNICODE_VERSION, WHITE_SPACE, normalize_texts
 from tests.client.real_processes import fetch_summary
 from tests.cluster.commands import get_pids, get_status, wait_until
 from tests.integrations.extras import REPOSITORY_PATH, require_node_client
@@ -162,3 +164,18 @@ def test_lock_file_names_no_registry():
     packages = json.loads((CLIENT_PATH / "package-lock.json").read_text())["packages"]
     assert len(packages) > 1
     assert not any("resolved" in package for package in packages.values())
+
+
+@pytest.mark.parametrize("normalization", Normalization)
+def test_node_client_normalizes_like_the_python_client(normalization):
+    generator = random.Random(1)
+    texts = ["".join(generator.choices(f"ae\u0301\r\n\x1c\ufeff{WHITE_SPACE}", k=n % 8)) for n in range(2000)]
+    script = (
+        'import { readFileSync } from "node:fs"; import { normalizeText } from "./tags.js";'
+        f'const manifest = {{ unicode_version: "{UNICODE_VERSION}", normalization: "{normalization}" }};'
+        'const texts = JSON.parse(readFileSync(0, "utf-8"));'
+        "console.log(JSON.stringify(texts.map((text) => normalizeText(text, manifest))));"
+    )
+    command = ["node", "--input-type=module", "--eval", script]
+    output = subprocess.check_output(command, cwd=CLIENT_PATH, input=json.dumps(texts).encode())
+    assert json.loads(output) == normalize_texts(texts, normalization)

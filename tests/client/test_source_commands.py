@@ -1,0 +1,39 @@
+"""Structured records and changing files, through the command and the public API."""
+
+import json
+
+import pytest
+
+import bodega
+from tests.cluster.commands import run_command
+
+
+def test_train_and_lookup_identify_a_record_by_several_fields(create_member, tmp_path):
+    credentials, data = create_member("pairs", [])
+    pairs = [(tmp_path.name, "yes\r\n"), (tmp_path.name, "yes"), (tmp_path.name, "no"), ("other", "no")]
+    data.write_text("".join(json.dumps({"a": answer, "q": question}) + "\n" for question, answer in pairs))
+    fields = ["--text-field", "q", "--text-field", "a"]
+    summary = json.loads(run_command("train", "--credentials", credentials, data, *fields, "--json").stdout)
+    assert (summary["record_count"], summary["trained_record_count"]) == (4, 3)
+    records = [json.dumps([tmp_path.name, answer]) for answer in (" yes", "maybe")]
+    result = run_command("lookup", "--credentials", credentials, "--structured", *records, "--json")
+    assert [row["state"] for row in json.loads(result.stdout)] == ["done", "unclaimed"]
+
+
+def test_no_batch_has_a_record_that_was_withdrawn_during_the_task(create_member):
+    credentials, data = create_member("withdrawing", range(400))
+    with bodega.Client(credentials, data) as client:
+        batches = next(client.iter_tasks()).iter_batches(batch_size=1)
+        next(batches)
+        next(batches)  # The first read is one batch, and the second reads ahead.
+        data.with_suffix(".new").write_text("")
+        data.with_suffix(".new").replace(data)
+        with pytest.raises(bodega.InputError, match="has changed"):
+            next(batches)
+
+
+def test_closing_names_a_file_that_was_added(create_member, tmp_path, caplog):
+    credentials, _ = create_member("adding", range(3))
+    with bodega.Client(credentials, tmp_path / "*.jsonl"):
+        (tmp_path / "late.jsonl").write_text('{"text": "late"}\n')
+    assert "late.jsonl" in caplog.text
