@@ -117,7 +117,7 @@ def test_deadline_counts_from_when_the_renewal_was_sent():
     assert lease.age_seconds == 0.25
 
 
-@pytest.mark.parametrize("request_name", [b"GetModelVersion", b"UploadChunk"])
+@pytest.mark.parametrize("request_name", [b"GetModelVersion", b"digest"])
 @simulate(progress_timeout_seconds=10.0)
 async def test_waiting_for_the_service_counts_as_progress_for_one_timeout(harness, request_name):
     async def train_task():

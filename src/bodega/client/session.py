@@ -12,9 +12,9 @@ import numpy.typing as npt
 from bodega.client.history import HistoryVerifier
 from bodega.client.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.renewal_process import RenewalProcess
-from bodega.protocol.blobs import format_update_blob_name
+from bodega.client.submission import request_verdict
 from bodega.protocol.buffers import BlobData
-from bodega.protocol.errors import BodegaError, ConflictError, OutcomeUnknownError, SessionExpiredError
+from bodega.protocol.errors import BodegaError, SessionExpiredError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
@@ -26,11 +26,10 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
 from bodega.protocol.tags import TagArray
-from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS, upload_blob
+from bodega.transport.blobs import compute_digest
 from bodega.transport.router import Router
 
 CLOSE_TIMEOUT_SECONDS = 3.0
-_CONFLICT_DELAY_SECONDS = 0.1
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -153,37 +152,16 @@ class Session:
             ShardClaims(shard, encode_offset_ranges(offsets[shard]), self._receipts[shard])
             for shard in sorted(offsets)
         ]
-        blob_name = format_update_blob_name(self.session_id, update_id)
-        request = None
-        while True:
-            try:
-                blob = await upload_blob(self._router, blob_name, update)
-                request = AcceptUpdate(
-                    self.session_id,
-                    update_id,
-                    base_version,
-                    claims,
-                    blob.digest,
-                    blob.receipts,
-                    self._history.get_marks(),
-                )
-            except SessionExpiredError as error:
-                self._mark_ended(error)
-            if request is None:  # Once the ledger has been asked, only it knows the verdict.
-                return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
-            try:
-                verdict = await self._router.call_leader(request, RECEIPT_TIMEOUT_SECONDS)
-            except OutcomeUnknownError:
-                continue
-            except ConflictError:
-                await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
-                await self._router.refresh_topology()
-                continue
-            self._history.observe_mark(verdict.mark)
-            if verdict.rejection == Rejection.SESSION_EXPIRED:
-                self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
-            self.report_progress()
-            return verdict
+        digest = await compute_digest(update)
+        request = AcceptUpdate(
+            self.session_id, update_id, base_version, claims, digest, [], self._history.get_marks()
+        )
+        verdict = await request_verdict(self._router, request, update)
+        self._history.observe_mark(verdict.mark)
+        if verdict.rejection == Rejection.SESSION_EXPIRED:
+            self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))
+        self.report_progress()
+        return verdict
 
     async def close(self, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS) -> None:
         """Release every claim. If the ledger does not answer in time, the lease expires by itself."""

@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster import machines as machine_model
 from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory
+from bodega.cluster.initial_model import load_initial_model, map_file, write_model_file
 from bodega.cluster.machines import Machine
 from bodega.cluster.planning import (
     OPERATOR,
@@ -25,19 +25,17 @@ from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.settings import validate_settings
 from bodega.cluster.tag_keys import TagKeyFile, generate_key_file, read_tag_manifest
 from bodega.node import layout
+from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import (
     Aggregation,
     Normalization,
     RunManifest,
     TagManifest,
     TagScheme,
-    TensorSpec,
 )
-from bodega.protocol.tensors import encode_tensors, read_schema, validate_update
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
@@ -78,7 +76,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     _check_empty(cluster.path)
     _validate_options(options)
     tags, tag_key = _choose_tag_key(options)
-    model_data, model_schema = _load_model(options.model_path)
+    model_data, model_schema = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
     machines = (
         options.machines if options.machines is not None else _plan_local_machines(options, is_key_shared)
@@ -126,7 +124,7 @@ def write_node_directory(
     directory = cluster.get_node_directory(machine.name)
     directory.mkdir(mode=0o700)
     if ProcessRole.AGGREGATOR in machine.roles:
-        model_data = (cluster.path / INITIAL_MODEL_FILE_NAME).read_bytes()
+        model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
         Disk().replace_file(directory / INITIAL_MODEL_FILE_NAME, model_data)
     tls = issue_identity(config.authority, describe_node_peer(config.plan.topology, machine.name))
     write_config_file(layout.get_config_path(directory), plan_node_config(config.plan, machine, tls, tag_key))
@@ -183,20 +181,6 @@ def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
     return tags, tag_key
 
 
-def _load_model(path: Path | None) -> tuple[bytes, dict[str, TensorSpec]]:
-    try:
-        if path is not None and (byte_count := path.stat().st_size) > MAX_MODEL_BYTES:
-            raise InputError(f"it has {byte_count} bytes, and an update may have {MAX_MODEL_BYTES}")
-        data = path.read_bytes() if path else encode_tensors(create_fake_model())
-        schema = read_schema(data)
-        if not schema:
-            raise InputError("it has no tensor")
-        validate_update(schema, data)
-    except (OSError, InputError) as error:
-        raise InputError(f"cannot use {path} as the model: {error}") from error
-    return data, schema
-
-
 def _plan_local_machines(options: ClusterOptions, is_key_shared: bool) -> list[Machine]:
     machines = machine_model.create_local_machines(
         options.node_count,
@@ -208,7 +192,7 @@ def _plan_local_machines(options: ClusterOptions, is_key_shared: bool) -> list[M
 
 
 def _write_cluster(
-    cluster: ClusterDirectory, config: ClusterConfig, tag_key: bytes, model_data: bytes
+    cluster: ClusterDirectory, config: ClusterConfig, tag_key: bytes, model_data: BufferList
 ) -> None:
     did_exist = cluster.path.exists()
     nodes_directory = cluster.path / "nodes"
@@ -219,7 +203,7 @@ def _write_cluster(
         raise InputError(f"cannot create {error.filename}: {error.strerror}") from error
     try:
         cluster.path.chmod(0o700)
-        Disk().replace_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
+        write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key)
         _bootstrap_replicas(cluster, config.plan.topology)

@@ -153,8 +153,14 @@ class LedgerLeader:
         )
 
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
+        return await self._accept_update(peer.member_number, request)
+
+    async def accept_member_update(self, peer: Peer, request: messages.AcceptMemberUpdate) -> Any:
+        return await self._accept_update(request.member_number, request.acceptance)
+
+    async def _accept_update(self, member_number: int, request: messages.AcceptUpdate) -> Any:
         await self._check_marks(request.marks)  # Receipts from a lost history are still validly signed.
-        return _raise_if_error(await self._submissions.accept_update(peer.member_number, request))
+        return _raise_if_error(await self._submissions.accept_update(member_number, request))
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
         def get_last_number() -> int:

@@ -30,6 +30,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.GetSessionOwner: LedgerLeader.get_session_owner,
     messages.ReportTask: LedgerLeader.report_task,
     messages.AcceptUpdate: LedgerLeader.accept_update,
+    messages.AcceptMemberUpdate: LedgerLeader.accept_member_update,
     messages.DiscardUpdate: LedgerLeader.discard_update,
     messages.ListUpdates: LedgerLeader.list_updates,
     messages.GetModelVersion: LedgerLeader.get_model_version,

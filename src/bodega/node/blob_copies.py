@@ -52,7 +52,9 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     for (location, _), stores in zip(blobs, assignments, strict=True):
         for store in stores + retiring_stores:
             keys_by_store.setdefault(store, []).append(location.key)
-    found = await asyncio.gather(*(_find_blobs(router, store, keys) for store, keys in keys_by_store.items()))
+    found = await asyncio.gather(
+        *(_find_reachable_blobs(router, store, keys) for store, keys in keys_by_store.items())
+    )
     found_keys = dict(zip(keys_by_store, map(frozenset, found), strict=True))
 
     # The stores may have deleted whatever a version published meanwhile has made obsolete.
@@ -68,13 +70,18 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     return copies
 
 
-async def _find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:
+async def find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:
+    """Return those of `keys` that `store` holds."""
     found_keys = []
     for start in range(0, len(keys), MAX_BATCH_BLOBS):
         batch = keys[start : start + MAX_BATCH_BLOBS]
-        try:
-            is_held = await router.call_process(store, FindBlobs(batch))
-        except RetryableError:
-            break
+        is_held = await router.call_process(store, FindBlobs(batch))
         found_keys += [key for key, is_key_held in zip(batch, is_held, strict=True) if is_key_held]
     return found_keys
+
+
+async def _find_reachable_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:
+    try:
+        return await find_blobs(router, store, keys)
+    except RetryableError:
+        return []

@@ -10,6 +10,7 @@ from bodega.protocol.blobs import BlobLocation, BlobReceipt, format_model_blob_n
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import (
     EVERYONE,
     MEMBERS,
@@ -18,6 +19,7 @@ from bodega.protocol.request import (
     Count,
     Digest,
     GroupRequest,
+    Request,
     ResponseT,
     UpdateId,
     WaitSeconds,
@@ -129,6 +131,27 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     digest: Digest
     blob_receipts: list[BlobReceipt]
     marks: HistoryMarks = msgspec.field(default_factory=list)  # Checked first, as by VerifyHistory.
+
+
+class Submission(msgspec.Struct):
+    verdict: Verdict | None
+    blob_receipts: list[BlobReceipt]  # Without a verdict, for an AcceptUpdate of the member's own.
+
+
+class SubmitUpdate(Request[Submission]):
+    """To a store: UploadChunk of a single-chunk update, then `acceptance` with its receipts."""
+
+    roles = MEMBERS
+    acceptance: AcceptUpdate
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_BLOB_CHUNK_BYTES)]
+
+
+class AcceptMemberUpdate(LedgerRequest[Verdict]):
+    """From the store that got a member's SubmitUpdate."""
+
+    roles = NODES
+    member_number: Count
+    acceptance: AcceptUpdate
 
 
 class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):

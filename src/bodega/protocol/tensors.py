@@ -98,8 +98,7 @@ def view_bytes(tensor: NDArray[Any]) -> memoryview:
     return np.ascontiguousarray(tensor).reshape(-1).view(np.uint8).data
 
 
-def view_file(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> BufferList:
-    """Return a safetensors file that shares memory with `tensors`."""
+def describe_tensors(tensors: Mapping[str, NDArray[Any]]) -> dict[str, TensorSpec]:
     if not isinstance(tensors, Mapping):
         raise InputError(f"expected a dict of tensor names to NumPy arrays, got {type(tensors).__name__}")
     schema = {}
@@ -113,6 +112,12 @@ def view_file(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | No
                 f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(DTYPE_NAMES.values())}"
             )
         schema[name] = TensorSpec(dtype_name, list(tensor.shape))
+    return schema
+
+
+def view_file(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> BufferList:
+    """Return a safetensors file that shares memory with `tensors`."""
+    schema = describe_tensors(tensors)
     return BufferList(
         [encode_header(schema, metadata), *(view_bytes(tensors[name]) for name in sort_tensor_names(schema))]
     )

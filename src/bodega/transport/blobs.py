@@ -46,7 +46,7 @@ logger = logging.getLogger(__name__)
 # Stores repair only the blobs that the ledger names, so a receipt can outlive every copy. A caller
 # uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
 RECEIPT_TIMEOUT_SECONDS = 10.0
-_STORE_TIMEOUT_SECONDS = 1.5  # Without progress. With a store's timeout for its peer, under 3 s.
+STORE_TIMEOUT_SECONDS = 1.5  # Without progress. With a store's timeout for its peer, under 3 s.
 _MAX_WINDOW_CHUNKS = 8
 _MAX_CHUNK_LATENCY_SECONDS = 0.5
 _MAX_STORES_PER_ROUND = 4
@@ -130,11 +130,10 @@ async def send_chunks(
 
 def rank_upload_stores(topology: Topology, blob_name: str, byte_count: int) -> list[str]:
     """Large blobs spread over all stores. Small ones gather on a third of them, to share their fsyncs."""
+    if not (stores := topology.active_stores):
+        raise InputError("the cluster has no update store")
     if byte_count > MAX_BLOB_CHUNK_BYTES:
         return topology.rank_stores(blob_name)
-    stores = topology.active_stores
-    if not stores:
-        return []
     start = zlib.crc32(blob_name.encode()) % len(stores) // BLOB_REPLICA_COUNT * BLOB_REPLICA_COUNT
     return stores[start:] + stores[:start]
 
@@ -180,8 +179,6 @@ class _Upload:
     def _choose_store(self, failed_stores: list[str]) -> str:
         topology = self._router.topology
         ranked_stores = rank_upload_stores(topology, self._blob_name, len(self._data))
-        if not ranked_stores:
-            raise InputError("the cluster has no update store")
         stores = self._partial_holders + self._selector.sort_stores(topology, ranked_stores)
         return next((store for store in stores if store not in failed_stores), stores[0])
 
@@ -193,7 +190,7 @@ class _Upload:
             data: Any = self._data.read_range(offset, MAX_BLOB_CHUNK_BYTES)
             request = UploadChunk(self._blob_name, self._digest, byte_count, offset, data)
             return self._router.start_call(
-                store, request, self._selector.scale_timeout(_STORE_TIMEOUT_SECONDS)
+                store, request, self._selector.scale_timeout(STORE_TIMEOUT_SECONDS)
             )
 
         def record_progress(progress: UploadProgress) -> None:
@@ -335,7 +332,7 @@ class BlobReader:
                 yield store
 
     async def _call_store(self, store: str, request: Request[ResponseT]) -> ResponseT:
-        timeout_seconds = self._selector.scale_timeout(_STORE_TIMEOUT_SECONDS)
+        timeout_seconds = self._selector.scale_timeout(STORE_TIMEOUT_SECONDS)
         try:
             response = await self._router.start_call(store, request, timeout_seconds)
         except RetryableError as error:

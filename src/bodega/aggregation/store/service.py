@@ -11,15 +11,18 @@ from bodega.aggregation.store.blob_storage import BlobStorage, create_write_erro
 from bodega.aggregation.store.collector import Collector
 from bodega.aggregation.store.repair import Repairer
 from bodega.aggregation.store.replication import Outcome, Replicator
-from bodega.protocol.blobs import BlobReceipt, parse_blob_name
+from bodega.protocol.blobs import BlobReceipt, format_update_blob_name, parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
+    ConflictError,
     InputError,
     NotFoundError,
     RequestRefusedError,
+    RetryableError,
 )
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import AcceptMemberUpdate, Submission, SubmitUpdate
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.receipts import sign_blob
 from bodega.protocol.store_messages import (
@@ -36,7 +39,7 @@ from bodega.protocol.store_messages import (
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
-_RECEIPT_WAIT_SECONDS = 0.5  # Well within the uploader's timeout.
+_MAX_WAIT_SECONDS = 0.5  # For a replica or a verdict. It is well within the uploader's timeout.
 _BUSY_RETRY_SECONDS = 0.1
 _MAX_READS_PER_MEMBER = 64
 
@@ -44,6 +47,7 @@ _MAX_READS_PER_MEMBER = 64
 class StoreService:
     def __init__(self, context: ServiceContext) -> None:
         self._name = context.process_name
+        self._router = context.router
         self._receipt_key = context.config.receipt_key
         self._settings = settings = context.config.get_settings("store", StoreSettings)
         schema = context.config.model_schema
@@ -68,6 +72,7 @@ class StoreService:
     def get_handlers(self) -> Handlers:
         return {
             UploadChunk: self._upload_chunk,
+            SubmitUpdate: self._submit_update,
             ReplicateChunk: self._replicate_chunk,
             ReplicateBlobs: self._replicate_blobs,
             ReadChunk: self._read_chunk,
@@ -104,6 +109,21 @@ class StoreService:
             tasks.create_task(self._repairer.run())
             tasks.create_task(self._storage.run_scrub())
 
+    async def _submit_update(self, peer: Peer, request: SubmitUpdate) -> Submission:
+        acceptance, data = request.acceptance, request.data
+        blob_name = format_update_blob_name(acceptance.session_id, acceptance.update_id)
+        progress = await self._upload_chunk(
+            peer, UploadChunk(blob_name, acceptance.digest, len(data), 0, data)
+        )
+        acceptance.blob_receipts = progress.receipts
+        try:
+            verdict = await self._router.call_leader(
+                AcceptMemberUpdate(peer.member_number, acceptance), _MAX_WAIT_SECONDS
+            )
+        except (RetryableError, ConflictError):  # The member may reach a leader that this store does not.
+            return Submission(None, progress.receipts)
+        return Submission(verdict, [])
+
     async def _upload_chunk(self, peer: Peer, chunk: UploadChunk) -> UploadProgress:
         info = self._describe_blob(peer.member_number, chunk)
         if peer.role != (Role.NODE if info.session_id is None else Role.MEMBER):
@@ -132,7 +152,7 @@ class StoreService:
             return UploadProgress(0)
         replication = self._replicator.replicate_large_blob(info)
         if next_offset == info.byte_count and not chunk.data:
-            await asyncio.wait([replication.outcome], timeout=_RECEIPT_WAIT_SECONDS)
+            await asyncio.wait([replication.outcome], timeout=_MAX_WAIT_SECONDS)
         if replication.outcome.done():
             outcome = replication.outcome.result()
             if next_offset == info.byte_count or isinstance(outcome, RequestRefusedError):
