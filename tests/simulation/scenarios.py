@@ -385,7 +385,7 @@ async def damage_preferred_leader(cluster, **damage_options):
         commit_index = get_host(server).get_status()[group].commit_index
         server.kill()
         segment_sizes = {path: path.stat().st_size for path in list_files() if path.suffix == ".segment"}
-        for path in list_files() * 8:  # A single flip may hit unused space.
+        for path in list_files() * 32:  # Most of a small database is unused space.
             if path.stat().st_size:
                 damage_file(path, cluster.random, **damage_options)
         repair_count = count_log_lines(cluster, "repaired from its peers")
