@@ -54,8 +54,10 @@ class PolynomialBackend(Backend):
         super().__init__(target)
         self._quotient_numbers = {}
 
-    def emit_operation(self, operation, a, b, c=None):
+    def emit_operation(self, operation, a, b=None, c=None):
         match operation:
+            case Operation.COPY:
+                return a.value
             case Operation.ADD:
                 return a.value + b.value
             case Operation.SUBTRACT:
@@ -103,9 +105,10 @@ class BitVectorBackend(Backend):
         return z3.BitVecVal(value, 64)
 
     def emit_operation(self, operation, *operands):
-        a, b, c = (word.value for word in (*operands, operands[-1])[:3])
+        a, b, c = (word.value for word in (operands * 3)[:3])
         product_52 = z3.ZeroExt(76, z3.Extract(51, 0, b)) * z3.ZeroExt(76, z3.Extract(51, 0, c))
         return {
+            Operation.COPY: a,
             Operation.ADD: a + b,
             Operation.SUBTRACT: a - b,
             Operation.MULTIPLY: a * b,

@@ -166,21 +166,19 @@ def _sum_terms_52(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]
 def _sum_terms_32(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) -> list[Word]:
     """The weights of two odd limbs multiply to twice the weight of their column. A term beyond the last
     column folds back with a factor of 19, which is applied to its operand.
+
+    The opaque copies keep LLVM from widening a multiplication to 64 bits, and from reordering the sums,
+    which would spill the products.
     """
-    fold_factor = a[0].backend.make_opaque_constant(_FOLD_FACTOR)  # Else LLVM multiplies all 64 bits.
-    folded_b = [limb.multiply_32(fold_factor) for limb in b]
+    backend = a[0].backend
+    folded_b = [limb.multiply_32(backend.make_constant(_FOLD_FACTOR)).copy_opaquely() for limb in b]
     scaled_a = {1: a, 2: [limb + limb for limb in a]}
     scaled_a[4] = [limb + limb for limb in scaled_a[2]]
-    columns = []
-    for column_index in range(10):
-        products = [
-            scaled_a[2 * factor if i % 2 and j % 2 else factor][i].multiply_32(
-                b[j] if i + j < 10 else folded_b[j]
-            )
-            for i, j, factor in terms
-            if (i + j) % 10 == column_index
-        ]
-        columns.append(functools.reduce(operator.add, products))
+    columns = [backend.make_constant(0)] * 10
+    for i, j, factor in terms:
+        left = scaled_a[2 * factor if i % 2 and j % 2 else factor][i]
+        product = left.multiply_32(b[j] if i + j < 10 else folded_b[j])
+        columns[(i + j) % 10] = (columns[(i + j) % 10] + product).copy_opaquely()
     result = Element(columns)
     for indexes in [(0, 5), (1, 6), (2, 7), (3, 8), (4, 9), (5, 0)]:  # Two interleaved carry chains.
         result = result.carry(indexes)

@@ -15,6 +15,7 @@ from bodega.tagging.kernel.field import Element, flatten_elements, group_limbs
 from bodega.tagging.kernel.targets import Target
 from bodega.tagging.kernel.words import WORD_MAX, Backend, Operation, Word, WordFunction
 
+_PURE = "nounwind willreturn memory(none)"  # LLVM removes such a call if its result is not used.
 _INSTRUCTIONS = {
     Operation.ADD: "add",
     Operation.SUBTRACT: "sub",
@@ -112,14 +113,6 @@ class Function(Backend):
     def emit_constant(self, value: int) -> list[str]:
         return [self._format_constant(value)] * self._vector_count
 
-    def make_opaque_constant(self, value: int) -> Word:
-        symbol, vector = f"@constant_{value}", self.vector_type
-        self._module.definitions[symbol] = (
-            f"{symbol} = internal global {vector} {self._format_constant(value)}"
-        )
-        name = self.emit_instruction(f"load volatile {vector}, ptr {symbol}")
-        return Word(self, [name] * self._vector_count, value, value)
-
     def emit_operation(self, operation: Operation, *operands: Word) -> list[str]:
         vectors = zip(*(operand.value for operand in operands), strict=True)
         return [self._emit_vector_operation(operation, names) for names in vectors]
@@ -129,6 +122,8 @@ class Function(Backend):
         if symbol := _INTRINSICS.get(operation):
             self._module.definitions[symbol] = f"declare {vector} {symbol}({vector}, {vector}, {vector})"
             return self.emit_instruction(f"call {vector} {symbol}({self._format_arguments(names)})")
+        if operation is Operation.COPY:  # Empty assembly. "x" is a vector register on x86-64 and AArch64.
+            return self.emit_instruction(f'call {vector} asm "", "=x,0"({vector} {names[0]}) {_PURE}')
         if operation is Operation.MULTIPLY_32:  # LLVM selects one instruction for this pattern.
             mask = self._format_constant(2**32 - 1)
             names = [self.emit_instruction(f"and {vector} {name}, {mask}") for name in names]
@@ -202,9 +197,7 @@ class Function(Backend):
         self.emit_statement(f"ret {result_type} {result}")
         self._module.result_bounds[symbol] = [word.high for word in results]
         names = self._format_arguments(_list_names(parameters))
-        # With these attributes, LLVM removes a call whose result is not used.
-        attributes = "nounwind willreturn memory(none)"
-        self._finish(symbol, f"internal fastcc {result_type} {symbol}({names}) {attributes}")
+        self._finish(symbol, f"internal fastcc {result_type} {symbol}({names}) {_PURE}")
 
     def _finish(self, symbol: str, signature: str) -> None:
         lines = [f"define {signature} {{", "entry:", *self._allocations, *self._lines, "}"]

@@ -37,6 +37,7 @@ class Operation(enum.Enum):
     XOR = enum.auto()
     SHIFT_LEFT = enum.auto()
     SHIFT_RIGHT = enum.auto()
+    COPY = enum.auto()
 
 
 class Backend(abc.ABC):
@@ -53,10 +54,6 @@ class Backend(abc.ABC):
 
     def make_constant(self, value: int) -> Word:
         return Word(self, self.emit_constant(value), value, value)
-
-    def make_opaque_constant(self, value: int) -> Word:
-        """Return a constant whose value the compiler cannot use to rewrite the code around it."""
-        return self.make_constant(value)
 
     def call_function(self, function: WordFunction, arguments: list[Word], bounds: list[int]) -> list[Word]:
         """Return `function(arguments)`. A backend may share one copy, generated for `bounds`."""
@@ -114,6 +111,10 @@ class Word:
     def __rshift__(self, bit_count: int) -> Word:
         return self._apply(Operation.SHIFT_RIGHT, [bit_count], self.high >> bit_count)
 
+    def copy_opaquely(self) -> Word:
+        """Return the same value, at no cost, as one that the compiler knows nothing about."""
+        return self._apply(Operation.COPY, [], self.high, self.low)
+
     def shift_left_wrapping(self, bit_count: int) -> Word:
         return self._apply(Operation.SHIFT_LEFT, [bit_count], WORD_MAX)
 
@@ -146,7 +147,7 @@ class Word:
         could compile to a branch or to a masked load.
         """
         self.check_bound(1)
-        return self.backend.make_opaque_constant(0)._apply(Operation.SUBTRACT, [self], WORD_MAX)
+        return self.backend.make_constant(0).copy_opaquely()._apply(Operation.SUBTRACT, [self], WORD_MAX)
 
     def select(self, if_true: Word, if_false: Word) -> Word:
         result = if_false ^ ((if_true ^ if_false) & self.mask)
