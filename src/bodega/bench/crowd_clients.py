@@ -65,6 +65,9 @@ class _Records:
     texts: list[str]
     rows: tuple[dict[str, Any], ...] = ()
 
+    def check_records(self, indexes: slice) -> None:
+        pass
+
 
 class _Corpus:
     """A record's text is its id. Shared ones have log-uniform popularity, which is Zipf's law."""
@@ -103,7 +106,7 @@ class _CrowdClient:
         runtime.observe_call = self._time_claim
         self._open_connection = runtime.network.connect
         runtime.network.connect = self._connect_unless_killed  # type: ignore[method-assign]
-        corpus: Any = _Corpus(member.number, config, member.credentials.manifest.shard_count)
+        corpus = _Corpus(member.number, config, member.credentials.manifest.shard_count)
         self.client = AsyncClient.from_parts(member.credentials, corpus, runtime, settings=config.settings)
 
     async def run(self) -> None:
