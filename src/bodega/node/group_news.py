@@ -23,7 +23,7 @@ async def watch_groups(
         news.terms, news.shards = {}, {}
         for group, status in host.get_status().items():
             service = cast(GroupService | None, host.get_state_machine(group))
-            if status.role == "leader" and service is not None and getattr(service, "is_leading", True):
+            if status.role == "leader" and service is not None and service.is_leading:
                 news.terms[group] = status.term
                 if group != LEDGER_GROUP:
                     shard = parse_shard_group(group)

@@ -62,7 +62,9 @@ class TagChecker:
 
         claims = self._select_sorted(TagState.WON, MAYBE_WON)
         lost_rows, claim_rows = join_rows(lost.tag, claims.tag)
-        claim_time = np.where(claims.state == MAYBE_WON, claims.start, claims.end)[claim_rows]
+        claim_time = np.where(claims.state == MAYBE_WON, self._find_earliest_wins(claims), claims.end)[
+            claim_rows
+        ]
         earliest_expiry = self._map_sessions(lost.session, lambda session: session.earliest_expiry)
         is_later = (claims.session[claim_rows] != lost.session[lost_rows]) & (
             claim_time >= earliest_expiry[lost_rows]
@@ -93,6 +95,17 @@ class TagChecker:
         self._report.takeover_max_seconds = float(delay.max(initial=0))
         description = f"a live client waited over {TAKEOVER_LIMIT_SECONDS:g} s after the holder's expiry"
         self._add_result(Promise.P4, delay > TAKEOVER_LIMIT_SECONDS, lost.select_rows(lost_rows), description)
+
+    def _find_earliest_wins(self, claims: Operations) -> Column:
+        """A claim with an unknown outcome won, if at all, after its session last found the tag contested."""
+        losses = self._select_sorted(TagState.CONTESTED)
+        numbers, group_count = number_groups(
+            np.concatenate([claims.tag, losses.tag]), np.concatenate([claims.session, losses.session])
+        )
+        claim_numbers, loss_numbers = np.split(numbers, [len(claims.tag)])
+        last_losses = -find_group_minimums(loss_numbers, -losses.start, group_count)
+        earliest_wins: Column = np.maximum(claims.start, last_losses[claim_numbers])
+        return earliest_wins
 
     def _collect_holds(self) -> Operations:
         """Return one row per tag and winner, sorted by tag, with its latest start and earliest end."""
