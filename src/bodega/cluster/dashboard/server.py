@@ -8,31 +8,54 @@ from pathlib import Path
 import msgspec
 from aiohttp import typedefs, web
 
-from bodega.cluster.dashboard.timeline import Timeline
+from bodega.cluster.dashboard.takeovers import TakeoverTable
+from bodega.cluster.dashboard.timeline import Snapshot, Timeline
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.machines import LOOPBACK_HOST, is_loopback_host
+from bodega.cluster.members import build_member_reports, escape_name
 from bodega.cluster.status import observe_cluster
 from bodega.node.http import serve_application
+from bodega.protocol.errors import BodegaError
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _SAMPLE_INTERVAL_SECONDS = 2.0
+_DEFAULT_PORTS = range(9200, 10_200)  # Below the ports that `bodega init` picks.
+
+
+class _Reply(msgspec.Struct):
+    snapshot: msgspec.Raw
+    age_seconds: float  # Since the snapshot was taken.
+    error: str  # Why the last attempt to take one failed, if it did.
+
+
+def choose_default_port(cluster: ClusterDirectory) -> int:
+    """Return the same port for a run every time, so that an open page finds a restarted command."""
+    return _DEFAULT_PORTS[int(cluster.read_config().plan.manifest.run_id, 16) % len(_DEFAULT_PORTS)]
 
 
 async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Callable[[str], None]) -> None:
     """Serve until cancelled. Port 0 picks a free one."""
-    timeline = Timeline()
+    timeline, takeovers = Timeline(), TakeoverTable()
 
-    async def take_snapshot() -> bytes:
+    async def take_snapshot() -> tuple[msgspec.Raw, float]:
+        start_time = time.monotonic()
         observation = await observe_cluster(cluster)
-        return msgspec.json.encode(timeline.add_observation(time.time(), observation))
+        members = build_member_reports(cluster.list_members(), observation.ledger)
+        for member in members:
+            member.name = escape_name(member.name)
+        lost_leases = await takeovers.list_lost_leases(cluster, observation)
+        progress = timeline.add_observation(time.time(), observation)
+        snapshot = Snapshot(observation.status, progress, members, lost_leases)
+        return msgspec.Raw(msgspec.json.encode(snapshot)), start_time
 
     async def send_page(request: web.Request) -> web.FileResponse:
         return web.FileResponse(_STATIC_DIRECTORY / "index.html")
 
     async def send_snapshot(request: web.Request) -> web.Response:
-        return web.Response(body=snapshot, content_type="application/json")
+        reply = _Reply(snapshot, time.monotonic() - snapshot_time, error_message)
+        return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
-    snapshot = await take_snapshot()
+    (snapshot, snapshot_time), error_message = await take_snapshot(), ""
     application = web.Application(middlewares=[_restrict_to_local_pages])
     application.router.add_get("/", send_page)
     application.router.add_get("/snapshot.json", send_snapshot)
@@ -41,7 +64,10 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
         announce_url(f"http://{LOOPBACK_HOST}:{bound_port}/")
         while True:
             await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
-            snapshot = await take_snapshot()
+            try:
+                (snapshot, snapshot_time), error_message = await take_snapshot(), ""
+            except (BodegaError, OSError) as error:
+                error_message = str(error)
 
 
 @web.middleware

@@ -6,6 +6,8 @@ import itertools
 
 import msgspec
 
+from bodega.cluster.dashboard.takeovers import LostLeaseRow
+from bodega.cluster.members import MemberReport
 from bodega.cluster.status import ClusterStatus, Observation
 from bodega.protocol.latency import BUCKET_BOUNDS_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP
@@ -19,23 +21,25 @@ class Sample(msgspec.Struct):
     done_tag_count: int | None
     done_tags_per_second: float | None
     live_member_count: int | None
-    released_tag_count: int  # Freed by an expiry, for others to take over.
+    freed_tag_count: int | None  # Freed by an expiry, for others to take over.
     claim_p99_ms: float | None  # The upper bound of its histogram bucket; None without claims.
 
 
-class MemberRow(msgspec.Struct):
-    name: str
-    session_count: int = 0
-    accepted_record_count: int = 0  # In its open sessions.
+class Progress(msgspec.Struct):
+    registered_tag_count: int | None
+    remaining_seconds: (
+        float | None
+    )  # For the tags registered so far, at the recent rate, while members train.
+    samples: list[Sample]
 
 
 class Snapshot(msgspec.Struct):
+    """None stands for unknown, here and in the parts."""
+
     status: ClusterStatus
-    registered_tag_count: int
-    remaining_seconds: float | None  # For the tags registered so far, at the recent rate.
-    duplicates_avoided_count: int  # Answers of "done" since each process started.
-    members: list[MemberRow]
-    samples: list[Sample]
+    progress: Progress
+    members: list[MemberReport]
+    lost_leases: list[LostLeaseRow] | None
 
 
 class Timeline:
@@ -48,44 +52,33 @@ class Timeline:
         self._observation_count = 0
         self._stride = 1
 
-    def add_observation(self, time: float, observation: Observation) -> Snapshot:
+    def add_observation(self, time: float, observation: Observation) -> Progress:
         status, survey, ledger = observation
         shards = [group.name for group in status.groups if group.name != LEDGER_GROUP]
 
-        def sum_over_shards(metric_name: str) -> int:
-            return sum(survey.get_highest_metric(shard, metric_name) or 0 for shard in shards)
+        def sum_over_shards(metric_name: str) -> int | None:
+            counts = [survey.get_highest_metric(shard, metric_name) for shard in shards]
+            return None if None in counts else sum(filter(None, counts))
 
-        members: dict[int, MemberRow] = {}
-        for session in ledger.sessions if ledger else ():
-            member = members.setdefault(session.member_number, MemberRow(session.member_name))
-            member.session_count += 1
-            member.accepted_record_count += session.accepted_record_count
         if status.done_tag_count is not None:
             self._done_counts.append((time, status.done_tag_count))
         sample = Sample(
             time=time,
             done_tag_count=status.done_tag_count,
             done_tags_per_second=None if status.done_tag_count is None else self._compute_rate(2),
-            live_member_count=len(members) if ledger else None,
-            released_tag_count=sum_over_shards("released_tags_total"),
+            live_member_count=len({session.member_number for session in ledger.sessions}) if ledger else None,
+            freed_tag_count=sum_over_shards("released_tags_total"),
             claim_p99_ms=self._compute_claim_p99_ms(observation),
         )
         samples = [*self._samples, sample]
         self._retain_sample(sample)
 
         registered_count = sum_over_shards("registered_tag_count")
-        rate = self._compute_rate(_RATE_SAMPLE_COUNT)
-        replicas = [replica for shard in shards for replica in survey.get_replicas(shard)]
-        return Snapshot(
-            status=status,
-            registered_tag_count=registered_count,
-            remaining_seconds=max(0, registered_count - self._done_counts[-1][1]) / rate if rate else None,
-            duplicates_avoided_count=int(
-                sum(replica.metrics.get("done_answers_total", 0) for replica in replicas)
-            ),
-            members=sorted(members.values(), key=lambda member: -member.accepted_record_count),
-            samples=samples,
-        )
+        rate, done_count = self._compute_rate(_RATE_SAMPLE_COUNT), status.done_tag_count
+        remaining_seconds = None
+        if rate and sample.live_member_count and registered_count is not None and done_count is not None:
+            remaining_seconds = max(0, registered_count - done_count) / rate
+        return Progress(registered_count, remaining_seconds, samples)
 
     def _retain_sample(self, sample: Sample) -> None:
         if self._observation_count % self._stride == 0:

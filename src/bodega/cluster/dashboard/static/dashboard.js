@@ -1,31 +1,26 @@
-// Renders snapshot.json. All text enters the page as text nodes, never as markup.
+// Polls snapshot.json and renders it.
+
+import { createElement, formatCount, formatTime, getElement, renderTable, setChildren } from "./dom.js";
+import { renderMembers } from "./members.js";
 
 const REFRESH_MILLISECONDS = 2000;
-const MAX_MEMBER_ROWS = 200;
+const FETCH_TIMEOUT_MILLISECONDS = 3000;
+const MAX_AGE_SECONDS = 12; // A sample of a cluster with unreachable machines takes several seconds.
 const PLOT = { width: 300, height: 130, left: 38, right: 296, top: 8, bottom: 112 };
 const SERIES = {
   done_tags_per_second: "Records done per second",
   claim_p99_ms: "Claim latency, p99 (ms)",
   live_member_count: "Live members",
-  released_tag_count: "Records freed for takeover",
+  freed_tag_count: "Records freed for takeover",
 };
 
-const formatCount = (count) => count?.toLocaleString("en") ?? "–";
 const formatCompact = new Intl.NumberFormat("en", { notation: "compact" }).format;
-const formatTime = (seconds) => new Date(seconds * 1000).toLocaleString("en-GB", { weekday: "short", hour: "numeric", minute: "numeric", second: "numeric" });
 
 function formatDuration(seconds) {
-  if (seconds === null) return "–";
+  if (seconds === null) return "unknown";
   const units = [[86400, "days"], [3600, "h"], [60, "min"]];
   const [size, name] = units.find(([size]) => seconds >= 2 * size) ?? [1, "s"];
   return `${Math.round(seconds / size)} ${name}`;
-}
-
-function createElement(name, className, ...children) {
-  const element = document.createElement(name);
-  element.className = className;
-  element.append(...children);
-  return element;
 }
 
 function createShape(name, attributes, ...children) {
@@ -37,7 +32,6 @@ function createShape(name, attributes, ...children) {
 
 const createCard = (title, content) => createElement("section", "card", createElement("h2", "", title), content);
 const createState = (isGood, text) => createElement("span", isGood ? "good" : "bad", text);
-const setChildren = (id, ...children) => document.getElementById(id).replaceChildren(...children);
 
 function createPlot(samples, field) {
   const start = samples[0].time;
@@ -66,14 +60,9 @@ function createPlot(samples, field) {
   );
 }
 
-function renderTable(id, headings, rows) {
-  const createRow = (name, cells) => createElement("tr", "", ...cells.map((cell) => createElement(name, "", cell)));
-  setChildren(id, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
-}
-
 function renderHealth(isGood, text) {
   setChildren("health", text);
-  document.getElementById("health").className = `badge ${isGood ? "good" : "bad"}`;
+  getElement("health").className = `badge ${isGood ? "good" : "bad"}`;
 }
 
 function renderNodes(processes) {
@@ -95,20 +84,30 @@ function renderGroups(groups) {
   renderTable("groups", ["Group", "Leader", "Replicas up"], rows);
 }
 
-function renderSnapshot(snapshot) {
-  const { status, samples } = snapshot;
-  renderHealth(status.is_healthy, status.is_healthy ? "healthy" : status.is_serving ? "degraded" : "not serving");
+function renderLostLeases(lostLeases, members) {
+  const names = new Map(members.map((member) => [member.number, member.name]));
+  const formatTakeover = ([freedCount, claimedCount]) => `about ${formatCount(claimedCount)} of ${formatCount(freedCount)}`;
+  const rows = lostLeases?.map((lease) => [names.get(lease.member_number), formatTime(lease.time), lease.counts ? formatTakeover(lease.counts) : "–"]);
+  renderTable("lost-leases", ["Member", "Time", "Records taken over"], rows ?? [["unknown", "", ""]]);
+}
+
+function renderProgress(doneCount, registeredCount) {
+  const isKnown = doneCount !== null && registeredCount !== null;
+  const totalCount = Math.max(registeredCount, doneCount);
+  const text = `${formatCount(doneCount)} records done, of about ${formatCount(totalCount)} distinct records registered so far`;
+  setChildren("progress-text", isKnown ? text : "The progress is unknown, because some shard does not answer");
+  Object.assign(getElement("progress"), { max: totalCount || 1, value: doneCount ?? 0, hidden: !isKnown });
+}
+
+function renderSnapshot({ status, progress, members, lost_leases }) {
+  const { samples } = progress;
   setChildren("run", `run ${status.run_id}, model version ${formatCount(status.model_version)}`);
   const createProblem = ({ description, action }) =>
     createElement("li", "", createElement("p", "", description), createElement("p", "muted", action));
   setChildren("problems", ...status.problems.map(createProblem));
-
-  const totalCount = Math.max(snapshot.registered_tag_count, status.done_tag_count ?? 0);
-  setChildren("progress-text", `${formatCount(status.done_tag_count)} records done, of about ${formatCount(totalCount)} distinct records registered so far`);
-  Object.assign(document.getElementById("progress"), { max: totalCount || 1, value: status.done_tag_count ?? 0 });
+  renderProgress(status.done_tag_count, progress.registered_tag_count);
   const figures = {
-    "Time left": formatDuration(snapshot.remaining_seconds),
-    "Duplicates avoided": formatCount(snapshot.duplicates_avoided_count),
+    "Time left": formatDuration(progress.remaining_seconds),
     "Live members": formatCount(samples.at(-1).live_member_count),
     "Leases lost": formatCount(status.timed_out_session_count),
     "Updates accepted": formatCount(status.accepted_update_count),
@@ -116,18 +115,36 @@ function renderSnapshot(snapshot) {
   };
   setChildren("figures", ...Object.entries(figures).map(([title, text]) => createCard(title, createElement("p", "figure", text))));
   setChildren("plots", ...Object.entries(SERIES).map(([field, title]) => createCard(title, createPlot(samples, field))));
-
   renderNodes(status.processes);
   renderGroups(status.groups);
-  const members = snapshot.members.slice(0, MAX_MEMBER_ROWS);
-  renderTable("members", ["Member", "Sessions", "Records"], members.map((member) => [member.name, member.session_count, formatCount(member.accepted_record_count)]));
+  renderLostLeases(lost_leases, members);
+  renderMembers(members);
+}
+
+let snapshotMilliseconds = null; // When the data on the page was sampled, on the browser's clock.
+
+// `staleCause` is empty while the data is current.
+function renderFreshness(staleCause) {
+  getElement("stale-notice").hidden = !staleCause;
+  getElement("content").classList.toggle("stale", Boolean(staleCause));
+  if (!staleCause) return;
+  renderHealth(false, "unknown");
+  const age = snapshotMilliseconds === null ? "There is no data" : `This data is from ${formatTime(snapshotMilliseconds / 1000)}`;
+  setChildren("stale-notice", `${age}: ${staleCause}`);
 }
 
 async function refreshPage() {
   try {
-    renderSnapshot(await (await fetch("snapshot.json")).json());
+    const response = await fetch("snapshot.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLISECONDS) });
+    const { snapshot, age_seconds, error } = await response.json();
+    snapshotMilliseconds = Date.now() - 1000 * age_seconds;
+    renderSnapshot(snapshot);
+    const staleCause = error || (age_seconds > MAX_AGE_SECONDS ? "bodega dashboard has no newer sample" : "");
+    const { is_serving, is_healthy } = snapshot.status;
+    if (!staleCause) renderHealth(is_serving && is_healthy, !is_serving ? "not serving" : is_healthy ? "healthy" : "degraded");
+    renderFreshness(staleCause);
   } catch (error) {
-    renderHealth(false, "no connection to bodega dashboard");
+    renderFreshness("bodega dashboard does not answer");
     console.error(error);
   }
   setTimeout(refreshPage, REFRESH_MILLISECONDS);

@@ -1,0 +1,47 @@
+// The table of members. Its order changes only when the user asks, so rows do not move while they are read.
+
+import { formatCount, formatTime, getElement, renderTable, setChildren } from "./dom.js";
+
+const PAGE_ROW_COUNT = 100;
+const HEADINGS = ["Member", "State", "Records", "Updates", "Clipped", "Leases lost", "Last seen"];
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
+let members = [];
+let sortValues = new Map(); // By member number, as of the user's choice of the order.
+let pageIndex = 0;
+
+function formatRow(member) {
+  const counts = [member.trained_record_count, member.update_count, member.clipped_update_count, member.lost_lease_count];
+  return [member.name, member.state, ...counts.map(formatCount), member.last_seen_time ? formatTime(member.last_seen_time) : "–"];
+}
+
+export function renderMembers(newMembers = members) {
+  members = newMembers;
+  const query = getElement("member-search").value.trim().toLowerCase().normalize();
+  const getSortValue = (member) => sortValues.get(member.number) ?? 0;
+  const matches = members
+    .filter((member) => member.name.toLowerCase().normalize().includes(query) || member.state.startsWith(query))
+    .sort((first, second) => getSortValue(second) - getSortValue(first) || compareNames(first.name, second.name));
+  const lastPageIndex = Math.max(0, Math.ceil(matches.length / PAGE_ROW_COUNT) - 1);
+  pageIndex = Math.min(pageIndex, lastPageIndex);
+  const start = pageIndex * PAGE_ROW_COUNT;
+  const page = matches.slice(start, start + PAGE_ROW_COUNT);
+  renderTable("members", HEADINGS, page.map(formatRow));
+  const range = `${formatCount(start + 1)} to ${formatCount(start + page.length)} of ${formatCount(matches.length)}`;
+  setChildren("member-range", page.length ? range : "No member");
+  getElement("previous-page").disabled = pageIndex === 0;
+  getElement("next-page").disabled = pageIndex === lastPageIndex;
+}
+
+function showPage(index) {
+  pageIndex = index;
+  renderMembers();
+}
+
+getElement("previous-page").addEventListener("click", () => showPage(pageIndex - 1));
+getElement("next-page").addEventListener("click", () => showPage(pageIndex + 1));
+getElement("member-search").addEventListener("input", () => showPage(0));
+getElement("member-order").addEventListener("change", ({ target }) => {
+  sortValues = new Map(members.map((member) => [member.number, member[target.value]]));
+  showPage(0);
+});

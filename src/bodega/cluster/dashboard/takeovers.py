@@ -1,0 +1,70 @@
+"""Whose leases were lost, and how many of the freed records have been claimed again."""
+
+import asyncio
+import collections
+
+import msgspec
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.status import Observation
+from bodega.protocol.errors import RetryableError
+from bodega.protocol.takeover_messages import CountTakeovers, TakeoverCounts
+from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
+
+_TIMEOUT_SECONDS = 1.0
+
+
+class LostLeaseRow(msgspec.Struct):
+    member_number: int
+    time: int  # Unix time of the member's last lost lease.
+    counts: TakeoverCounts | None  # None unless the shards still list freed records of the member.
+
+
+class TakeoverTable:
+    """Shards forget freed records after two minutes, so this keeps the last figures of each member."""
+
+    def __init__(self) -> None:
+        self._counts: dict[
+            tuple[int, int], TakeoverCounts
+        ] = {}  # By the member's number and last lost session.
+
+    async def list_lost_leases(
+        self, cluster: ClusterDirectory, observation: Observation
+    ) -> list[LostLeaseRow] | None:
+        """Return one row per member, the newest first, or None if the ledger did not answer."""
+        if observation.ledger is None:
+            return None
+        leases = {lease.member_number: lease for lease in observation.ledger.lost_leases}
+        totals = await _fetch_counts(cluster, observation) if leases else {}
+        previous_counts, self._counts, rows = self._counts, {}, []
+        for number, lease in leases.items():
+            key = (number, lease.session_id)
+            candidates = filter(None, (totals.get(number), previous_counts.get(key)))
+            # The shards forget at different times. A sum over only some of them has fewer freed records.
+            if counts := max(candidates, key=lambda counts: counts.freed_count, default=None):
+                self._counts[key] = counts
+            rows.append(LostLeaseRow(number, lease.time, counts))
+        return sorted(rows, key=lambda row: -row.time)
+
+
+async def _fetch_counts(cluster: ClusterDirectory, observation: Observation) -> dict[int, TakeoverCounts]:
+    """Return nothing unless every shard answers."""
+    groups = [group for group in observation.status.groups if group.name != LEDGER_GROUP]
+    async with cluster.connect_as_operator() as router:
+        calls = (
+            router.call_process(
+                group.leader or "", CountTakeovers(parse_shard_group(group.name)), _TIMEOUT_SECONDS
+            )
+            for group in groups
+        )
+        answers = await asyncio.gather(*calls, return_exceptions=True)
+    totals: dict[int, TakeoverCounts] = collections.defaultdict(TakeoverCounts)
+    for answer in answers:
+        if isinstance(answer, RetryableError):
+            return {}
+        if isinstance(answer, BaseException):
+            raise answer
+        for number, counts in answer.items():
+            totals[number].freed_count += counts.freed_count
+            totals[number].claimed_count += counts.claimed_count
+    return totals

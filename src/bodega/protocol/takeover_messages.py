@@ -1,0 +1,17 @@
+"""What the dashboard asks a shard about the records that ended sessions have freed."""
+
+import msgspec
+
+from bodega.protocol.request import OPERATORS
+from bodega.protocol.shard_messages import ShardRequest
+
+
+class TakeoverCounts(msgspec.Struct, array_like=True):
+    freed_count: int = 0
+    claimed_count: int = 0  # Of those, the ones that are claimed or done now. Estimated from a sample.
+
+
+class CountTakeovers(ShardRequest[dict[int, TakeoverCounts]]):
+    """Count the recently freed tags, by the number of the member that held them."""
+
+    roles = OPERATORS
