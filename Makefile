@@ -8,7 +8,8 @@ EXTRAS_BIN := .venv-extras/bin
 EXTRAS_INSTALLED := .venv-extras/.installed
 NODE_INSTALLED := examples/node-client/node_modules/.package-lock.json
 # The tests that use the libraries most. The others would double the time of .ci/run.
-LOWEST_TESTS ?= tests/cli tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
+LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enrollment.py \
+	tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
 	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
 
 .PHONY: demo test test-extras test-lowest lint environment

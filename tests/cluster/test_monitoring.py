@@ -1,17 +1,11 @@
-"""The HTTP endpoints of server processes, and the dashboard in a real browser."""
+"""The HTTP endpoints of server processes."""
 
 import asyncio
-import html
 import json
-import os
-import shutil
-import subprocess
-import sys
 import time
 import urllib.error
 import urllib.request
 
-import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import bodega
@@ -19,7 +13,6 @@ from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster.status import fetch_status
 from bodega.node.supervisor import terminate_pids
 
-MARKUP_NAME = "<img src=x onerror=alert(1)> & sons"
 RECORDS = [{"text": f"record {number}"} for number in range(1234)]
 
 
@@ -63,38 +56,3 @@ def test_metrics_count_the_run_and_readiness_follows_the_majority(start_new_clus
     while (reply := fetch_url(f"http://{survivor.http_address}/readyz"))[0] != 503:
         time.sleep(0.1)
     assert "leader None" in reply[1]
-
-
-@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
-def test_dashboard_shows_progress_and_member_names_as_text(start_new_cluster, tmp_path):
-    cluster = start_new_cluster(tag_scheme="shared-key")
-    with bodega.Client(
-        cluster.add_member(MARKUP_NAME, tmp_path / "a.toml"), RECORDS, tmp_path / "state"
-    ) as client:
-        train_records(client)
-        command = [sys.executable, "-m", "bodega", "dashboard", cluster.path]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dashboard:
-            try:
-                url = dashboard.stdout.readline().strip()
-                assert fetch_url(url, Host="example.org")[0] == 403
-                page = render_page(url, tmp_path / "browser")
-            finally:
-                dashboard.terminate()
-    assert "1,234 records done, of about 1,234" in page
-    assert html.escape(MARKUP_NAME) in page
-    assert "<img" not in page
-    assert page.count("<svg") == 4
-
-
-def render_page(url, profile_directory):
-    disabled_features = ("gpu", "quic", "background-networking", "component-update", "sync")
-    command = [
-        "chromium",
-        "--headless",
-        "--no-first-run",
-        *(f"--disable-{name}" for name in disabled_features),
-    ]
-    command += [f"--user-data-dir={profile_directory}", "--virtual-time-budget=1000", "--dump-dom", url]
-    if os.geteuid() == 0:
-        command.append("--no-sandbox")
-    return subprocess.run(command, capture_output=True, text=True, check=True, timeout=120).stdout

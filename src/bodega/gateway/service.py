@@ -5,12 +5,14 @@ import asyncio
 from bodega.gateway.forwarding import Forwarder
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
+from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.gateway_messages import PingGateway, WatchGroups, WatchRecords
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.runtime.tasks import cancel_tasks
+from bodega.transport.router import CALL_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
@@ -26,6 +28,7 @@ _RETRY_SECONDS = 0.25
 class GatewayService:
     def __init__(self, context: ServiceContext) -> None:
         self._router = context.router
+        self._manifest = context.config.manifest
         self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
         local_types: list[type] = [*self.get_handlers(), GetTopology, GetProcessStatus]
@@ -33,7 +36,12 @@ class GatewayService:
         self._leaders.on_change = self.forwarder.handle_leader_change
 
     def get_handlers(self) -> Handlers:
-        return {PingGateway: self._answer_ping, WatchRecords: self._notices.watch_records}
+        return {
+            PingGateway: self._answer_ping,
+            WatchRecords: self._notices.watch_records,
+            DescribeRun: self._describe_run,
+            EnrollMember: self._enroll_member,
+        }
 
     def get_metrics(self) -> dict[str, float]:
         return {
@@ -86,6 +94,12 @@ class GatewayService:
         self._leaders.record_news(name, news)
         for shard, shard_news in news.shards.items():
             self._notices.record_news(shard, shard_news)
+
+    async def _describe_run(self, peer: Peer, request: DescribeRun) -> RunDescription:
+        return RunDescription(self._manifest, self._router.topology)
+
+    async def _enroll_member(self, peer: Peer, request: EnrollMember) -> str:
+        return await self._router.call_leader(CertifyMember(peer, request), CALL_TIMEOUT_SECONDS)
 
     async def _answer_ping(self, peer: Peer, request: PingGateway) -> int:
         return self._router.topology.version

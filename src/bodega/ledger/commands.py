@@ -77,6 +77,11 @@ class TimelineCommand(msgspec.Struct, array_like=True, tag=16):
     timeline_id: int  # See protocol/history.py.
 
 
+class EnrollCommand(msgspec.Struct, array_like=True, tag=17):
+    member_number: int
+    public_key: bytes
+
+
 Command = (
     TickCommand
     | CloseCommand
@@ -87,6 +92,7 @@ Command = (
     | TaskCommand
     | DiscardCommand
     | TimelineCommand
+    | EnrollCommand
 )
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)

@@ -53,6 +53,7 @@ class LiveState(msgspec.Struct):
     weighting: Weighting = msgspec.field(default_factory=Weighting)
     deferred_updates: list[DeferredUpdate] = []  # The last accepted updates, which the history lacks so far.
     lost_update_numbers: tuple[int, ...] = ()  # Discarded by the operator.
+    enrolled_keys: dict[int, bytes] = {}  # The public key that used each member's token. Never mutated.
 
     @property
     def final_update_count(self) -> int:

@@ -16,6 +16,7 @@ from bodega.ledger.commands import (
     CloseCommand,
     Command,
     DiscardCommand,
+    EnrollCommand,
     Opening,
     PublishCommand,
     Renewal,
@@ -100,6 +101,8 @@ class LedgerState:
                 self.live.timeline_ends = self.live.timeline_ends | {self.live.timeline_id: previous_index}
                 self.live.timeline_id = command.timeline_id
                 return None
+            case EnrollCommand():
+                return self._enroll_member(command)
             case RevokeCommand():
                 self._revoke_member(command.member_number)
                 return None
@@ -357,6 +360,15 @@ class LedgerState:
             return ConflictError(
                 f"topology version {topology.version} does not follow version {control.topology.version}"
             )
+        return None
+
+    def _enroll_member(self, command: EnrollCommand) -> BodegaError | None:
+        keys = {command.member_number: command.public_key} | self.live.enrolled_keys
+        if keys[command.member_number] != command.public_key:
+            return AccessDeniedError(
+                "this token has already been used; if not by you, ask the operator to revoke the member"
+            )
+        self.live.enrolled_keys = keys
         return None
 
     def _revoke_member(self, member_number: int) -> None:

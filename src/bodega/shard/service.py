@@ -27,6 +27,7 @@ from bodega.protocol.shard_messages import (
     RegisterTags,
     WaitUntilSaved,
 )
+from bodega.protocol.takeover_messages import CountTakeovers
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.shard.feed import LedgerFeed
@@ -34,6 +35,7 @@ from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import decode_command
 from bodega.shard.storage import ShardStorage
+from bodega.shard.takeovers import count_takeovers
 from bodega.transport.service import ServiceContext
 
 REQUEST_TYPES = (
@@ -43,6 +45,7 @@ REQUEST_TYPES = (
     ListFreedTags,
     WaitUntilSaved,
     CountDoneTags,
+    CountTakeovers,
 )
 
 _COUNTER_NAMES = (
@@ -177,6 +180,13 @@ class ShardService:
                 return await leader.wait_until_saved(request)
             case CountDoneTags():
                 return await self._storage.count_done_tags(request)
+            case CountTakeovers():
+
+                async def lookup_states(tags: bytes) -> bytes:
+                    return (await leader.lookup_tags(LookUpTags(self._shard, tags))).states
+
+                entries = self._storage.release_log.releases
+                return await count_takeovers([(e.member_number, e.tags) for e in entries], lookup_states)
         raise InputError(f"a shard does not handle {type(request).__name__}")
 
     def get_metrics(self) -> dict[str, float]:

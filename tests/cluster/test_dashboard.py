@@ -1,0 +1,106 @@
+"""The dashboard in a real browser."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+
+from bodega.client.session import Session
+from bodega.cluster.directory import Member
+from bodega.cluster.launcher import stop_cluster
+from bodega.protocol.ledger_messages import OpenSession
+from bodega.protocol.shard_messages import ClaimTags
+from bodega.transport.member_router import MemberRouter
+from bodega.transport.tls import create_runtime
+from tests.cluster.browser import open_page
+from tests.cluster.commands import BODEGA_COMMAND, train_texts
+from tests.cluster.test_monitoring import fetch_url
+
+MARKUP_NAME = "<img src=x onerror=alert(1)> & sons"
+TEXTS = [f"record {number}" for number in range(1234)]
+
+
+@contextlib.contextmanager
+def run_dashboard(cluster):
+    with subprocess.Popen(
+        [*BODEGA_COMMAND, "dashboard", cluster.path], stdout=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            yield process, process.stdout.readline().strip()
+        finally:
+            process.kill()
+
+
+def create_router(credentials):
+    return MemberRouter(create_runtime(credentials.tls), credentials.topology)
+
+
+async def claim_and_vanish(credentials, tag_count):
+    """Claim the first `tag_count` of a fixed list of tags, and never renew."""
+    router = create_router(credentials)
+    lease = await router.call_leader(OpenSession(credentials.manifest.tags.test_tag))
+    await router.call_leader(ClaimTags(0, lease.session_id, np.arange(2 * tag_count, dtype="<u8").tobytes()))
+    await router.close()
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(tag_scheme="shared-key", node_count=1, shard_count=1, lease_seconds=2.0)
+    cluster.add_member(MARKUP_NAME, tmp_path / "a.toml")
+    train_texts(cluster, "a", TEXTS, tmp_path / "a.toml", records_per_update=2000)
+    crashed, successor = (
+        cluster.add_member(name, tmp_path / name) for name in ("crashed\u202e", "successor")
+    )
+    cluster.write_members([*cluster.list_members(), *(Member(n, f"library {n}") for n in range(1, 3998))])
+
+    async def search_members(page, query):
+        await page.evaluate(
+            f"Object.assign(document.querySelector('#member-search'), {{value: {query!r}}})"
+            ".dispatchEvent(new Event('input'))"
+        )
+        return await page.read_text("#members")
+
+    async def check_page(dashboard, url):
+        await claim_and_vanish(crashed, 40)
+        async with open_page(url, tmp_path / "browser") as page:
+            await page.wait_for_text("#progress-text", "1,234 records done, of about 1,234")
+            assert await page.read_text("#member-range") == "1 to 100 of 4,000"
+            assert "library 3997\tnever connected" in await search_members(page, "y 3997")
+            assert f"{MARKUP_NAME}\tdisconnected\t1,234\t" in await search_members(page, "sons")
+            assert await page.evaluate("document.images.length") == 0
+            await page.evaluate("getSelection().selectAllChildren(document.querySelector('#members td'))")
+
+            await page.wait_for_text("#lost-leases", r"crashed<U\+202E>\t.*\tabout 0 of 40")
+            await page.wait_for_text(
+                "#figures", r"Time left\s+unknown\s+Live members\s+0\s+Leases lost\s+[1-9]"
+            )
+            async with Session(
+                router := create_router(successor), successor.manifest.tags.test_tag
+            ) as session:
+                await session.claim(0, np.arange(20, dtype="<u8").reshape(-1, 2))
+                await page.wait_for_text("#lost-leases", "about 10 of 40")
+            await router.close()
+            assert await page.evaluate("getSelection().toString()") == MARKUP_NAME
+
+            members_path = (cluster.path / "members.toml").rename(tmp_path / "members.toml")
+            await page.wait_for_text("#stale-notice", "This data is from .*cannot read .*members.toml")
+            members_path.rename(cluster.path / "members.toml")
+            await page.wait_for_text("#health", "healthy")
+
+            dashboard.send_signal(signal.SIGSTOP)
+            await asyncio.to_thread(stop_cluster, cluster)
+            await page.wait_for_text("#stale-notice", "bodega dashboard does not answer")
+            assert await page.read_text("#health") == "unknown"
+            dashboard.kill()
+            with run_dashboard(cluster):  # It gets the same port.
+                await page.wait_for_text("#health", "not serving")
+                assert "The progress is unknown" in await page.read_text("#progress-text")
+                assert (await page.read_text("#figures")).count("unknown") == 5
+
+    with run_dashboard(cluster) as (dashboard, url):
+        assert fetch_url(url, Host="example.org")[0] == 403
+        asyncio.run(check_page(dashboard, url))
