@@ -97,3 +97,22 @@ each passes with its fix. Seeds that reached some of the rare branches:
 | A merge postponed on a full disk | 957 |
 | An aggregator lost the race to publish | 6,398 |
 | Aggregation waited for a store to return | 12 |
+
+## No leader for 97 s
+
+`test_each_text_is_accepted_once_under_every_kind_of_event` failed once in three runs, with no outage in its summary. The schedule wipes and
+restarts server 1 at 4 s, and pauses server 3 for good at 9 s. The harness counted a restarted server as a voter as soon as no other was
+unreachable. On a busy machine server 1 had not caught up by 9 s, and an empty replica must hear from both peers before it votes. The cluster
+was right to wait, and the harness did not restore the servers because it saw no outage.
+
+With the pause 0.2 s after the restart, 4c48f5f fails the same way: no update for 96 s, and `outages` empty. The harness now counts a
+restarted server only once `status` shows its new processes ready. The same schedule then passes in 15 s and lists the outage.
+
+## CPU time, and P4 during faults
+
+Callbacks took no time, so nothing ever queued. Each loop now runs one callback at a time, at 0, 20 or 200 µs each by seed, and a fault
+raises that to 5 ms. A fifth of the seeds have 6 to 40 clients.
+
+The whole fault phase was exempt from P4, and at 30 s it was too short to break a limit of 30 s anyway. A quarter of the seeds now have 75 s of
+faults, in which a third of the clients vanish and one node may stay down. Outages are judged from the injected faults. Judging by whether groups have
+leaders would exempt exactly the bugs that P4 should find.

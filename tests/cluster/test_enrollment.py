@@ -141,3 +141,10 @@ def test_bad_invitations_and_tokens_change_nothing(create_cluster, tmp_path):
             message
             in run_command("enroll", bad_token, "--output", tmp_path / "a", expected_exit_code=2).stderr
         )
+
+
+def test_an_unusable_temporary_directory_is_named(create_cluster, tmp_path, monkeypatch):
+    token = invite_members(create_cluster(node_count=1, tag_scheme="shared-key"), "a")["a"]
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
+    result = run_command("enroll", token, "--output", tmp_path / "a.toml", expected_exit_code=2)
+    assert f"cannot write a temporary file in {tmp_path}/missing" in result.stderr

@@ -22,6 +22,7 @@ from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.topology import Topology
 from bodega.runtime.subprocesses import start_module
+from bodega.runtime.temporary_files import explain_temporary_file_errors
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
@@ -50,10 +51,11 @@ class RenewalProcess:
     """
 
     def __init__(self, tls: TlsIdentity, topology: Topology) -> None:
-        self._file = tempfile.TemporaryFile()  # noqa: SIM115 - closed by `close`.
         config = msgspec.msgpack.encode(_RenewalConfig(os.getpid(), tls, topology))
-        self._file.write(bytes(_CONFIG_OFFSET) + config)
-        self._file.flush()
+        with explain_temporary_file_errors():
+            self._file = tempfile.TemporaryFile()  # noqa: SIM115 - closed by `close`.
+            self._file.write(bytes(_CONFIG_OFFSET) + config)
+            self._file.flush()
         self._shared_memory = mmap.mmap(self._file.fileno(), 0)
         self.lease = LeaseState(time.monotonic, self._shared_memory)
         self._process: subprocess.Popen[bytes] | None = None

@@ -16,6 +16,7 @@ from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, ProtocolFactory
+from bodega.runtime.temporary_files import explain_temporary_file_errors
 
 _LISTEN_BACKLOG = 4096
 # Between servers. Without it, TCP's backoff keeps a connection silent for about as long again as a
@@ -55,20 +56,17 @@ class TlsNetwork:
         """Use `identity` for new connections; open ones are not affected."""
         self._identity = identity
         # The ssl module loads private keys only from a file. This one has mode 0600.
-        try:
-            with tempfile.NamedTemporaryFile("w") as chain_file:
-                chain_file.write(f"{identity.certificate}\n{identity.private_key}")
-                chain_file.flush()
+        with explain_temporary_file_errors(), tempfile.NamedTemporaryFile("w") as chain_file:
+            chain_file.write(f"{identity.certificate}\n{identity.private_key}")
+            chain_file.flush()
+            try:
                 for context in (self._client_context, self._server_context):
                     context.load_verify_locations(cadata=identity.ca_certificate)
                     context.load_cert_chain(chain_file.name)
-        except (ssl.SSLError, TypeError, ValueError) as error:
-            raise InputError(f"the credentials' certificate or private key is damaged: {error}") from error
-        except OSError as error:
-            raise InputError(
-                f"cannot write a temporary file in {tempfile.tempdir}: {error.strerror}; "
-                "free space there, or set TMPDIR to another directory"
-            ) from error
+            except (ssl.SSLError, TypeError, ValueError) as error:
+                raise InputError(
+                    f"the credentials' certificate or private key is damaged: {error}"
+                ) from error
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         if self._role == Role.MEMBER and process.address in self._dialed_addresses:
