@@ -14,6 +14,7 @@ from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.submissions import Submissions
 from bodega.protocol import ledger_messages as messages
+from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
     BodegaError,
     ConflictError,
@@ -32,6 +33,7 @@ from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
+from bodega.transport.member_issuer import certify_member
 from bodega.transport.service import ServiceContext
 
 _MAX_LISTED_ROWS = 16_384
@@ -116,8 +118,8 @@ class LedgerLeader:
     async def open_session(self, peer: Peer, request: messages.OpenSession) -> Any:
         if request.test_tag != self._config.manifest.tags.test_tag:
             raise TagKeyMismatchError(
-                "this client tags the test record differently from the run manifest: "
-                "its tag key, tag scheme or Unicode table is wrong"
+                "this client tags the test record differently from the run manifest: its tag key, tag "
+                "scheme or Unicode table is wrong, or it needs `bodega refresh` after an earlier run"
             )
         session_count = self._state.member_session_counts[peer.member_number]
         if session_count >= self._settings.max_sessions_per_member:
@@ -258,6 +260,16 @@ class LedgerLeader:
 
     async def set_topology(self, peer: Peer, request: messages.SetTopology) -> None:
         await self._commit_command(commands.TopologyCommand(request.topology))
+
+    async def certify_member(self, peer: Peer, request: CertifyMember) -> str:
+        member, secret, public_key = (
+            request.applicant,
+            request.enrollment.secret,
+            request.enrollment.public_key,
+        )
+        certificate = certify_member(member, self._config.receipt_key, secret, public_key)
+        await self._commit_command(commands.EnrollCommand(member.member_number, public_key))
+        return certificate
 
     async def revoke_member(self, peer: Peer, request: messages.RevokeMember) -> None:
         await self._commit_command(commands.RevokeCommand(request.member_number))

@@ -16,6 +16,7 @@ from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.protocol import ledger_messages as messages
+from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
@@ -41,6 +42,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.WatchControlState: LedgerLeader.watch_control_state,
     messages.SetTopology: LedgerLeader.set_topology,
     messages.RevokeMember: LedgerLeader.revoke_member,
+    CertifyMember: LedgerLeader.certify_member,
     messages.GetLedgerSummary: LedgerLeader.get_summary,
 }
 REQUEST_TYPES = tuple(_HANDLERS)
