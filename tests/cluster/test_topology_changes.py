@@ -14,6 +14,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.store_messages import ReadBlobs
 from bodega.runtime.config_file import read_config_file
+from bodega.runtime.volatile_memory import PAGE_BYTES, open_page
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 from tests.cluster.commands import (
@@ -174,6 +175,8 @@ def test_forced_recovery_needs_consent(start_new_cluster):
 
     kill_node(cluster, "server-1")
     kill_node(cluster, "server-2")
+    for directory in cluster.get_node_directory("server-2").glob("data/*/groups/*"):
+        open_page(directory)[:] = bytes(PAGE_BYTES)  # A reboot erases the high-water marks.
     start_cluster(cluster, nodes=["server-2"])
     wait_until(lambda: len(asyncio.run(plan_forced_recovery(cluster, ()))) == 2)
     assert (

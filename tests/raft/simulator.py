@@ -29,7 +29,6 @@ SETTINGS = RaftSettings(
     max_uncommitted_bytes=4000,
     entry_cache_bytes=1000,
     preferred_leader_ticks=10,
-    resignation_ticks=30,
 )
 
 
@@ -338,7 +337,8 @@ class Simulation:
                 voter_count = min(len(nodes), self.min_voter_count + choose([0, 0, 1, 2]))
                 self.set_desired_voters(self.random.sample(list(self.nodes), voter_count))
             case "other" if leader:
-                leader.resign_leadership()
+                leader.is_low_on_space = True
+                self.schedule_event(3, setattr, leader, "is_low_on_space", False)
 
     def run_workload(self, seconds, fault_probability):
         for _ in range(int(seconds / 0.05)):

@@ -164,16 +164,16 @@ async def test_largest_commands_are_split_over_payloads(tmp_path):
 
 
 @run_async
-async def test_handover_and_resignation_move_leadership(tmp_path):
-    async with HostCluster(tmp_path, resignation_ticks=100_000) as cluster:
+async def test_handover_moves_leadership_for_good(tmp_path):
+    async with HostCluster(tmp_path) as cluster:
         await cluster.check_convergence()
         await cluster.wait_for_leader("a")
-        cluster.get_leadership("a").resign_leadership()
+        await cluster.hosts["a"].hand_over_leadership()
         second = await cluster.wait_for_leader("bc")
         await asyncio.sleep(0.5)
         assert cluster.get_status("a").role != "leader"
         await cluster.hosts[second].hand_over_leadership()
-        await cluster.wait_for_leader(set("abc") - {second})
+        await cluster.wait_for_leader(set("bc") - {second})
         await cluster.check_convergence()
 
 
@@ -383,7 +383,7 @@ async def test_mark_that_proves_nothing_keeps_the_wait(tmp_path, fault):
 
 @run_async
 async def test_replica_that_is_low_on_space_leads_only_if_all_are(tmp_path):
-    async with HostCluster(tmp_path, resignation_ticks=1) as cluster:
+    async with HostCluster(tmp_path) as cluster:
         await cluster.check_convergence()
         await cluster.wait_for_leader("a")
         cluster.disks["a"].free_bytes = 0

@@ -43,7 +43,6 @@ class ScriptedLedger:
     def __init__(self):
         self.events = []
         self.update_count = 0
-        self.is_reachable = True
         self._signal = ChangeSignal()
 
     def append_event(self, event):
@@ -51,8 +50,6 @@ class ScriptedLedger:
         self._signal.notify_waiters()
 
     async def call_leader(self, request, timeout_seconds, hedge_delay_seconds=None):
-        if not self.is_reachable:
-            raise OutcomeUnknownError("the ledger is unreachable")
         await self._signal.wait_until(lambda: len(self.events) > request.after_position, request.wait_seconds)
         events = [event for event in self.events[request.after_position :] if event is not None]
         return EventBatch(len(self.events), events)
@@ -66,7 +63,6 @@ class ScriptedLeadership:
         self.pending = []
         self.is_paused = False
         self.has_ended = False
-        self.resignation_count = 0
 
     @property
     def next_index(self):
@@ -84,12 +80,6 @@ class ScriptedLeadership:
 
     def confirm_leadership(self):
         return self.propose_command(None)
-
-    def start_replication(self):
-        """Proposals are not batched here."""
-
-    def resign_leadership(self):
-        self.resignation_count += 1
 
     def resume_commits(self):
         self.is_paused = False

@@ -300,16 +300,6 @@ def test_damaged_or_newer_checkpoint_is_refused_and_left_untouched(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
-def test_stale_feed_resigns_and_recovers(tmp_path):
-    async def scenario(harness):
-        harness.ledger.is_reachable = False
-        await wait_until(lambda: harness.leadership.resignation_count >= 2)
-        harness.ledger.is_reachable = True
-        assert (await harness.claim_tags(await harness.open_session(), [1])).states == [WON]
-
-    run_scenario(tmp_path, scenario, feed_wait_seconds=0.01, min_stale_feed_seconds=0.02)
-
-
 def test_position_without_events_is_committed_once(tmp_path):
     async def scenario(harness):
         harness.ledger.append_event(None)

@@ -7,11 +7,15 @@ from unittest import mock
 
 import pytest
 
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.raft.host import ReplicaHost
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.runner import run_scenario
 from tests.simulation.scripting import (
     SHARD_GROUP,
+    ScriptedMember,
     count_log_lines,
+    create_texts,
     get_host,
     get_replicas,
     start_load,
@@ -64,5 +68,40 @@ def test_restart_while_another_server_is_dead_stops_no_group(restart):
                 get_host(server).report_corruption(SHARD_GROUP, OSError(errno.ENOSPC, "not damage"))
             await asyncio.sleep(3)
             assert all(map(cluster.find_leader, cluster.router.topology.replicas))
+
+    check_scenario(run_faults)
+
+
+def test_ledger_outage_causes_no_election_in_a_shard():
+    send_payload = ReplicaHost._send_messages
+
+    def send_shard_messages(host, peer, messages):
+        host._heartbeats[peer] = [item for item in host._heartbeats.get(peer, []) if item[0] != LEDGER_GROUP]
+        send_payload(host, peer, [item for item in messages if item[0] != LEDGER_GROUP])
+
+    async def run_faults(cluster):
+        await asyncio.sleep(5)
+        term = get_status(cluster.find_leader(SHARD_GROUP)).term
+        with mock.patch.object(ReplicaHost, "_send_messages", send_shard_messages):
+            await asyncio.sleep(20)
+            assert cluster.find_leader(LEDGER_GROUP) is None
+        member = await ScriptedMember(cluster).open_session()
+        await member.train_texts(create_texts("record", 5))
+        assert count_log_lines(cluster, "feed of shard %d is stale") == 1
+        assert get_status(cluster.find_leader(SHARD_GROUP)).term == term
+
+    check_scenario(run_faults)
+
+
+def test_server_that_is_low_on_space_does_not_take_leadership_back():
+    async def run_faults(cluster):
+        await asyncio.sleep(5)
+        servers = {cluster.find_leader(group) for group in (SHARD_GROUP, LEDGER_GROUP)}
+        for server in servers:
+            server.disk.get_free_bytes = lambda directory: 2**20
+        await asyncio.sleep(3)
+        for _ in range(45):
+            assert servers.isdisjoint(map(cluster.find_leader, (SHARD_GROUP, LEDGER_GROUP)))
+            await asyncio.sleep(1)
 
     check_scenario(run_faults)

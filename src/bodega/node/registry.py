@@ -16,6 +16,7 @@ from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnkno
 from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.latency import LatencyHistogram
+from bodega.protocol.ledger_messages import ReadEvents
 from bodega.protocol.process_messages import (
     DeliverRaftPayload,
     ForceRecovery,
@@ -30,6 +31,7 @@ from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
+from bodega.shard.feed_reader import call_ledger
 from bodega.shard.settings import ShardSettings
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
@@ -65,6 +67,7 @@ class RegistryService:
             **dict.fromkeys(shard_service.REQUEST_TYPES, self._call_group),
             WatchGroups: functools.partial(watch_groups, self.host, self._context.groups_changed),
             ClaimTags: self._claim_tags,
+            ReadEvents: self._read_events,
             GetStateDigest: self._compute_state_digest,
             ForceRecovery: self._force_recovery,
         }
@@ -125,6 +128,11 @@ class RegistryService:
             raise OutcomeUnknownError(
                 f"this replica of {group} found damaged data and is repairing"
             ) from None
+
+    async def _read_events(self, peer: Peer, request: ReadEvents) -> Any:
+        if request.may_relay:
+            return await call_ledger(self._context.router, request)
+        return await self._call_group(peer, request)
 
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
         loop = asyncio.get_running_loop()

@@ -185,7 +185,7 @@ class ReplicaHost:
         cores = []
         for group in self._supervisors:
             if (replica := self._get_replica(group)) is not None and replica.core.leader is not None:
-                replica.core.resign_leadership()
+                replica.core.leader.start_transfer()
                 self._request_flush(group)
                 cores.append(replica.core)
         while loop.time() < deadline and any(

@@ -27,12 +27,6 @@ class Leadership(Protocol):
         The confirmation is requested after this call. Concurrent callers share one round trip.
         """
 
-    def start_replication(self) -> None:
-        """Send the proposals and confirmations so far now, for a caller that forms its own batches."""
-
-    def resign_leadership(self) -> None:
-        """Hand leadership to another voter, and do not take it back as preferred leader for a while."""
-
 
 class StateMachine(Protocol):
     """Replicated state that lives in one directory. All methods run on the event loop.

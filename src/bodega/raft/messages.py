@@ -51,7 +51,7 @@ class WriteBatch(msgspec.Struct, array_like=True, gc=False):
 class Readiness(enum.IntEnum):
     RECOVERING = 0  # Its acknowledgements do not count.
     VOTING = 1  # It cannot lead now: its disk or state machine is behind, or it is shutting down.
-    RESIGNED = 2  # It can lead, but declines to be the preferred leader.
+    LOW_ON_SPACE = 2  # It can lead, but should only if no other voter is ready.
     READY = 3
 
 

@@ -16,8 +16,6 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     disk_stall_ticks: int = 10
     # The preferred leader gets leadership after it has been caught up for this long.
     preferred_leader_ticks: int = 30
-    # A replica that resigned declines to be the preferred leader for this long.
-    resignation_ticks: int = 300
     # A follower that is silent for this long no longer delays log compaction. It must outlast a reboot,
     # because the alternative is a snapshot of the whole index; see journal/index-at-size.md.
     follower_retention_ticks: int = 3000

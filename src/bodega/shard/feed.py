@@ -3,37 +3,30 @@
 import asyncio
 import contextlib
 import logging
-import math
 from collections.abc import Awaitable, Callable
 
 from bodega.protocol.errors import BodegaError, ConflictError, HistoryLostError, RetryableError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import EventBatch, ReadEvents
 from bodega.raft.interface import Leadership
+from bodega.shard.feed_reader import FeedReader
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Progress
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
-_HEDGE_DELAY_SECONDS = 0.25  # Shards are few, so they can look for a new leader sooner than clients do.
-# For this long after the feed was stale, the ledger's followers may relay it. Resigning does not help if the
-# ledger's leader is cut off from a majority of the shard (journal/independent-check.md).
-_RELAY_SECONDS = 300.0
+_ERROR_RETRY_SECONDS = 1.0
 
 
 class LedgerFeed:
-    """Outlives terms of leadership, so that the resignation timeout backs off across them."""
-
     def __init__(self, router: Router, shard: int, shard_count: int, settings: ShardSettings) -> None:
-        self._router = router
+        self._reader = FeedReader(router)
         self._shard = shard
         self._settings = settings
         self._interval_seconds = max(
             settings.feed_interval_seconds, shard_count / settings.max_feed_polls_per_second
         )
-        self._stale_seconds = settings.min_stale_feed_seconds
-        self._relay_end_time = -math.inf
         self.mark: HistoryMark | None = None  # The ledger's newest; None until it has answered in this term.
         self.has_caught_up = False  # In this term, the shard has applied a batch of the ledger.
         self.inconsistency: ConflictError | HistoryLostError | None = None
@@ -54,16 +47,14 @@ class LedgerFeed:
         while True:
             poll_time = loop.time()
             try:
-                if (batch := await self._read_batch(progress)) is None:
-                    leadership.resign_leadership()
-                else:
-                    self.mark = batch.mark
-                    if batch.ledger_position > progress.ledger_position and (
-                        batch.events or loop.time() - commit_time >= settings.position_commit_seconds
-                    ):
-                        await commit_batch(batch)
-                        commit_time = loop.time()
-                    self.has_caught_up = True
+                batch = await self._read_batch(progress)
+                self.mark = batch.mark
+                if batch.ledger_position > progress.ledger_position and (
+                    batch.events or loop.time() - commit_time >= settings.position_commit_seconds
+                ):
+                    await commit_batch(batch)
+                    commit_time = loop.time()
+                self.has_caught_up = True
             except (ConflictError, HistoryLostError) as error:
                 with contextlib.suppress(RetryableError):
                     await leadership.confirm_leadership()  # A deposed leader is behind too.
@@ -71,33 +62,14 @@ class LedgerFeed:
                     self.inconsistency = error
                     return
             except RetryableError as error:
-                logger.debug("shard %d could not commit ledger events: %s", self._shard, error)
+                logger.debug("shard %d could not read or commit ledger events: %s", self._shard, error)
+            except BodegaError as error:
+                logger.warning("the ledger refuses the feed of shard %d: %s", self._shard, error)
+                await asyncio.sleep(_ERROR_RETRY_SECONDS)
             await asyncio.sleep(max(0.0, poll_time + self._interval_seconds - loop.time()))
 
-    async def _read_batch(self, progress: Progress) -> EventBatch | None:
-        """Return None if the ledger gave no batch within the staleness timeout."""
-        settings = self._settings
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._stale_seconds
-        try:
-            batch = await self._router.call_leader(
-                ReadEvents(
-                    self._shard,
-                    progress.ledger_position,
-                    settings.feed_wait_seconds if self.mark else 0.0,
-                    loop.time() < self._relay_end_time,
-                    progress.mark,
-                ),
-                self._stale_seconds,
-                _HEDGE_DELAY_SECONDS,
-            )
-        except (ConflictError, HistoryLostError):
-            raise
-        except BodegaError as error:
-            logger.warning("shard %d resigns because its ledger feed is stale: %s", self._shard, error)
-            await asyncio.sleep(max(0.0, deadline - loop.time()))
-            self._stale_seconds = min(2 * self._stale_seconds, settings.max_stale_feed_seconds)
-            self._relay_end_time = loop.time() + _RELAY_SECONDS
-            return None
-        self._stale_seconds = settings.min_stale_feed_seconds
-        return batch
+    async def _read_batch(self, progress: Progress) -> EventBatch:
+        wait_seconds = self._settings.feed_wait_seconds if self.mark else 0.0
+        return await self._reader.read_events(
+            ReadEvents(self._shard, progress.ledger_position, wait_seconds, mark=progress.mark)
+        )

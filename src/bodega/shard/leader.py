@@ -65,7 +65,6 @@ logger = logging.getLogger(__name__)
 
 _MAX_GRANTED_COUNT = 2**32 - 1 - limits.MAX_CLAIM_TAGS
 _DISK_CHECK_SECONDS = 1.0
-_MIN_LOW_DISK_TERM_SECONDS = 3.0  # Bounds the rate of elections while every replica is low on space.
 _REFUSAL_RETRY_SECONDS = 1.0
 
 
@@ -103,7 +102,6 @@ class ShardLeader:
         self._expiring_session_ids: set[int] = set()  # Their expiry is in the log but not applied.
         self._free_disk_bytes = 0
         self._disk_check_time = -math.inf
-        self._low_disk_resignation_time = asyncio.get_running_loop().time() + _MIN_LOW_DISK_TERM_SECONDS
 
     @property
     def history_mark(self) -> HistoryMark:
@@ -243,7 +241,6 @@ class ShardLeader:
             return
         barrier = self._last_commit or asyncio.ensure_future(self._leadership.confirm_leadership())
         barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
-        self._leadership.start_replication()
 
     def _evaluate_claim(
         self, claim: PendingClaim, tags: TagArray, known_values: WordArray, deferred_indexes: IntegerArray
@@ -340,8 +337,6 @@ class ShardLeader:
         if (now := asyncio.get_running_loop().time()) - self._disk_check_time >= _DISK_CHECK_SECONDS:
             self._free_disk_bytes, self._disk_check_time = self._storage.get_free_bytes(), now
         if self._free_disk_bytes < self._settings.min_free_disk_bytes:
-            if now >= self._low_disk_resignation_time:  # Another replica may have space.
-                self._leadership.resign_leadership()
             raise self._create_refusal(
                 f"{self._context.process_name} is low on disk space: {self._free_disk_bytes} bytes are free, "
                 f"and min_free_disk_bytes is {self._settings.min_free_disk_bytes}"

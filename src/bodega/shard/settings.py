@@ -27,8 +27,6 @@ class ShardSettings(msgspec.Struct, frozen=True):
     feed_interval_seconds: float = 0.05  # The least time between two polls, so that events form batches.
     max_feed_polls_per_second: float = 600.0  # Of all shards together, which share the ledger's one core.
     position_commit_seconds: float = 3.0  # The least time between two commits without events.
-    min_stale_feed_seconds: float = 4.0  # Resign after this long without an answer from the ledger.
-    max_stale_feed_seconds: float = 16.0  # The timeout doubles up to here while resigning does not help.
 
     # Freed tags are listed for this long, but only this many and the rest of the oldest one's session.
     freed_tag_retention_seconds: float = 120.0

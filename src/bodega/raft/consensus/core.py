@@ -85,7 +85,6 @@ class RaftCore(ReplicaState):
         self._written_term = term
         self._elapsed_ticks = 0  # Since the leader was heard, a vote was granted or a campaign began.
         self._timeout_ticks = settings.election_ticks
-        self._resignation_ticks = 0
         self._acknowledgement: Acknowledgement | None = None
         self._fetch_requests: dict[str, FetchRequest] = {}  # By peer, until their entries are in memory.
 
@@ -99,10 +98,7 @@ class RaftCore(ReplicaState):
             > self.settings.max_uncommitted_bytes
         ):
             return Readiness.VOTING
-        return Readiness.RESIGNED if self._is_declining_leadership() else Readiness.READY
-
-    def _is_declining_leadership(self) -> bool:
-        return self._resignation_ticks > 0 or self.is_low_on_space
+        return Readiness.LOW_ON_SPACE if self.is_low_on_space else Readiness.READY
 
     def _can_campaign(self) -> bool:
         return self.is_state_machine_open and not self.is_retiring and not self.is_disk_stalled
@@ -164,8 +160,6 @@ class RaftCore(ReplicaState):
         """Return whether the driver may have work. The groups of a process share `tick_count`."""
         if self._write_ticks is not None:
             self._write_ticks += 1
-        if self._resignation_ticks:
-            self._resignation_ticks -= 1
         self.log.evict_loaded_range()
         if self.leader is not None:
             if self.leader.handle_tick(tick_count % self.settings.heartbeat_ticks == 0):
@@ -252,15 +246,9 @@ class RaftCore(ReplicaState):
             self._reset_timeout()
         self.leader = self.campaign = self.leader_name = self._acknowledgement = None
 
-    def resign_leadership(self) -> None:
-        self._resignation_ticks = self.settings.resignation_ticks
-        if self.leader is not None:
-            self.leader.is_resigning = True
-            self.leader.start_transfer()
-
     def _reset_timeout(self) -> None:
         successors = [voter for voter in self.desired_voters if voter != self.leader_name]
-        is_successor = self.name in successors and not self._is_declining_leadership()
+        is_successor = self.name in successors and not self.is_low_on_space
         rank = min(successors.index(self.name), 2) if is_successor else 3
         self._elapsed_ticks = 0
         self._timeout_ticks = self.settings.election_ticks + rank * _STAGGER_TICKS + self._random.randrange(2)

@@ -59,7 +59,6 @@ class Leader:
         self.read_sequence = 0
         self.confirmed_read_sequence = 0
         self.transfer_target: str | None = None
-        self.is_resigning = False
         self.followers: dict[str, Progress] = {}
         self._transfer_ticks = 0
         self._is_timeout_sent = False
@@ -205,7 +204,7 @@ class Leader:
         state, membership = self._state, self._log.membership
         return (
             self.transfer_target is None
-            and not (self.is_resigning or state.is_retiring or state.is_low_on_space or state.is_disk_stalled)
+            and not (state.is_retiring or state.is_low_on_space or state.is_disk_stalled)
             and state.desired_voters[:1] == (state.name,)
             and set(state.desired_voters) == set(membership.voters)
             and not membership.learners
@@ -218,14 +217,17 @@ class Leader:
             self._transfer_ticks += 1
             self._is_timeout_sent = False
             target = self.followers[self.transfer_target]
-            if self._transfer_ticks > self._settings.election_ticks or target.readiness < Readiness.RESIGNED:
+            if (
+                self._transfer_ticks > self._settings.election_ticks
+                or target.readiness < Readiness.LOW_ON_SPACE
+            ):
                 target.ready_ticks = 0
                 self.transfer_target = None
         elif state.is_disk_stalled:
             # If no follower's disk is ahead, they are all slow and another leader would gain nothing.
             self.start_transfer(minimum_index=self._log.durable_index + 1)
         else:
-            if state.is_retiring or self.is_resigning:
+            if state.is_retiring:
                 self.start_transfer()
             elif state.is_low_on_space:  # If every voter is, another leader would gain nothing.
                 ready_peers = (peer for peer, p in self.followers.items() if p.readiness is Readiness.READY)
@@ -252,7 +254,7 @@ class Leader:
 
     def has_successor(self) -> bool:
         return any(
-            self._is_active(peer) and progress.readiness >= Readiness.RESIGNED
+            self._is_active(peer) and progress.readiness >= Readiness.LOW_ON_SPACE
             for peer, progress in self.followers.items()
             if peer in self._log.membership.voters
         )
@@ -265,7 +267,7 @@ class Leader:
             for voter in self._log.membership.voters
             if (candidates is None or voter in candidates)
             and (progress := self.followers.get(voter)) is not None
-            and progress.readiness >= Readiness.RESIGNED
+            and progress.readiness >= Readiness.LOW_ON_SPACE
             and progress.counted_index >= minimum_index
             and self._is_caught_up(progress)
         }

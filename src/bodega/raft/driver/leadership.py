@@ -67,14 +67,6 @@ class TermLeadership:
         self._request_flush()
         return future
 
-    def start_replication(self) -> None:
-        pass
-
-    def resign_leadership(self) -> None:
-        self._check_term()
-        self._core.resign_leadership()
-        self._request_flush()
-
     def _check_term(self) -> None:
         if self._core.leader is not self.leader:
             raise self._build_not_leader_error()
