@@ -153,5 +153,7 @@ def test_quarantined_data_is_kept_and_reported_until_the_repair_ends(sweep):
             assert len(list(root.rglob("old"))) == len(list(root.rglob("*.segment"))) == 1
         if phase == "quarantined" or (phase == "intact" and not directory.log_path.exists()):
             assert directory.read_damage() == Damage((1, 1))
+        if phase == "quarantined":
+            assert not directory.log_path.exists()
         if phase == "repaired":
             assert directory.read_damage() is None

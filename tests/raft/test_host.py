@@ -11,6 +11,7 @@ from bodega.protocol.errors import (
     CorruptionError,
     FormatVersionError,
     InputError,
+    NotFoundError,
     NotLeaderError,
     OutcomeUnknownError,
     RequestRefusedError,
@@ -319,6 +320,10 @@ async def test_bad_input_is_refused(tmp_path):
             bootstrap_replica(Disk(), tmp_path / "a" / GROUP, ["a"])
         with pytest.raises(InputError, match="distinct"):
             bootstrap_replica(Disk(), tmp_path / "b" / GROUP, ["b", "b"])
+        with pytest.raises(NotFoundError, match="no replica"):
+            cluster.hosts["a"].force_recovery("absent", [])
+        with pytest.raises(InputError, match="no format version"):
+            cluster.hosts["a"].receive_payload(b"")
         with pytest.raises(FormatVersionError):
             cluster.hosts["a"].receive_payload(b"\x93\x03\xa1b\x90")
         with pytest.raises(InputError, match="malformed"):

@@ -2,12 +2,15 @@
 
 import pytest
 
+from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.consensus.recovery import Phase
 from bodega.raft.messages import (
     AppendRequest,
     AppendResponse,
     Damage,
     FetchRequest,
+    LogBase,
+    PollRequest,
     PollResponse,
     TimeoutNow,
     VoteResponse,
@@ -275,3 +278,152 @@ def test_vote_from_before_a_poll_is_discarded(is_vote_in_flight):
         group.deliver_message(*vote)
     group.run_rounds("ac", 1)
     assert group["a"].leader is None
+
+
+# Saving the mark
+
+
+def test_unanswered_incarnation_on_an_old_disk_does_not_lower_the_mark():
+    group = start_led_group()
+    old_disk = group.disks["b"]
+    commit_command(group, "ab")
+    group.start_replica("b", old_disk)
+    group.take_messages()
+    group.start_replica("c")
+    group.exchange_messages("bc", lambda message: not isinstance(message, PollRequest) or message.lineage)
+    assert group.marks["b"].position == (2, 3)
+
+
+def test_mark_covers_a_vote_before_its_term_is_written():
+    group = start_led_group()
+    group.stalled_disks.add("b")
+    group.deliver_message("a", "b", create_append(3, (2, 2)))
+    assert group.marks["b"].term == 3
+
+
+def test_mark_covers_what_a_recovery_copied():
+    group = start_led_group()
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.run_rounds("ab", 2)
+    group.run_ticks("b")
+    *_, last_answer = group.exchange_messages("bc", lambda message: not isinstance(message, PollResponse))
+    assert group.marks["b"].lineage is None
+    last_answer[2].lineage = None  # Otherwise the answer itself changes the mark.
+    group.deliver_message(*last_answer)
+    assert (group.marks["b"].lineage, group.marks["b"].position) == (group["b"].incarnation, (2, 2))
+
+
+def test_mark_covers_an_installed_snapshot():
+    group = start_led_group()
+    group["b"].restore_snapshot(LogBase(9, 2, group["a"].log.membership))
+    assert group["b"].take_mark().position == (2, 9)
+
+
+def test_proof_does_not_lower_the_term():
+    group = start_led_group()
+    group.start_replica("b")
+    group.elect_leader("c", "ac")
+    group.run_ticks("b")
+    group.exchange_messages("bc", lambda message: isinstance(message, PollRequest | PollResponse))
+    assert (group["b"].recovery, group["b"].term) == (None, 3)
+
+
+def test_confirmed_poll_replaces_the_nonce_of_an_unfinished_recovery():
+    """b's other machine may still finish that recovery, and must not be confirmed afterwards."""
+    mark = HighWaterMark(peer_lineages={"b": (7, 1)})
+    assert mark.observe_poll("b", PollRequest(8, 1))
+    assert not mark.observe_poll("b", PollRequest(9, 7))
+
+
+# Damaged replicas
+
+
+@pytest.mark.parametrize(
+    ("damage", "other_disk", "expected"),
+    [
+        (Damage((2, 3)), "empty", Phase.UNREPAIRABLE),
+        (Damage(None), "empty", Phase.UNREPAIRABLE),
+        (Damage((2, 2)), "empty", Phase.COPYING),
+        (Damage((2, 3)), "intact", Phase.COPYING),
+    ],
+)
+def test_damaged_replica_waits_only_if_its_data_may_be_the_last_copy(damage, other_disk, expected):
+    group = start_led_group()
+    group["a"].become_follower()
+    group.start_replica("b", DiskImage() if other_disk == "empty" else None, is_reboot=True)
+    group.start_replica("a", DiskImage(), damage=damage)
+    group.exchange_messages(is_delivered=lambda message: isinstance(message, PollRequest | PollResponse))
+    assert get_phase(group["a"]) is expected
+
+
+def test_peer_that_was_empty_counts_as_empty_until_it_has_recovered():
+    group = start_led_group()
+    group.start_replica("a", DiskImage(), damage=Damage((2, 3)))
+    core, membership = group["a"], group["c"].log.membership
+    group.stalled_disks.add("a")
+
+    def answer_poll(peer, position, lineage):
+        group.deliver_message(
+            peer, "a", PollResponse(2, core.incarnation, position, membership, lineage, False, None)
+        )
+        return get_phase(core)
+
+    answer_poll("c", (2, 2), lineage=1)
+    assert answer_poll("b", (0, 0), lineage=None) is Phase.UNREPAIRABLE
+    assert answer_poll("b", (2, 2), lineage=None) is Phase.UNREPAIRABLE
+    assert answer_poll("b", (2, 2), lineage=1) is Phase.COPYING
+
+
+# Copying the log
+
+
+def start_fetch(group):
+    """b recovers with no leader. Return its request for the entries after its log."""
+    group.start_replica("b", is_reboot=True)
+    return group.exchange_messages(is_delivered=lambda message: not isinstance(message, FetchRequest))[-1]
+
+
+def test_fetch_steps_back_over_a_conflicting_suffix():
+    group = start_led_group()
+    group.deliver_message("former leader", "b", create_append(2, (2, 2), [2, 2, 2]))
+    for name in "ac":
+        group.deliver_message("former leader", name, create_append(3, (2, 2), [2, 3, 3, 3]))
+    group.deliver_message(*start_fetch(group))
+    group.exchange_messages()
+    assert (group["b"].recovery, list_terms(group["b"])) == (None, [1, 2, 2, 3, 3, 3])
+
+
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_fetched_entries_are_never_acknowledged_as_those_of_a_leader(has_leader):
+    """The donor's entries of term 3 are not in the log of the leader of term 4."""
+    group = start_led_group("abcde")
+    group.deliver_message("former leader", "a", create_append(3, (2, 2), [3, 3]))
+    (response,) = group.deliver_message(*start_fetch(group))
+    group.stalled_disks.add("b")
+    group.deliver_message("c", "b", create_append(4, (2, 2), [2]))
+    if not has_leader:
+        group["b"].leader_name = None
+    group.deliver_message("a", "b", response)
+    group.resume_disk("b")
+    assert list_terms(group["b"]) == [1, 2, 2 if has_leader else 3]
+    (acknowledgement,) = group.deliver_message("c", "b", create_append(4, (2, 2)))[-1:]
+    assert acknowledgement.match_index == (3 if has_leader else 2)
+
+
+def test_fetch_response_to_an_earlier_incarnation_is_ignored():
+    group = start_led_group()
+    group.deliver_message("former leader", "a", create_append(3, (2, 2), [3]))
+    (response,) = group.deliver_message(*start_fetch(group))
+    start_fetch(group)
+    group.deliver_message("a", "b", response)
+    assert list_terms(group["b"]) == [1, 2]
+
+
+def test_leader_that_restarts_is_replaced_without_an_election_timeout():
+    group = start_led_group()
+    for core in group.cores.values():
+        core.desired_voters = tuple("abc")
+    group.start_replica("a", desired_voters="abc")
+    group.exchange_messages()
+    group.run_rounds("abc", 1)
+    assert (group["a"].term, group["c"].leader_name) == (3, "a")

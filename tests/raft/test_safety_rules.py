@@ -436,6 +436,13 @@ def test_snapshot_replaces_only_a_log_that_lacks_its_last_entry():
     )
 
 
+def test_snapshot_of_an_earlier_term_keeps_the_term_and_ends_a_campaign():
+    group = start_led_group()
+    group.start_campaign("b")
+    group["b"].restore_snapshot(LogBase(9, 2, group["a"].log.membership))
+    assert (group["b"].term, group["b"].campaign) == (3, None)
+
+
 def test_compaction_keeps_the_position_and_the_membership():
     group = start_led_group()
     group["b"].log.compact(2)

@@ -5,11 +5,13 @@ import random
 
 import pytest
 
-from bodega.protocol.errors import CorruptionError
+from bodega.protocol.errors import CorruptionError, InputError
+from bodega.raft.host import ReplicaHost
 from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
-from bodega.raft.storage import ReplicaDirectory
-from bodega.runtime.disk import Disk
+from bodega.raft.storage import ReplicaDirectory, bootstrap_replica
+from bodega.runtime.checked_file import verify_checked_file, write_checked_file
+from bodega.runtime.disk import Disk, link_or_copy_file
 
 SETTINGS = RaftSettings(segment_bytes=6000, entry_cache_bytes=0, max_append_bytes=1000)
 
@@ -141,3 +143,75 @@ def test_crash_during_snapshot_installation_leaves_the_old_or_the_new_replica(tm
             )
             assert not directory.incoming_path.exists()
     assert outcomes == {(0, 20, "old"), (50, 50, "new")}
+
+
+def list_segments(directory):
+    return sorted((directory / "log").glob("*.segment"))
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_missing_metadata_is_corruption(tmp_path, has_state):
+    write_frames(tmp_path, 1)
+    (tmp_path / "log" / "metadata").unlink()
+    if has_state:
+        list_segments(tmp_path)[0].unlink()
+        (tmp_path / "state" / "checkpoint").touch()
+    with pytest.raises(CorruptionError, match="no log" if has_state else "no metadata"):
+        open_log(tmp_path)
+
+
+def test_missing_segment_before_an_empty_one_is_corruption(tmp_path):
+    write_frames(tmp_path, 30)
+    *_, previous, last = list_segments(tmp_path)
+    previous.unlink()
+    last.write_bytes(b"")
+    with pytest.raises(CorruptionError, match="damaged or missing"):
+        open_log(tmp_path)
+
+
+def test_gap_between_frames_is_corruption(tmp_path):
+    store, _ = open_log(tmp_path)
+    for first_index in (1, 3):
+        write_batch(store, WriteBatch(1, first_index, [Entry(1, b"")]))
+    store.close()
+    with pytest.raises(CorruptionError, match="lacks entries"):
+        open_log(tmp_path)
+
+
+def test_valid_frame_at_another_frames_offset_is_corruption(tmp_path):
+    first, second = write_frames(tmp_path, 2)
+    store, _ = open_log(tmp_path)
+    (path,) = list_segments(tmp_path)
+    path.write_bytes(path.read_bytes()[: first.byte_count] * 2)
+    with pytest.raises(CorruptionError, match="frame 2 "):
+        store.read_entries([second])
+
+
+def test_torn_frame_that_ends_in_its_header_is_dropped(tmp_path):
+    location = write_frames(tmp_path, 2)[-1]
+    (path,) = list_segments(tmp_path)
+    path.write_bytes(path.read_bytes()[: location.offset + 10])
+    assert open_log(tmp_path)[1].last_index == 1
+
+
+@pytest.mark.parametrize("voters", ["ab", [], ["a", "a"]], ids=str)
+def test_invalid_voters_are_refused(tmp_path, voters):
+    with pytest.raises(InputError, match="voters="):
+        bootstrap_replica(Disk(), tmp_path, voters)
+    with pytest.raises(InputError, match="voters="):
+        ReplicaHost("a", tmp_path, Disk(), random.Random(), SETTINGS, None).set_group("group", voters, None)
+
+
+def test_damaged_file_fails_verification(tmp_path):
+    write_checked_file(Disk(), tmp_path / "file", "value", 1)
+    verify_checked_file(tmp_path / "file")
+    (tmp_path / "file").write_bytes((tmp_path / "file").read_bytes().replace(b"value", b"valuE"))
+    with pytest.raises(CorruptionError, match="checksum"):
+        verify_checked_file(tmp_path / "file")
+
+
+def test_link_never_overwrites_its_target(tmp_path):
+    for name in ("source", "target"):
+        (tmp_path / name).write_text(name)
+    with pytest.raises(FileExistsError):
+        link_or_copy_file(tmp_path / "source", tmp_path / "target")

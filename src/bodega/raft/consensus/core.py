@@ -50,7 +50,7 @@ class Campaign:
 
 @dataclass(slots=True)
 class Acknowledgement:
-    """What a follower has received from its leader in the leader's latest epoch."""
+    """What a follower has received from its leader. Only `received_index` outlasts the leader's epoch."""
 
     epoch: int
     received_index: int = 0
@@ -337,8 +337,10 @@ class RaftCore(ReplicaState):
             self._reset_timeout()
         self._elapsed_ticks = 0
         state = self._acknowledgement
-        if state is None or state.epoch != request.epoch:
+        if state is None:
             state = self._acknowledgement = Acknowledgement(request.epoch)
+        elif state.epoch != request.epoch:
+            state = self._acknowledgement = Acknowledgement(request.epoch, state.received_index)
         state.read_sequence = max(state.read_sequence, request.read_sequence)
         if self.merge_entries(peer, request):
             last_index = request.previous_index + len(request.entries)
