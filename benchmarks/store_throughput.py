@@ -8,11 +8,11 @@ Each load process holds one session, claims tags in advance and spends one of th
 
 import argparse
 import asyncio
+import collections
 import concurrent.futures
 import json
 import multiprocessing
 import os
-import signal
 import tempfile
 import time
 from pathlib import Path
@@ -23,29 +23,36 @@ import uvloop
 
 from bodega.client.session import Session
 from bodega.cluster import launcher
+from bodega.cluster.initial_model import write_model_file
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import download_newest_model
 from bodega.protocol.config import Credentials
+from bodega.protocol.identity import Role
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.manifest import Aggregation, TagScheme
 from bodega.protocol.tags import decode_tags
-from bodega.protocol.tensors import DTYPE_NAMES, encode_tensors, encode_update, get_dtype, view_tensors
+from bodega.protocol.tensors import DTYPE_NAMES, get_dtype, view_file, view_tensors, view_update
 from bodega.runtime.config_file import read_config_file
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
+
+MAX_TENSOR_BYTES = 20_000_000
 
 
 def create_tensors(arguments, value):
     dtype = get_dtype(arguments.dtype)
-    return {"weights": np.full(arguments.update_bytes // dtype.itemsize, value, dtype)}
+    tensor_count = -(-arguments.update_bytes // MAX_TENSOR_BYTES)
+    tensor = np.full(arguments.update_bytes // tensor_count // dtype.itemsize, value, dtype)
+    return {f"weights.{index}": tensor for index in range(tensor_count)}
 
 
 async def submit_updates(arguments, credentials_path, start_time):
     """Return (update number, time of acceptance, submit latency) per update."""
     credentials = read_config_file(credentials_path, Credentials)
-    router = Router(create_runtime(credentials.tls), credentials.topology)
-    update = encode_update(create_tensors(arguments, 1), os.urandom(16))
+    router = MemberRouter(create_runtime(credentials.tls, Role.MEMBER), credentials.topology)
+    update = view_update(create_tensors(arguments, 1), os.urandom(16))
     random = np.random.default_rng()
     slots = asyncio.Semaphore(arguments.concurrency)
     samples = []
@@ -100,12 +107,12 @@ def get_percentiles_ms(seconds):
 
 
 async def measure_cluster(arguments, cluster, pids):
-    await launcher.wait_until_serving(cluster)
+    await launcher.wait_until_serving(cluster, 600)
     paths = [cluster.path / f"load-{index}.toml" for index in range(arguments.processes)]
     for path in paths:
         cluster.add_member(path.stem, path)
     operator = cluster.read_operator_credentials()
-    router = Router(create_runtime(operator.tls), operator.topology)
+    router = Router(create_runtime(operator.tls, Role.OPERATOR), operator.topology)
     versions = [(0, 0.0)]
     watcher = asyncio.create_task(watch_versions(router, versions))
     start_time = time.monotonic() + 4
@@ -114,25 +121,28 @@ async def measure_cluster(arguments, cluster, pids):
         loads = [loop.run_in_executor(pool, run_load_process, arguments, path, start_time) for path in paths]
         await asyncio.sleep(start_time - time.monotonic())
         cpu_before = read_cpu_seconds(pids)
-        if arguments.backlog:
-            os.kill(pids["aggregator"], signal.SIGSTOP)
         samples = np.concatenate([np.reshape(load, (-1, 3)) for load in await asyncio.gather(*loads)])
     update_count = len(samples)
-    aggregation_start_time = time.monotonic() if arguments.backlog else start_time
-    os.kill(pids["aggregator"], signal.SIGCONT)
-    async with asyncio.timeout(120):
+    async with asyncio.timeout(600):
         while versions[-1][0] < update_count:
             await asyncio.sleep(0.05)
     cpu_after = read_cpu_seconds(pids)
     watcher.cancel()
     _, model = await download_newest_model(router, 60)
     await router.close()
-    if arguments.aggregation == Aggregation.SUM and (view_tensors(model)["weights"] != update_count).any():
+    is_exact = all((tensor == update_count).all() for tensor in view_tensors(model).values())
+    if arguments.aggregation == Aggregation.SUM and not is_exact:
         raise RuntimeError(f"the model is not the sum of {update_count} updates")
     last_numbers, publication_times = np.array(versions).T
     delays = publication_times[np.searchsorted(last_numbers, samples[:, 0])] - samples[:, 1]
-    updates_per_second = update_count / (publication_times[-1] - aggregation_start_time)
+    updates_per_second = update_count / (publication_times[-1] - start_time)
+    cpu_seconds, peak_mebibytes = collections.Counter(), collections.Counter()
+    for name, pid in pids.items():
+        role = operator.topology.processes[name].role
+        cpu_seconds[role] += cpu_after[name] - cpu_before[name]
+        peak_mebibytes[role] = max(peak_mebibytes[role], read_peak_mebibytes(pid))
     return {
+        "update_count": update_count,
         "accepted_per_second": round(update_count / (samples[:, 1].max() - start_time), 1),
         "aggregated_per_second": round(updates_per_second, 1),
         "aggregated_megabytes_per_second": round(updates_per_second * arguments.update_bytes / 1e6, 1),
@@ -140,9 +150,9 @@ async def measure_cluster(arguments, cluster, pids):
         "submit_p50_p99_ms": get_percentiles_ms(samples[:, 2]),
         "accepted_to_published_p50_p99_ms": get_percentiles_ms(delays),
         "cpu_microseconds_per_update": {
-            name: round(1e6 * (cpu_after[name] - cpu_before[name]) / update_count) for name in pids
+            role: round(1e6 * total / update_count) for role, total in cpu_seconds.items()
         },
-        "peak_mebibytes": {name: read_peak_mebibytes(pid) for name, pid in pids.items()},
+        "peak_mebibytes": peak_mebibytes,
     }
 
 
@@ -156,12 +166,11 @@ def main():
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--concurrency", type=int, default=128, help="updates in flight per process")
     parser.add_argument("--seconds", type=float, default=10)
-    parser.add_argument("--backlog", action="store_true", help="pause the aggregator during the load")
     parser.add_argument("--store-settings", type=json.loads, default={}, help="JSON overrides")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         model_path = Path(directory, "model.safetensors")
-        model_path.write_bytes(encode_tensors(create_tensors(arguments, 0)))
+        write_model_file(model_path, view_file(create_tensors(arguments, 0)))
         options = ClusterOptions(
             node_count=arguments.nodes,
             shard_count=1,

@@ -79,7 +79,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     model_data, model_schema = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
     machines = (
-        options.machines if options.machines is not None else _plan_local_machines(options, is_key_shared)
+        options.machines
+        if options.machines is not None
+        else _plan_local_machines(options, is_key_shared, len(model_data))
     )
     machines = machine_model.add_default_gateways(machines)
     topology = plan_topology(machines, options.shard_count)
@@ -181,11 +183,14 @@ def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
     return tags, tag_key
 
 
-def _plan_local_machines(options: ClusterOptions, is_key_shared: bool) -> list[Machine]:
+def _plan_local_machines(
+    options: ClusterOptions, is_key_shared: bool, model_byte_count: int
+) -> list[Machine]:
     machines = machine_model.create_local_machines(
         options.node_count,
         options.registry_process_count or machine_model.choose_registry_process_count(),
         0 if is_key_shared else options.key_process_count or 1,
+        machine_model.choose_store_count(model_byte_count, options.node_count),
     )
     first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
     return machine_model.assign_consecutive_ports(machines, first_port)

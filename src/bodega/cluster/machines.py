@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import msgspec
 
 from bodega.protocol.errors import InputError
+from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.transport.tls import split_address
 
@@ -30,6 +31,8 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     roles: Annotated[tuple[ProcessRole, ...], msgspec.Meta(min_length=1)] = SERVER_ROLES
     # Of registry or key service processes. Also of gateways, on a machine that runs nothing else.
     process_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 2
+    # One store process takes about 250 MB/s of updates.
+    store_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 1
     # Process i listens on base_port + i, and serves HTTP on loopback after the last such port.
     base_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 7400
     listen_host: str = ""  # The address to bind, where `host` is not one of the machine's own.
@@ -45,6 +48,8 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 roles |= {f"{self.name}-{noun}-{index + 1}": role for index in range(self.process_count)}
             else:
                 roles[self.name if self.name == role else f"{self.name}-{role}"] = role
+            if role == ProcessRole.STORE:
+                roles |= {f"{self.name}-store-{number}": role for number in range(2, self.store_count + 1)}
         return roles
 
     def count_ports(self) -> int:
@@ -74,11 +79,13 @@ class MachinesFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def create_local_machines(
-    node_count: int, registry_process_count: int, key_process_count: int
+    node_count: int, registry_process_count: int, key_process_count: int, store_count: int = 1
 ) -> list[Machine]:
     """Return a one-host cluster, without key nodes if `key_process_count` is 0. Ports are not assigned."""
     servers = [
-        Machine(f"server-{number}", LOOPBACK_HOST, process_count=registry_process_count)
+        Machine(
+            f"server-{number}", LOOPBACK_HOST, process_count=registry_process_count, store_count=store_count
+        )
         for number in range(1, node_count + 1)
     ]
     key_nodes = [
@@ -111,6 +118,11 @@ def assign_consecutive_ports(machines: list[Machine], first_port: int) -> list[M
 
 def choose_registry_process_count() -> int:
     return 2 if _count_cores() >= 4 else 1
+
+
+def choose_store_count(model_byte_count: int, node_count: int) -> int:
+    """Return the store processes per node of a one-host cluster: for a large model, one per 3 cores."""
+    return max(1, _count_cores() // 3 // node_count) if model_byte_count > MIN_SLICE_BYTES else 1
 
 
 def validate_machine(machine: Machine) -> None:
