@@ -12,10 +12,13 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 	tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
 	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
 
-.PHONY: demo test test-extras test-lowest lint environment
+.PHONY: benchmark demo test test-extras test-lowest lint environment
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
+
+benchmark: $(INSTALLED)
+	$(BIN)/python benchmarks/peers/whole_job.py
 
 test: lint
 	$(BIN)/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal
