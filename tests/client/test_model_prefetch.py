@@ -1,9 +1,13 @@
 import asyncio
 
 import numpy as np
+import pytest
 
-from bodega.protocol.ledger_messages import GetModelVersion
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+from bodega.protocol.ledger_messages import GetModelVersion, ReportTask
+from bodega.protocol.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
+from bodega.simulation.deterministic.network import NetworkConditions
 from bodega.simulation.deterministic.processes import ClientProfile
 from bodega.simulation.deterministic.runner import run_scenario
 from tests.client.simulated import create_texts, simulate
@@ -88,3 +92,51 @@ async def test_late_prefetch_is_skipped_once_but_not_twice(harness):
         assert not load.done()
         harness.reconnect_all()
         await load
+
+
+@simulate()
+async def test_model_is_fetched_during_a_submission_unless_the_next_task_is_late(harness):
+    harness.cluster.network.conditions = NetworkConditions(member_delay_seconds=0.04)
+    async with harness.create_client(create_texts(200)) as client:
+        tasks, request_counts = client.iter_tasks(20), []
+        for pause_seconds in (0.0, 0.0, 0.0, 2.0):
+            await asyncio.sleep(pause_seconds)
+            task = await anext(tasks)
+            initial_count = len(harness.list_requests(client, GetModelVersion))
+            await task.load_model()
+            request_counts.append(len(harness.list_requests(client, GetModelVersion)) - initial_count)
+            await task.submit(harness.compute_delta(await harness.train_task(task)))
+    assert request_counts == [1, 0, 0, 1]
+
+
+@pytest.mark.parametrize(("is_overlapped", "step_seconds"), [(False, 0.0), (True, 0.0), (False, 4.0)])
+@simulate(aggregation=Aggregation.MEAN)
+async def test_member_alone_starts_each_task_from_its_last_update(harness, is_overlapped, step_seconds):
+    start_values = []
+    async with harness.create_client(create_texts(100)) as client, asyncio.TaskGroup() as submissions:
+        async for task in client.iter_tasks(20):
+            weights = (await task.load_model())[FAKE_TENSOR_NAME]
+            start_values.append(weights[0])
+            await harness.train_task(task, step_seconds=step_seconds)
+            submission = submissions.create_task(task.submit({FAKE_TENSOR_NAME: np.ones_like(weights)}))
+            if not is_overlapped:
+                await submission
+    assert start_values == [0, 1, 2, 3, 4]
+
+
+@simulate(aggregation=Aggregation.MEAN)
+async def test_tasks_of_a_mean_run_are_reported(harness):
+    async with harness.create_client(create_texts(30)) as client:
+        tasks = client.iter_tasks(100)
+        abandoned, task = await anext(tasks), await anext(tasks)
+        await task.submit({})
+        await asyncio.sleep(1.0)
+    reports = [
+        (report.update_id, report.record_count) for report in harness.list_requests(client, ReportTask)
+    ]
+    assert reports == [
+        (abandoned.update_id, 30),
+        (abandoned.update_id, 0),
+        (task.update_id, 30),
+        (task.update_id, 0),
+    ]

@@ -24,7 +24,8 @@ from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
 from bodega.client.fake_training import run_fake_training
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
-from bodega.client.task_state import Delta, SubmitResult
+from bodega.client.task_state import SubmitResult
+from bodega.client.update_encoding import Delta
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.tensors import Tensors
@@ -144,9 +145,9 @@ async def _run_trainer(
     client: AsyncClient, trainer: Trainer, records_per_update: int, batch_size: int
 ) -> None:
     def train_task(task: Task) -> Future[SubmitResult]:
-        weights, batches = task.load_model(), task.iter_batches(batch_size)
+        batches = task.iter_batches(batch_size)
         try:
-            delta = trainer(weights, batches)
+            delta = trainer(task.load_model(), batches)
         except StopIteration as error:  # A future cannot carry it, so its caller would wait for ever.
             raise RuntimeError(
                 "the trainer raised StopIteration, as next(batches) does at the end"

@@ -1,49 +1,53 @@
-"""Downloads of published model versions."""
+"""Decides when a member downloads the model, and which version a task starts from."""
 
 import asyncio
-import dataclasses
+import contextlib
 import logging
 import math
+from collections.abc import Iterator
+from pathlib import Path
 
-from bodega.protocol.errors import BodegaError, NotFoundError
-from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.tensors import read_schema
+from bodega.client.model_copy import Model, fetch_model
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.ledger_messages import Verdict
+from bodega.protocol.manifest import Aggregation
 from bodega.transport.router import Router
-from bodega.transport.tensors import download_model
 
 logger = logging.getLogger(__name__)
 
-_POLL_SECONDS = 5.0
-_MIN_RETRY_SECONDS = 0.02
-_MAX_RETRY_SECONDS = 5.0
+# In a `mean` run, a member whose updates have a larger share than this starts each task from a version with
+# its last update. Otherwise much of the model's progress would be missing from its start.
+_MAX_CONCURRENT_SHARE = 0.1
+_MIN_OVERLAPPED_SECONDS = 0.03  # A shorter download is not worth starting from an older version.
 # If tasks are long, a download starts this long, plus the duration of the last, before the next is expected.
 _PREFETCH_LEAD_SECONDS = 2.0
 _MIN_PREFETCH_TASK_SECONDS = 10.0
 _MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more asks for the version again.
 
 
-@dataclasses.dataclass(frozen=True)
-class Model:
-    version: int
-    data: memoryview  # In the safetensors format.
-    schema: dict[str, TensorSpec]
-
-
 class ModelCache:
-    """Downloads the model while the previous task ends (journal/trainer-idle-time.md)."""
+    """Downloads the next task's model ahead of it (journal/trainer-idle-time.md).
 
-    def __init__(self, router: Router) -> None:
-        self._router = router
+    The prefetch starts shortly before a long task is expected to end, and when a short one is submitted.
+    """
+
+    def __init__(self, router: Router, directory: Path | None, aggregation: Aggregation) -> None:
         self.model: Model | None = None  # The newest one downloaded.
+        # The next task waits for this client's updates, so nothing is prefetched.
+        self.is_sequential = aggregation == Aggregation.MEAN
+        self._router = router
+        self._directory = directory
+        self._min_update_number = 0  # The next task's version must contain it.
         self._is_model_reused = False  # A task got it because a prefetch was late.
         self._download_seconds = 0.0
         self._task_start_time = math.inf
         self._task_fraction = 1.0  # Of `max_records`.
         self._was_task_full = True  # Otherwise the previous task's duration predicts this one's.
-        self._expected_time = -math.inf  # Of the next `fetch_newest_model`.
-        self._timer: asyncio.Task[None] | None = None  # Done once it has started the prefetch.
+        self._timer: asyncio.Task[None] | None = None
         self._prefetch: asyncio.Task[None] | None = None
+        self._has_prefetch_failed = False
+        self._expected_time = math.inf  # Of the next `fetch_newest_model`, if a timer started the prefetch.
+        self._expiry_time = -math.inf  # A task that starts later does not use the prefetch.
 
     async def fetch_newest_model(self) -> Model:
         """Return the newest version, as of the start of the prefetch if there was one.
@@ -61,71 +65,84 @@ class ModelCache:
     def report_task_progress(self, fraction: float) -> None:
         """Predict the end of the running task from the `fraction` of its records that were yielded."""
         self._task_fraction = fraction
-        if fraction and self._was_task_full and not (self._timer and self._timer.done()):
+        if fraction and self._was_task_full and self._expiry_time == -math.inf:
             self._schedule_prefetch((asyncio.get_running_loop().time() - self._task_start_time) / fraction)
+
+    @contextlib.contextmanager
+    def prefetch_during_submission(self) -> Iterator[None]:
+        """Overlap the download's round trips with those of the submission.
+
+        The result serves a task that starts within the submission's own duration after it.
+        """
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        is_download_slow = self._download_seconds >= _MIN_OVERLAPPED_SECONDS
+        if self.is_sequential or start_time <= self._expiry_time or not is_download_slow:
+            yield
+            return
+        self._schedule_prefetch(0.0)
+        self._start_prefetch(expected_time=math.inf)
+        prefetch = self._prefetch
+        try:
+            yield
+        finally:
+            if self._prefetch is prefetch and self._expiry_time == math.inf:
+                self._expiry_time = 2 * loop.time() - start_time
+
+    def record_verdict(self, verdict: Verdict) -> None:
+        if verdict.accepted:
+            self.is_sequential = verdict.share > _MAX_CONCURRENT_SHARE
+            if self.is_sequential and not verdict.is_deferred:
+                self._min_update_number = max(self._min_update_number, verdict.update_number)
 
     def _schedule_prefetch(self, task_seconds: float) -> None:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-        if task_seconds >= _MIN_PREFETCH_TASK_SECONDS:
-            self._timer = self._router.start_background_task(self._start_prefetch(task_seconds))
+        if task_seconds >= _MIN_PREFETCH_TASK_SECONDS and not self.is_sequential:
+            self._timer = self._router.start_background_task(self._prefetch_before_task_end(task_seconds))
 
-    async def _start_prefetch(self, task_seconds: float) -> None:
+    async def _prefetch_before_task_end(self, task_seconds: float) -> None:
         loop = asyncio.get_running_loop()
         lead_seconds = min(_PREFETCH_LEAD_SECONDS + self._download_seconds, task_seconds)
         await asyncio.sleep(self._task_start_time + task_seconds - lead_seconds - loop.time())
-        self._expected_time = loop.time() + lead_seconds
+        self._start_prefetch(loop.time() + lead_seconds)
+
+    def _start_prefetch(self, expected_time: float) -> None:
+        self._expected_time, self._expiry_time = expected_time, expected_time + _MAX_TASK_DELAY_SECONDS
         if self._prefetch is None or self._prefetch.done():
             self._prefetch = self._router.start_background_task(self._prefetch_model())
 
     async def _prefetch_model(self) -> None:
+        self._has_prefetch_failed = False
         try:
             await self._download_newest_model()
         except BodegaError:
-            self._expected_time = -math.inf  # The task's own download reports the error.
+            self._has_prefetch_failed = True  # The task's own download reports the error.
 
     async def _wait_for_prefetch(self) -> Model | None:
         """Return None if the caller must download the model itself."""
         now, prefetch = asyncio.get_running_loop().time(), self._prefetch
-        is_started = self._timer is not None and self._timer.done()
+        is_usable = now <= self._expiry_time and not self.is_sequential
+        self._expiry_time = -math.inf
         self._schedule_prefetch(0.0)
         if prefetch is None:
             return None
-        if is_started and now <= self._expected_time + _MAX_TASK_DELAY_SECONDS:
-            timeout_seconds = None if self._is_model_reused else max(0.0, self._expected_time - now)
-            await asyncio.wait([prefetch], timeout=timeout_seconds)
-            self._is_model_reused = not prefetch.done()
-            return self.model if self._expected_time > -math.inf else None
-        prefetch.cancel()
-        return None
+        if not is_usable:
+            prefetch.cancel()
+            return None
+        may_reuse = not self._is_model_reused and self._expected_time < math.inf
+        await asyncio.wait([prefetch], timeout=max(0.0, self._expected_time - now) if may_reuse else None)
+        self._is_model_reused = not prefetch.done()
+        return None if self._has_prefetch_failed else self.model
 
     async def _download_newest_model(self) -> Model:
-        start_time = asyncio.get_running_loop().time()
-        model = await self._download_until_found()
+        start_time, update_number = asyncio.get_running_loop().time(), self._min_update_number
+        self.model = model = await fetch_model(self._router, self._directory, update_number, self.model)
+        if model.last_update_number < update_number:
+            logger.warning(
+                "the aggregator is slow or down: starting without accepted update %d", update_number
+            )
         self._download_seconds = asyncio.get_running_loop().time() - start_time
         self._is_model_reused = False
         return model
-
-    async def _download_until_found(self) -> Model:
-        missing_version = None
-        retry_seconds = _MIN_RETRY_SECONDS
-        while True:
-            newest = await self._router.call_leader(GetModelVersion())
-            while newest is None:
-                newest = await self._router.call_leader(GetModelVersion(wait_seconds=_POLL_SECONDS))
-                if newest is None:
-                    logger.warning("waiting for the aggregator to publish the initial model")
-            if self.model is not None and self.model.version >= newest.version:
-                return self.model
-            if newest.version == missing_version:
-                logger.warning("no store has model version %d; retrying", newest.version)
-                await asyncio.sleep(retry_seconds)
-                retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
-            try:
-                data = await download_model(self._router, newest)
-            except NotFoundError:  # Collected after a newer version was published.
-                missing_version = newest.version
-            else:
-                self.model = Model(newest.version, data, read_schema(data))
-                return self.model

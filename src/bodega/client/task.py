@@ -3,12 +3,13 @@
 import asyncio
 import concurrent.futures
 import os
-from collections.abc import AsyncIterator, Coroutine, Generator, Iterable
+from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable
 from typing import Any, NoReturn, TypeVar
 
 from bodega.client.batch import Batch, Mark, check_owner_process, create_process_error
 from bodega.client.optimizer_steps import check_caller_keeps_records
-from bodega.client.task_state import Delta, SubmitResult, TaskState
+from bodega.client.task_state import SubmitResult, TaskState
+from bodega.client.update_encoding import Delta, WeightChange
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
 
@@ -141,20 +142,27 @@ class Task(_BaseTask):
             if auto_mark:
                 state.records.finish_batch(batch)
 
-    def submit(self, delta: Delta) -> SubmitResult:
+    def submit(self, delta: Delta, *, buffer_names: Collection[str] | None = None) -> SubmitResult:
         """Submit the weight change of the trained records, and retry until there is a verdict.
 
         InputError means that nothing was sent: the delta does not match the model, or it is ambiguous which
         batches it contains. Correct that and submit again. After a verdict, another call returns that
         verdict and ignores its delta.
+
+        The arrays must not change until the verdict. `buffer_names` are the tensors that are statistics
+        rather than trained weights; by default, those named like BatchNorm's running mean and variance.
         """
         self._state.check_unambiguous(delta)
-        return self._call_on_loop(self._state.submit(delta))
+        return self._call_on_loop(self._state.submit(WeightChange(delta, buffer_names, may_change=False)))
 
-    def submit_in_background(self, delta: Delta) -> concurrent.futures.Future[SubmitResult]:
+    def submit_in_background(
+        self, delta: Delta, *, buffer_names: Collection[str] | None = None
+    ) -> concurrent.futures.Future[SubmitResult]:
         """Like `submit`, but return once `delta` is copied and validated, so the next task can start."""
         self._state.check_unambiguous(delta)
-        submission = self._call_on_loop(self._state.start_submission(delta))
+        submission = self._call_on_loop(
+            self._state.start_submission(WeightChange(delta, buffer_names, may_change=True))
+        )
         return asyncio.run_coroutine_threadsafe(self._state.wait_for_result(submission), self._loop)
 
 
@@ -182,10 +190,10 @@ class AsyncTask(_BaseTask):
             if loop.time() - start_time > _SLOW_STEP_SECONDS:
                 await asyncio.sleep(_SLOW_STEP_PAUSE_SECONDS)
 
-    async def submit(self, delta: Delta) -> SubmitResult:
+    async def submit(self, delta: Delta, *, buffer_names: Collection[str] | None = None) -> SubmitResult:
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
         self._state.check_unambiguous(delta)
-        return await self._state.submit(delta)
+        return await self._state.submit(WeightChange(delta, buffer_names, may_change=False))
 
     def create_blocking_task(self) -> Task:
         """Return this task for a synchronous trainer on another thread, as with `asyncio.to_thread`."""

@@ -1,31 +1,29 @@
 """The life of one task, from its first batch to its verdict. AsyncTask and Task are views of it."""
 
 import asyncio
+import contextlib
 import logging
-import secrets
 from collections.abc import Mapping
-from typing import Any, TypeAlias
+from typing import Any
 
 import msgspec
 import numpy as np
 import numpy.typing as npt
 
 from bodega.client.batch import Batch, TaskRecords
-from bodega.client.model_cache import Model
+from bodega.client.model_copy import Model
 from bodega.client.optimizer_steps import count_optimizer_steps, has_created_optimizer
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import Entries
+from bodega.client.update_encoding import Delta, WeightChange, encode_change
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import Rejection, Verdict
-from bodega.protocol.tensors import Tensors, decode_tensors, encode_update, validate_update
+from bodega.protocol.tensors import Tensors
 
 logger = logging.getLogger(__name__)
 
-Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
-
-_SALT_BYTES = 16
 _READ_GROWTH_FACTOR = 32
 _DEMAND_GROWTH_FACTOR = 2
 
@@ -69,11 +67,12 @@ class TaskState:
         self._is_abandoned = False
         self._submission: asyncio.Task[SubmitResult] | None = None
         self._is_encoded = False
+        engine.report_task(self.session, update_id, max_records)
 
     async def load_model(self) -> Tensors:
         if self.model is None:
-            self.model = await self._engine.call_service(self._engine.models.fetch_newest_model())
-        return await asyncio.to_thread(decode_tensors, self.model.data)
+            self.model = await self._engine.fetch_task_model()
+        return self.model.create_arrays()
 
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch if it needs no waiting. This may be called off the event loop."""
@@ -122,8 +121,8 @@ class TaskState:
                 self._seal_records()
                 self._return_all_records()
 
-    async def start_submission(self, delta: Delta) -> asyncio.Task[SubmitResult]:
-        """Seal the task without suspending, and return once `delta` has been copied and validated."""
+    async def start_submission(self, change: WeightChange) -> asyncio.Task[SubmitResult]:
+        """Seal the task without suspending, and return once the delta has been validated and encoded."""
         if self._submission is None:
             await self._engine.check_running()
             if self._is_abandoned:
@@ -133,7 +132,7 @@ class TaskState:
                 )
             self._seal_records()
             self._is_encoded = False
-            self._submission = self._engine.start_submission(self._submit_delta(delta))
+            self._submission = self._engine.start_submission(self._submit_change(change))
         submission = self._submission
         await self._engine.changed.wait_until(lambda: self._is_encoded or submission.done())
         if submission.done():
@@ -148,8 +147,8 @@ class TaskState:
             await self._engine.check_running()
         return submission.result()
 
-    async def submit(self, delta: Delta) -> SubmitResult:
-        return await self.wait_for_result(await self.start_submission(delta))
+    async def submit(self, change: WeightChange) -> SubmitResult:
+        return await self.wait_for_result(await self.start_submission(change))
 
     def is_over(self) -> bool:
         engine = self._engine
@@ -228,13 +227,13 @@ class TaskState:
             max(engine.read_record_count, unread_count * _READ_GROWTH_FACTOR),
         )
 
-    async def _submit_delta(self, delta: Delta) -> SubmitResult:
+    async def _submit_change(self, change: WeightChange) -> SubmitResult:
         trained, declined, untrained = self.records.split_entries()
         if not len(trained):
             self._return_all_records()
             return SubmitResult(False, self.update_id, 0, rejection="no_records")
         try:
-            verdict = await self._send_update(delta, trained)
+            verdict = await self._send_update(change, trained)
         except Exception as error:
             self._submission = None  # Nothing was accepted, or the client has failed.
             if self._is_abandoned:
@@ -256,22 +255,25 @@ class TaskState:
             verdict.accepted, self.update_id, len(trained), verdict.update_number, verdict.rejection
         )
 
-    async def _send_update(self, delta: Delta, trained: Entries) -> Verdict:
+    async def _send_update(self, change: WeightChange, trained: Entries) -> Verdict:
         engine = self._engine
         if self.session.has_ended:
             return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
         model = self.model or engine.models.model
         model = model or await engine.call_service(engine.models.fetch_newest_model())
-        update = await asyncio.to_thread(_encode_delta, delta, model)
+        update = await asyncio.to_thread(encode_change, change, model, self.manifest.aggregation)
         self._is_encoded = True
         engine.changed.notify_waiters()
         offsets = {shard: entries["offset"] for shard, entries in split_by_shard(trained, engine.shard_count)}
+        is_model_needed = self.model is not None and not (self._is_abandoned or engine.is_stopping)
         try:
-            verdict = await self.session.submit(self.update_id, model.version, offsets, update)
+            with engine.models.prefetch_during_submission() if is_model_needed else contextlib.nullcontext():
+                verdict = await self.session.submit(self.update_id, model.version, offsets, update)
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):
                 engine.record_failure(error)
             raise
+        engine.models.record_verdict(verdict)
         if verdict.accepted:
             engine.record_acceptance(len(trained), offsets, verdict.ledger_position)
         return verdict
@@ -279,14 +281,9 @@ class TaskState:
     def _return_all_records(self) -> None:
         """Queue the records again, declined ones apart."""
         if self._engine.is_running:
+            self._engine.report_task(self.session, self.update_id, 0)
             trained, declined, untrained = self.records.split_entries()
             self._engine.discarded_record_count += len(trained)
             self._engine.record_declined(len(declined))
             self._claimer.return_entries(untrained)
             self._claimer.return_entries(trained)
-
-
-def _encode_delta(delta: Delta, model: Model) -> bytes:
-    update = encode_update(delta, secrets.token_bytes(_SALT_BYTES))
-    validate_update(model.schema, update)
-    return update

@@ -19,15 +19,13 @@ from flwr.serverapp.strategy import FedAvg, Result, Strategy
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS
 from bodega.client.blocking_client import Client
-from bodega.client.model_cache import ModelCache
+from bodega.client.model_copy import fetch_model
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.task import Task
 from bodega.integrations.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, OutcomeUnknownError
-from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.tensors import Tensors, decode_tensors, encode_tensors
+from bodega.protocol.tensors import Tensors, encode_tensors
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
@@ -189,10 +187,10 @@ class BodegaStrategy(Strategy):
         router = MemberRouter(create_runtime(self._credentials.tls), self._credentials.topology)
         try:
             async with asyncio.timeout(self._model_timeout_seconds):
-                version = None
-                while version is None or version.last_update_number < min_update_number:
-                    version = await router.call_leader(GetModelVersion(min_update_number, MAX_WAIT_SECONDS))
-                return decode_tensors((await ModelCache(router).fetch_newest_model()).data)
+                model = None
+                while model is None or model.last_update_number < min_update_number:
+                    model = await fetch_model(router, None, min_update_number, model)
+                return model.create_arrays()
         except TimeoutError:
             raise OutcomeUnknownError(
                 f"the cluster delivered no model version with update {min_update_number} within "

@@ -67,7 +67,7 @@ def submit_weights(task: AnyTask, model: torch.nn.Module) -> SubmitResult:
                 f"the weights changed during task {task.update_id}, but no record is marked as trained; "
                 "use iter_steps to its end, or call TaskDataset.mark_trained after each optimizer step"
             )
-        return task.submit(delta)
+        return task.submit(delta, buffer_names=tensors.keys() - parameters.keys())
 
     return task.call_task(submit_delta)
 

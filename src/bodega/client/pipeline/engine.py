@@ -12,6 +12,7 @@ import numpy as np
 from bodega.client.corpus import Corpus
 from bodega.client.history import HistoryVerifier
 from bodega.client.model_cache import ModelCache
+from bodega.client.model_copy import Model
 from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
@@ -25,6 +26,8 @@ from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError, InputError, SessionExpiredError
+from bodega.protocol.ledger_messages import ReportTask
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.tags import TagArray, decode_tags
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
@@ -53,7 +56,7 @@ class Engine:
         self.corpus = corpus
         self.manifest = credentials.manifest
         self.settings = settings
-        self.models = ModelCache(router)
+        self.models = ModelCache(router, state_directory, self.manifest.aggregation)
         self.history = HistoryVerifier(router)
         self._router = router
         self._record_filter = record_filter
@@ -93,6 +96,7 @@ class Engine:
         self._pipeline: asyncio.Task[None] | None = None
         self._shutdown: asyncio.Task[None] | None = None
         self._submissions: list[asyncio.Task[Any]] = []
+        self._task_report: asyncio.Task[None] | None = None
         self._service_calls: list[asyncio.Task[Any]] = []
         self._source_error: Exception | None = None
         self._error: BaseException | None = None
@@ -154,6 +158,27 @@ class Engine:
         finally:
             self._service_calls.remove(task)
             await cancel_tasks([task])
+
+    async def fetch_task_model(self) -> Model:
+        if self.models.is_sequential:
+            await self.wait_until(lambda: not self._submissions)
+        return await self.call_service(self.models.fetch_newest_model())
+
+    def report_task(self, session: Session, update_id: str, max_record_count: int) -> None:
+        """Tell the ledger of a `mean` run how much this session is training; 0 ends the task."""
+
+        async def send_report() -> None:
+            with contextlib.suppress(BodegaError):  # The session's other calls get the same refusal.
+                await self._router.call_leader(ReportTask(session.session_id, update_id, record_count))
+
+        record_count = max_record_count
+        if self.manifest.aggregation == Aggregation.MEAN and not session.has_ended:
+            if not self._backlog.is_tagging:
+                record_count = min(record_count, self.get_statistics().remaining_record_count)
+            if record_count and self._task_report is not None:
+                self._task_report.cancel()  # Its retry must not replace this report.
+            task = self._router.start_background_task(send_report())
+            self._task_report = task if record_count else self._task_report
 
     def request_stop(self) -> None:
         self.is_stopping = True

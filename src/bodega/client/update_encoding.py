@@ -1,0 +1,46 @@
+"""Turns a trainer's delta into the bytes of an update."""
+
+import secrets
+from collections.abc import Collection, Mapping
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy.typing as npt
+
+from bodega.client.model_copy import MAX_COPIED_BYTES, Model
+from bodega.protocol.buffers import BlobData
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Aggregation
+from bodega.protocol.tensors import (
+    FLOAT_DTYPE_NAMES,
+    find_buffer_names,
+    validate_update,
+    view_tensors,
+    view_update,
+)
+
+Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
+
+_SALT_BYTES = 16
+
+
+class WeightChange(NamedTuple):
+    delta: Delta
+    buffer_names: Collection[str] | None  # None for the usual names of running statistics.
+    may_change: bool  # The trainer goes on, and may reuse the arrays, before the verdict.
+
+
+def encode_change(change: WeightChange, model: Model, aggregation: Aggregation) -> BlobData:
+    """Raise InputError unless the delta matches `model`. A large update may share the delta's memory."""
+    delta, salt = change.delta, secrets.token_bytes(_SALT_BYTES)
+    update = view_update(delta, salt)
+    validate_update(model.schema, update)
+    names = find_buffer_names(model.schema) if change.buffer_names is None else change.buffer_names
+    if isinstance(names, str) or set(names) - model.schema.keys():
+        raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
+    names = [name for name in names if model.schema[name].dtype in FLOAT_DTYPE_NAMES]
+    if names and aggregation == Aggregation.MEAN:
+        # A mix of valid values, such as variances, is valid. A mix of changes to older values may not be.
+        base = view_tensors(model.data)
+        values = {name: base[name] + delta[name].astype(base[name].dtype) for name in names}
+        update = view_update({**delta, **values}, salt, names)
+    return bytes(update) if change.may_change or len(update) <= MAX_COPIED_BYTES else update
