@@ -21,7 +21,9 @@
  *   LATE_MARK        the mark advances after the response (needs MARKS, like the next three)
  *   UNCHECKED_MARK   any mark is a proof, whatever the disk holds
  *   NO_LINEAGE       a proof needs no confirmation
- *   TRUST_OUTDATED   confirmations of recovering peers count like any other (needs N=5 and RESTARTS=4)
+ *   TRUST_OUTDATED   confirmations of recovering peers count like any other (needs N=5, RESTARTS=4, MOVES_ONLY)
+ *
+ * MOVES_ONLY keeps the search small: every restart is a move of replica 1 or 2.
  */
 
 #ifndef N
@@ -187,6 +189,11 @@ end:
     :: d_step { me != 0 && HAS(changed, me) -> changed = changed & ~BIT(me); start_epoch() }
     /* Restart. Replicas other than 0 are symmetric, so they restart in order of their number. */
     :: atomic {
+#ifdef MOVES_ONLY
+        restart_count < RESTARTS && (me == 1 || me == 2) && me <= restart_count + 1 ->
+        restart_count++;
+        d_step { lost = lost | BIT(me); move_replica(); check_mark() };
+#else
         restart_count < RESTARTS && me <= restart_count + 1 ->
         restart_count++;
         if
@@ -202,6 +209,7 @@ end:
         :: true
         fi;
         d_step { check_mark() };
+#endif
 #endif
         recovering = recovering | BIT(me);
         changed = changed | BIT(me);
