@@ -41,11 +41,14 @@ from bodega.transport.tls import create_runtime
 MAX_TENSOR_BYTES = 20_000_000
 
 
-def create_tensors(arguments, value):
+def create_tensors(arguments, factor):
+    """Small integers, whose sums are exact. No two slices are equal, as those would be one blob."""
     dtype = get_dtype(arguments.dtype)
     tensor_count = -(-arguments.update_bytes // MAX_TENSOR_BYTES)
-    tensor = np.full(arguments.update_bytes // tensor_count // dtype.itemsize, value, dtype)
-    return {f"weights.{index}": tensor for index in range(tensor_count)}
+    element_count = arguments.update_bytes // tensor_count // dtype.itemsize
+    values = np.random.default_rng(0).integers(0, 4, element_count + tensor_count).astype(dtype)
+    values *= factor
+    return {f"weights.{index}": values[index : index + element_count] for index in range(tensor_count)}
 
 
 async def submit_updates(arguments, credentials_path, start_time):
@@ -87,10 +90,11 @@ def run_load_process(*arguments):
 
 async def watch_versions(router, versions):
     while True:
-        next_number = versions[-1][0] + 1
-        model = await router.call_leader(GetModelVersion(next_number, wait_seconds=1.0))
-        if model.last_update_number >= next_number:
+        # Waiting for a given update would make the aggregator publish sooner than it does by itself.
+        model = await router.call_leader(GetModelVersion())
+        if model.last_update_number > versions[-1][0]:
             versions.append((model.last_update_number, time.monotonic()))
+        await asyncio.sleep(0.05)
 
 
 def read_cpu_seconds(pids):
@@ -113,6 +117,8 @@ async def measure_cluster(arguments, cluster, pids):
         cluster.add_member(path.stem, path)
     operator = cluster.read_operator_credentials()
     router = Router(create_runtime(operator.tls, Role.OPERATOR), operator.topology)
+    while await router.call_leader(GetModelVersion(wait_seconds=10)) is None:
+        pass
     versions = [(0, 0.0)]
     watcher = asyncio.create_task(watch_versions(router, versions))
     start_time = time.monotonic() + 4
@@ -130,7 +136,10 @@ async def measure_cluster(arguments, cluster, pids):
     watcher.cancel()
     _, model = await download_newest_model(router, 60)
     await router.close()
-    is_exact = all((tensor == update_count).all() for tensor in view_tensors(model).values())
+    expected_tensors = create_tensors(arguments, update_count)
+    is_exact = all(
+        np.array_equal(values, expected_tensors[name]) for name, values in view_tensors(model).items()
+    )
     if arguments.aggregation == Aggregation.SUM and not is_exact:
         raise RuntimeError(f"the model is not the sum of {update_count} updates")
     last_numbers, publication_times = np.array(versions).T
