@@ -178,6 +178,7 @@ async def measure_job(options, job):
             "duplicate_fraction": 1 - summary.accepted_record_count / len(record_ids),
             "claims_per_million": metrics["claim_requests_total"] / million_count,
             "registrations_per_record": metrics["registered_tags_total"] / len(record_ids),
+            "bucket_reads_per_record": sum_index_metric(metrics, "bucket_read_count") / len(record_ids),
             "lookup_reads_per_record": sum_index_metric(metrics, "disk_read_count") / len(record_ids),
             "read_pages_per_record": usage["read_bytes"] / mmap.PAGESIZE / len(record_ids),
             "device_reads_per_record": usage["device_reads"] / len(record_ids),

@@ -111,9 +111,11 @@ class _Contender(Session):
         self._missed_deadline: float | None = None  # Set if the client was silent past it.
         self._pipeline = asyncio.gather(self._watcher.run(), self._claimer.run())
 
-    async def claim(self, shard: int, tags: TagArray, timeout_seconds: float | None = None) -> ClaimOutcome:
+    async def claim(
+        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, may_defer: bool = False
+    ) -> ClaimOutcome:
         send_time = time.monotonic()
-        outcome = await super().claim(shard, tags, timeout_seconds)
+        outcome = await super().claim(shard, tags, timeout_seconds, may_defer)
         indexes = get_record_indexes(tags)
         for state in np.flatnonzero(np.bincount(outcome.states)).tolist():
             if state != TagState.DEFERRED:

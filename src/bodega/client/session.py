@@ -120,14 +120,16 @@ class Session:
         await self._ended.wait()
         return self._end_cause
 
-    async def claim(self, shard: int, tags: TagArray, timeout_seconds: float | None = None) -> ClaimOutcome:
+    async def claim(
+        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, may_defer: bool = False
+    ) -> ClaimOutcome:
         """Raise SessionExpiredError, or OutcomeUnknownError after `timeout_seconds`.
 
         After a timeout or cancellation the tags may be held: claim them again or close the session.
         """
         granted_count = self._receipts[shard].granted_count if shard in self._receipts else 0
         try:
-            request = ClaimTags(shard, self.session_id, tags.tobytes(), granted_count)
+            request = ClaimTags(shard, self.session_id, tags.tobytes(), granted_count, may_defer)
             result = await self._router.call_leader(request, timeout_seconds)
         except SessionExpiredError as error:
             self._mark_ended(error)

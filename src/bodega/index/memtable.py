@@ -104,6 +104,12 @@ class Memtable:
         self._table, self._hashed_chunk_count = table, 0
 
 
+def combine_holders(values: WordArray, other_values: WordArray) -> WordArray:
+    """Return the value that two sources of HOLDERS give together for each tag."""
+    is_conflict = (values != other_values) & (np.minimum(values, other_values) != 0)
+    return np.where(is_conflict, np.uint64(SHARED_VALUE), np.maximum(values, other_values))
+
+
 def sort_by_partition(tags: TagArray, seed: int) -> TagArray:
     """Return a read-only copy of read-only `tags`."""
     sorted_tags = np.empty_like(tags)

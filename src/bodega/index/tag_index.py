@@ -17,7 +17,7 @@ from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
-from bodega.index.memtable import Chunk, Memtable, sort_by_partition
+from bodega.index.memtable import Chunk, Memtable, combine_holders, sort_by_partition
 from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_set import RunSet
@@ -282,7 +282,7 @@ class TagIndex:
             run_set = RunSet(new_runs, self._store.filters, self._directory.seed)
         recent = self.lookup_recent(tags)
         if self._directory.kind is IndexKind.HOLDERS:
-            recent[(values != recent) & (np.minimum(values, recent) != 0)] = SHARED_VALUE
+            return combine_holders(values, recent)
         return np.maximum(values, recent, out=values)
 
     async def _hash_memtable(self) -> None:

@@ -157,6 +157,9 @@ class ClaimTable:
         self._table.clear_rows()
         self._claim_rows.clear()
 
+    def has_claims(self, session_id: int) -> bool:
+        return session_id in self._tails and bool(self._tails[session_id].first_offsets)
+
     def get_session_tail(self, session_id: int) -> SessionTail:
         tail = self._tails.get(session_id)
         if tail is None:

@@ -9,14 +9,14 @@ import collections
 import functools
 import logging
 import math
-from collections.abc import Awaitable
 from typing import Any, cast
 
 import numpy as np
 
 from bodega.index.direct_reader import IntegerArray
-from bodega.index.kernel import WordArray
-from bodega.index.tag_index import SHARED_VALUE
+from bodega.index.kernel import WordArray, view_read_only
+from bodega.index.memtable import Memtable, combine_holders
+from bodega.index.tag_index import SHARED_VALUE, IndexKind
 from bodega.protocol import limits
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -31,7 +31,6 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, get_holder_value
-from bodega.protocol.ledger_messages import EventBatch, SessionExpired
 from bodega.protocol.receipts import sign_claims
 from bodega.protocol.shard_messages import (
     ClaimReceipt,
@@ -53,11 +52,12 @@ from bodega.shard.batching import ClaimBatcher, DoneLookup, PendingClaim, fail_c
 from bodega.shard.claim_kernels import DONE_VALUE, find_foreign_tag
 from bodega.shard.claim_outcomes import ClaimOutcomes
 from bodega.shard.claim_table import ClaimTable, SessionTail
+from bodega.shard.event_committer import EventCommitter
 from bodega.shard.feed import LedgerFeed
 from bodega.shard.freed_tags import FreedTagFeed
 from bodega.shard.settings import ShardSettings
 from bodega.shard.sharing_hints import SharingHints
-from bodega.shard.state import AddHolder, ApplyEvents, EventEffects, GrantTags, encode_command
+from bodega.shard.state import AddHolder, EventEffects, GrantTags, encode_command
 from bodega.shard.storage import ShardStorage
 from bodega.transport.service import ServiceContext
 
@@ -94,12 +94,14 @@ class ShardLeader:
             storage.release_log, storage.holders, self.claim_table, leadership, settings
         )
         self.sharing_hints = SharingHints(shard)
+        # Registrations that are not applied yet. Otherwise two that race would both be answered UNIQUE.
+        self._proposed_holders = Memtable(IndexKind.HOLDERS, seed)
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False
         self._has_ended = False
         self._progress_signal = ChangeSignal()  # Readiness, the ledger position and the end of the term.
-        self._expiring_session_ids: set[int] = set()  # Their expiry is in the log but not applied.
+        self._events = EventCommitter(leadership, self.claim_table.has_claims)
         self._free_disk_bytes = 0
         self._disk_check_time = -math.inf
 
@@ -124,7 +126,7 @@ class ShardLeader:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.claim_table.run_rebuilds())
-                await self._feed.run(self._state.progress, self._commit_events, self._leadership)
+                await self._feed.run(self._state.progress, self._events.commit_events, self._leadership)
         finally:
             self.is_ready = False
             self._has_ended = True
@@ -138,7 +140,7 @@ class ShardLeader:
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)
         self.outcomes.apply_effects(effects)
-        self._expiring_session_ids.difference_update(effects.expired_sessions)
+        self._events.expiring_session_ids.difference_update(effects.expired_sessions)
         self._progress_signal.notify_waiters()
 
     async def wait_until_ready(self) -> None:
@@ -178,7 +180,11 @@ class ShardLeader:
         is_undone = self.claim_table.lookup_states(tags, done_values) != TagState.DONE.value
         undone_tags = tags.compress(is_undone, axis=0)
         holders = await self._storage.holders.lookup_values(undone_tags, is_bulk=True)
-        is_foreign = holders != get_holder_value(peer.member_number)
+        if self._proposed_holders.tag_count:
+            holders = combine_holders(holders, self._proposed_holders.lookup_values(undone_tags))
+        self._events.join_round()
+        holder_value = get_holder_value(peer.member_number)
+        is_foreign = holders != holder_value
         is_new = is_foreign & (holders != SHARED_VALUE)
         new_tags = undone_tags.compress(is_new, axis=0)
         sharing = np.full(len(tags), Sharing.DONE, np.uint8)
@@ -186,7 +192,10 @@ class ShardLeader:
         if len(new_tags):
             self._check_disk_space()
             command = AddHolder(peer.member_number, new_tags.tobytes(), int((holders == 0).sum()))
-            await self._leadership.propose_command(encode_command(command))
+            commit = self._leadership.propose_command(encode_command(command))
+            self._proposed_holders.append_chunk(view_read_only(new_tags), holder_value)
+            commit.add_done_callback(lambda _: self._proposed_holders.remove_oldest_chunks(1))
+            await commit
             is_second = is_new & (holders != 0)
             self.sharing_hints.add_hints(undone_tags.compress(is_second, axis=0), holders[is_second])
         else:
@@ -210,6 +219,7 @@ class ShardLeader:
         if len(unread_indexes):  # The claim table answers for a claimed or recently done tag.
             states = self.claim_table.lookup_states(tags[unread_indexes], done_values[unread_indexes])
             unread_indexes = np.unique(unread_indexes[states == TagState.UNCLAIMED.value])
+        self._events.join_round()
         self._last_commit = None
         outcomes: list[ClaimResult | BodegaError | None] = []
         stop = 0
@@ -247,7 +257,7 @@ class ShardLeader:
     ) -> ClaimResult:
         session_id = claim.request.session_id
         claim_id = self._leadership.next_index
-        if session_id not in self._state.sessions or session_id in self._expiring_session_ids:
+        if session_id not in self._state.sessions or session_id in self._events.expiring_session_ids:
             raise SessionExpiredError(f"session {session_id} has expired")
         tail = self.claim_table.get_session_tail(session_id)
         if tail.member_number != claim.member_number:
@@ -283,18 +293,13 @@ class ShardLeader:
             mark=self.history_mark,
         )
 
-    def _commit_events(self, batch: EventBatch) -> Awaitable[object]:
-        commit = self._leadership.propose_command(encode_command(ApplyEvents(batch)))
-        self._expiring_session_ids.update(
-            event.session_id for event in batch.events if isinstance(event, SessionExpired)
-        )
-        return commit
-
     async def _wait_for_position(self, ledger_position: int, timeout_seconds: float) -> None:
-        await self._progress_signal.wait_until(
-            lambda: self._state.progress.ledger_position >= ledger_position or self._has_ended,
-            timeout_seconds,
-        )
+        if self._state.progress.ledger_position < ledger_position:
+            with self._events.suspend_delays():
+                await self._progress_signal.wait_until(
+                    lambda: self._state.progress.ledger_position >= ledger_position or self._has_ended,
+                    timeout_seconds,
+                )
         self._check_term()
 
     async def _wait_for_session(self, session_id: int) -> None:

@@ -68,7 +68,7 @@ class Progress(msgspec.Struct):
     ledger_position: int = 0
     done_tag_count: int = 0
     released_tag_count: int = 0
-    registered_tag_count: int = 0  # Distinct ones, except that racing registrations each count.
+    registered_tag_count: int = 0  # Distinct ones.
     mark: HistoryMark = START_MARK  # Of the last batch of ledger events.
     # Accepted offsets that were never granted here. Only a restore or `force-recovery` can lose a grant.
     lost_tag_count: int = 0

@@ -22,6 +22,7 @@ from bodega.transport.router import Router
 
 _MIN_CLAIMS_PER_SHARD_VISIT = 8
 _MAX_STALL_FACTOR = 16
+_MIN_EXPECTED_WIN_RATIO = 0.5
 # A claim costs the servers a round of replication, which is as much as several thousand of its tags. So a
 # fast trainer's claims grow to this fraction of what it consumes in `lookahead_seconds`, up to this multiple
 # of `claim_tag_count`.
@@ -146,8 +147,10 @@ class Claimer:
         settings, in_flight_count = self._settings, self.calls.active_record_count
         max_count = max(self.max_update_records, self._target_win_count)
         lookahead = min(max_count, max(self._recent_record_count, self._target_win_count / 2))
+        # After a run of losses the claims in flight may all win, which would leave a mirror without work.
+        expected_count = max(self._win_ratio, _MIN_EXPECTED_WIN_RATIO) * in_flight_count
         return (
-            len(self.hot_queue) + self._win_ratio * in_flight_count < lookahead
+            len(self.hot_queue) + expected_count < lookahead
             and in_flight_count < max_count
             and self._watcher.record_count < settings.max_contested_record_count
         )
@@ -205,7 +208,9 @@ class Claimer:
     async def _claim_entries(self, stage: Stage, call: ShardCall, search_count: int) -> None:
         # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
         with contextlib.suppress(SessionExpiredError):
-            outcome = await self.session.claim(call.shard, call.entries["tag"])
+            outcome = await self.session.claim(
+                call.shard, call.entries["tag"], may_defer=stage == Stage.UNIQUE
+            )
             self.calls.remove_call(call)
             backlog, shard, entries = self._backlog, call.shard, call.entries
             backlog.record_saved_position(shard, outcome.ledger_position)
