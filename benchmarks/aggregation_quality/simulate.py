@@ -22,6 +22,7 @@ SCENARIOS = {
     "staggered": "members start within one task's duration",
     "together": "members start at once, and their speeds differ by 1%",
     "spread": "speeds differ tenfold, and 10% of the tasks are lost with their member, whom another replaces",
+    "skewed": "half of the members are three times slower, and their quarter of the text is in upper case",
     "mixed": "speeds differ tenfold, and tasks have a quarter to four times the records",
 }
 
@@ -45,12 +46,19 @@ def parse_arguments(arguments=None):
     return parser.parse_args(arguments)
 
 
+def convert_to_upper_case(rows):
+    return rows - 32 * ((rows >= ord("a")) & (rows <= ord("z")))
+
+
 def run_synchronous(problem, rows, arguments):
     rate, beta = (0.7, 0.9) if arguments.rule == "diloco" else (1.0, 0.0)
     weights = problem.initial_weights
     momentum = dict.fromkeys(weights, 0.0)
     for round_rows in rows.split(arguments.task_records * arguments.members):
-        results = [problem.train_weights(weights, task) for task in round_rows.split(arguments.task_records)]
+        tasks = list(round_rows.split(arguments.task_records))
+        if arguments.scenario == "skewed":
+            tasks[::4] = map(convert_to_upper_case, tasks[::4])
+        results = [problem.train_weights(weights, task) for task in tasks]
         weights = weights.copy()
         for name, values in weights.items():
             mean = np.mean([result[name] for result in results], 0) - values
@@ -94,6 +102,8 @@ class AsynchronousRun:
         member = len(self.durations) + 1
         is_spread = self.arguments.scenario in ("spread", "mixed")
         self.durations[member] = 10 ** self.random.random() if is_spread else 1.0
+        if self.arguments.scenario == "skewed" and member % 2:
+            self.durations[member] = 3.0
         heapq.heappush(self.events, (time, member, None))
 
     def start_task(self, time, member):
@@ -113,6 +123,8 @@ class AsynchronousRun:
     def finish_task(self, time, member, record_count, base_update_number, base_weights):
         _, update_count, accepted_count, weights = self.versions[-1]
         rows = self.rows[accepted_count : accepted_count + record_count]
+        if self.arguments.scenario == "skewed" and member % 2:
+            rows = convert_to_upper_case(rows)
         update = self.problem.train_weights(base_weights, rows)
         squares = {False: 0.0, True: 0.0}
         for name, values in update.items():
@@ -134,7 +146,7 @@ class AsynchronousRun:
         )
         self.weights.append(weight)
         weight.clip_factor, weight.buffer_clip_factor = self.weighting.compute_clip_factors(sample)
-        self.must_wait[member] = weight.share > 0.1
+        self.must_wait[member] = weight.nominal_share > 0.1
         accumulator = UpdateAccumulator(weights, self.state)
         accumulator.add_update(update, weight, self.problem.buffer_names)
         weights, self.state = accumulator.compute_version()
@@ -146,6 +158,8 @@ def measure_losses(arguments):
     outer_step.MAX_MOMENTUM, weighting.LATENESS_PENALTY = arguments.momentum, arguments.lateness_penalty
     problem = create_problem(arguments.problem, arguments.data_directory, arguments.records)
     rows = problem.rows[np.random.default_rng(arguments.seed).permutation(len(problem.rows))]
+    if arguments.scenario == "skewed":
+        problem.held_out_rows[::4] = convert_to_upper_case(problem.held_out_rows[::4])
     task_count = math.ceil(len(rows) / arguments.task_records)
     if arguments.rule == "mean":
         versions = AsynchronousRun(problem, rows, arguments).iter_versions()

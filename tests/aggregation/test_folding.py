@@ -14,7 +14,7 @@ both_rules = pytest.mark.parametrize("is_mean", [False, True])
 
 def create_rounds(shares, round_count=1, first_round=0):
     return [
-        UpdateWeight(share, round_index, progress, 0)
+        UpdateWeight(share, share, round_index, progress, 0)
         for round_index in range(first_round, first_round + round_count)
         for share, progress in zip(shares, np.cumsum(shares).tolist(), strict=True)
     ]

@@ -11,7 +11,7 @@ an infinity or NaN.
 
 Each version has a private *state*, so that the result does not depend on where versions begin and end.
 It holds F32 master weights of the F16 and BF16 tensors, the rounding remainders of integers, and the
-round's sum and momentum. A tensor of zeros is left out.
+round's sum and momentum. A tensor that is absent is zero.
 """
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -28,7 +28,7 @@ from bodega.protocol.weights import UpdateWeight
 
 Array: TypeAlias = NDArray[Any]
 
-_BLOCK_ELEMENTS = 2**15  # Keeps temporary arrays in the L2 cache.
+_BLOCK_ELEMENTS = 2**16  # Keeps temporary arrays in the L2 cache.
 # Names in the state. Master weights have their tensor's own name.
 _ROUND_SUM_PREFIX = "bodega.round_sum."
 _MOMENTUM_PREFIX = "bodega.momentum."
@@ -51,7 +51,7 @@ def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) ->
         return [None] * len(updates)
     record_count = sum(update.record_count for update in updates if update.weight is None)
     return [
-        update.weight or UpdateWeight(update.record_count / record_count, 0, 1.0, 0) for update in updates
+        update.weight or UpdateWeight(1.0, update.record_count / record_count, 0, 1.0, 0) for update in updates
     ]
 
 
@@ -122,19 +122,24 @@ class UpdateAccumulator:
 
 
 class _FloatTensor:
+    """Each method makes one pass over memory, and allocates no temporary array larger than a block."""
+
     def __init__(self, name: str, values: Array, state: Tensors) -> None:
         self._name = name
         self._dtype = values.dtype
-        self._state_dtype = np.dtype(np.float64 if values.itemsize == 8 else np.float32)
         self._limit = float(np.nextafter(self._dtype.type(np.inf), self._dtype.type(0)))
         self._previous = state.get(name, values)
-        total_dtype = np.float32 if values.itemsize == 2 else np.float64
-        self._weights: Array = self._previous.astype(total_dtype)
-        self._total = np.zeros(values.size, total_dtype)
-        self._round_sum = state.get(_ROUND_SUM_PREFIX + name)
-        self._momentum = state.get(_MOMENTUM_PREFIX + name)
+        self._weights: Array = self._previous.astype(np.float64 if values.itemsize == 8 else np.float32)
+        self._total: Array | None = None  # Of the deltas that are not in `_weights` yet.
+        self._round_sum, self._momentum = (
+            state[prefix + name].copy() if prefix + name in state else None
+            for prefix in (_ROUND_SUM_PREFIX, _MOMENTUM_PREFIX)
+        )
 
     def add_delta(self, delta: Array, factor: float | None) -> None:
+        if self._total is None:
+            is_wide = factor is None and self._dtype.itemsize == 4  # A sum of F32 values is rounded once.
+            self._total = np.zeros(delta.size, np.float64 if is_wide else self._weights.dtype)
         _add_product(self._total, delta, factor)
 
     def mix_values(self, values: Array, fraction: float) -> None:
@@ -143,42 +148,50 @@ class _FloatTensor:
         _add_product(self._weights, values, fraction)
 
     def apply_total(self, beta: float, share: float, ends_round: bool) -> None:
-        total = self._saturate(self._total)
-        self._total = np.zeros_like(total)
-        _add_product(self._weights, total, 1 + beta)
-        if self._momentum is not None:
-            _add_product(self._weights, self._momentum, beta * share)
-        if self._round_sum is not None:
-            total += self._round_sum
-        self._round_sum = self._saturate(total)
-        if ends_round:
+        """`share` is the sum over the updates in the total."""
+        if self._total is None and self._round_sum is None and self._momentum is None:
+            return
+        total = np.zeros_like(self._weights) if self._total is None else self._total
+        for block in _iter_blocks(total):
+            weights, step = self._weights[block], total[block]
+            weights += (1 + beta) * step
             if self._momentum is not None:
-                total += self._momentum
-            total *= beta
-            self._round_sum, self._momentum = None, self._saturate(total) if beta else None
+                weights += beta * share * self._momentum[block]
+            if self._round_sum is not None:
+                step += self._round_sum[block]
+            if ends_round and beta:
+                if self._momentum is not None:
+                    step += self._momentum[block]
+                step *= beta
+            self._saturate(step)
+        self._total = None
+        if ends_round:
+            self._round_sum, self._momentum = None, total if beta else None
+        else:
+            self._round_sum = total
 
     def compute_values(self, state: Tensors) -> Array:
         """Add this tensor's part to `state`."""
         for prefix, array in ((_ROUND_SUM_PREFIX, self._round_sum), (_MOMENTUM_PREFIX, self._momentum)):
-            if array is not None and array.any():
-                state[prefix + self._name] = array.astype(self._state_dtype, copy=False)
-        values = np.empty(self._weights.size, self._state_dtype)
-        for block in _iter_blocks(values):
+            if array is not None:
+                state[prefix + self._name] = array
+        for block in _iter_blocks(self._weights):
             weights = self._weights[block]
-            weights += self._total[block]
-            # Saturation must not turn an infinity of the previous version into a finite value.
-            if not -self._limit <= weights.min() <= weights.max() <= self._limit:
+            if self._total is not None:
+                weights += self._total[block]
+            if self._saturate(weights):  # That must not make an infinity of the previous version finite.
                 previous = self._previous[block].astype(weights.dtype)
-                weights = np.where(np.isfinite(previous), self._saturate(weights), previous)
-            values[block] = weights
-        if self._state_dtype != self._dtype:
-            state[self._name] = values
-        return values.astype(self._dtype, copy=False)
+                np.copyto(weights, previous, where=~np.isfinite(previous))
+        if self._weights.dtype != self._dtype:
+            state[self._name] = self._weights
+        return self._weights.astype(self._dtype, copy=False)
 
-    def _saturate(self, values: Array) -> Array:
-        """In place. A NaN, which only opposite overflows produce, becomes the lower limit."""
+    def _saturate(self, values: Array) -> bool:
+        """Return whether a value changed. A NaN, which opposite overflows produce, becomes the lower limit."""
+        if -self._limit <= values.min() and values.max() <= self._limit:
+            return False
         np.fmin(np.fmax(values, -self._limit, out=values), self._limit, out=values)
-        return values
+        return True
 
 
 class _IntegerTensor:
@@ -215,4 +228,6 @@ def _add_product(total: Array, values: Array, factor: float | None) -> None:
         np.add(total, values, out=total, dtype=total.dtype)
         return
     for block in _iter_blocks(total):
-        total[block] += np.multiply(values[block], factor, dtype=total.dtype)
+        term = values[block].astype(total.dtype)
+        term *= factor
+        total[block] += term

@@ -20,7 +20,7 @@ def get_momentum(weight: UpdateWeight) -> float:
     by which averaging has reduced the noise. So a member alone has none either. Rounding lets most
     consecutive updates share one beta.
     """
-    return min(MAX_MOMENTUM, round(1 - math.sqrt(weight.share), 1)) if weight.round_index else 0.0
+    return min(MAX_MOMENTUM, round(1 - math.sqrt(weight.nominal_share), 1)) if weight.round_index else 0.0
 
 
 def compute_buffer_fraction(weight: UpdateWeight) -> float:

@@ -16,6 +16,8 @@ from bodega.protocol.weights import UpdateWeight
 # An update whose base version lacks part of an earlier round repeats that part of its step. With a full
 # share it would make the model overshoot and oscillate wherever one task nearly converges.
 LATENESS_PENALTY = 11.0
+DECAY=0
+POWER=4
 CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of the median.
 MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
 
@@ -109,7 +111,7 @@ class Weighting(msgspec.Struct):
         )
         self.record_count += record_count
         self.round_progress += share
-        weight = UpdateWeight(share, self.round_index, self.round_progress, self.record_count)
+        weight = UpdateWeight(record_count / (record_count + concurrent_count), share, self.round_index, self.round_progress, self.record_count)
         if weight.ends_round:
             self.round_index += 1
             self.round_progress = 0.0
@@ -140,8 +142,10 @@ class Weighting(msgspec.Struct):
         base_round_count = 0.0
         if base_weight is not None:
             base_round_count = base_weight.round_index + min(base_weight.round_progress, 1.0)
-        missing_fraction = min(max(self.round_index - base_round_count, 0.0), 1.0)
-        return missing_fraction * missing_fraction
+        missing_fraction = max(self.round_index - base_round_count, 0.0)
+        if missing_fraction > 1:
+            missing_fraction = 1 / missing_fraction if DECAY else 1.0
+        return missing_fraction**POWER
 
     def _estimate_records(self, reported_count: int, task_count: int) -> float:
         """Scale what `task_count` tasks have reported by the fraction that recent tasks really trained."""

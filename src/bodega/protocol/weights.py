@@ -6,7 +6,8 @@ import msgspec
 class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
     """A round is a sequence of updates whose shares add up to about 1: one task of each training session."""
 
-    share: float  # The update's records over the records that were trained concurrently, its own included.
+    nominal_share: float  # The update's records over those that were in training with it, its own included.
+    share: float  # Less than that if its base version is old.
     round_index: int
     round_progress: float  # The sum of the round's shares, up to and including this one.
     total_record_count: int  # Of the weighted updates, up to and including this one.
