@@ -2,10 +2,10 @@
 
 from collections.abc import Mapping
 
-from bodega.aggregation.folding import get_master_schema
+from bodega.aggregation.folding import count_state_bytes
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.manifest import Aggregation, TensorSpec
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.transport.router import Router
@@ -21,8 +21,8 @@ def estimate_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
     return count_tensor_bytes(schema) + _HEADER_BYTES_PER_TENSOR * (len(schema) + 1) + sum(map(len, schema))
 
 
-def estimate_version_bytes(schema: Mapping[str, TensorSpec]) -> int:
-    return estimate_update_bytes(schema) + count_tensor_bytes(get_master_schema(schema))
+def estimate_version_bytes(schema: Mapping[str, TensorSpec], aggregation: Aggregation) -> int:
+    return estimate_update_bytes(schema) + count_state_bytes(schema, aggregation)
 
 
 def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:

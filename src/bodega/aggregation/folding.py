@@ -14,8 +14,9 @@ It holds F32 master weights of the F16 and BF16 tensors, the rounding remainders
 round's sum and momentum. A tensor that is absent is zero.
 """
 
+import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,7 +24,7 @@ from numpy.typing import NDArray
 from bodega.aggregation import outer_step
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation, TensorSpec
-from bodega.protocol.tensors import TensorBuffer, Tensors, read_buffer_names, view_tensors
+from bodega.protocol.tensors import Tensors
 from bodega.protocol.weights import UpdateWeight
 
 Array: TypeAlias = NDArray[Any]
@@ -35,14 +36,20 @@ _MOMENTUM_PREFIX = "bodega.momentum."
 _REMAINDER_PREFIX = "bodega.remainder."
 
 
-def get_master_schema(schema: Mapping[str, TensorSpec]) -> dict[str, TensorSpec]:
-    return {
-        name: TensorSpec("F32", spec.shape) for name, spec in schema.items() if spec.dtype in ("F16", "BF16")
-    }
+class SliceUpdate(NamedTuple):
+    tensors: Tensors  # Empty if the update is lost.
+    buffer_names: Collection[str]  # These tensors hold values instead of deltas.
 
 
-def view_flat_tensors(data: TensorBuffer) -> Tensors:
-    return {name: tensor.reshape(-1) for name, tensor in view_tensors(data).items()}
+def count_state_bytes(schema: Mapping[str, TensorSpec], aggregation: Aggregation) -> int:
+    """Return an upper bound."""
+    byte_count = 0
+    for spec in schema.values():
+        element_bytes = 4 if spec.dtype in ("F16", "BF16") else 0
+        if aggregation == Aggregation.MEAN:
+            element_bytes += 16 if spec.dtype == "F64" else 8
+        byte_count += element_bytes * math.prod(spec.shape)
+    return byte_count
 
 
 def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) -> list[UpdateWeight | None]:
@@ -73,14 +80,14 @@ class UpdateAccumulator:
         self._last_weight: UpdateWeight | None = None
         self._unapplied_share = 0.0  # Of the updates in the float tensors' totals.
 
-    def add_updates(self, updates: Sequence[TensorBuffer], weights: Sequence[UpdateWeight | None]) -> None:
-        for data, weight in zip(updates, weights, strict=True):
-            self.add_update(view_flat_tensors(data), weight, read_buffer_names(data) if weight else ())
+    def add_updates(self, updates: Sequence[SliceUpdate], weights: Sequence[UpdateWeight | None]) -> None:
+        for update, weight in zip(updates, weights, strict=True):
+            self.add_update(update.tensors, weight, update.buffer_names)
 
     def add_update(
         self, tensors: Tensors, weight: UpdateWeight | None, buffer_names: Collection[str] = ()
     ) -> None:
-        """`weight` is None in a `sum` run. The tensors in `buffer_names` hold values instead of deltas."""
+        """`weight` is None in a `sum` run."""
         with np.errstate(over="ignore", under="ignore", invalid="ignore"):
             if weight is None:
                 self._add_deltas(tensors, None, ())

@@ -23,12 +23,7 @@ class StoreSettings(msgspec.Struct, frozen=True):
 
 
 class AggregatorSettings(msgspec.Struct, frozen=True):
-    min_publication_interval_seconds: float = 0.25
-    # One version holds at most this many updates and bytes, but may always hold `min_version_capacity`.
+    # A version comes sooner if somebody waits for it, or if enough updates have gathered.
+    min_publication_interval_seconds: float = 1.0
     max_version_update_count: int = 32_768
-    max_version_bytes: int = 4 * 2**30
-    min_version_capacity: int = 16
-    max_buffered_bytes: int = 512 * 2**20  # Of downloaded updates; two are always allowed.
-    download_concurrency: int = 4
-    takeover_seconds: float = 2.0  # A standby takes over once pending updates have waited this long.
-    poll_seconds: float = 2.0  # Of a long poll to the ledger.
+    takeover_seconds: float = 2.0  # Another aggregator takes over work that is overdue by this long.

@@ -15,12 +15,12 @@ from bodega.protocol.weights import UpdateWeight
 
 # An update whose base version lacks part of an earlier round repeats that part of its step. With a full
 # share it would make the model overshoot and oscillate wherever one task nearly converges.
-LATENESS_PENALTY = 11.0
-DECAY=0
-POWER=4
+LATENESS_PENALTY = 16.0
+MAX_STALENESS_RATIO = 4.0  # A slow member's staleness counts as at least its own over this.
 CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of the median.
 MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
 
+_STALENESS_WINDOW = 16  # Updates.
 _MAX_SAMPLE_COUNT = 31
 _SAMPLE_LIFETIME_ROUNDS = 8  # Members that have left stop setting the median.
 _MAX_PEAK_COUNT = 4096
@@ -62,7 +62,9 @@ class Weighting(msgspec.Struct):
     samples: dict[int, Sample] = {}  # Each recent member's last update, by member number, oldest first.
     round_index: int = 0
     round_progress: float = 0.0
+    round_record_count: int = 0
     record_count: int = 0
+    mean_stale_count: float = 0.0
 
     def start_task(self, session_id: int, task: Task) -> None:
         self.end_task(session_id)
@@ -103,18 +105,20 @@ class Weighting(msgspec.Struct):
         concurrent_count = self._estimate_records(peak.reported_count - own_count, peak.task_count - 1)
         self.end_task(session_id, update_id)
 
-        stale_record_count = self.record_count - (base_weight.total_record_count if base_weight else 0)
-        lateness = self._compute_lateness(base_weight) if stale_record_count else 0.0
-        share = record_count / max(
-            (record_count + concurrent_count) * (1 + LATENESS_PENALTY * lateness),
-            record_count + stale_record_count,
-        )
+        nominal_count = record_count + concurrent_count
+        stale_count = self._count_stale_records(base_weight, concurrent_count)
+        lateness = min(max(stale_count - self.round_record_count, 0.0) / nominal_count, 1.0)
+        penalty = LATENESS_PENALTY * (lateness * lateness) * (lateness * lateness)
+        share = record_count / max(nominal_count * (1 + penalty), record_count + stale_count)
         self.record_count += record_count
+        self.round_record_count += record_count
         self.round_progress += share
-        weight = UpdateWeight(record_count / (record_count + concurrent_count), share, self.round_index, self.round_progress, self.record_count)
+        weight = UpdateWeight(
+            record_count / nominal_count, share, self.round_index, self.round_progress, self.record_count
+        )
         if weight.ends_round:
             self.round_index += 1
-            self.round_progress = 0.0
+            self.round_progress, self.round_record_count = 0.0, 0
         return weight
 
     def compute_clip_factors(self, sample: Sample) -> tuple[float, float]:
@@ -137,15 +141,18 @@ class Weighting(msgspec.Struct):
             task.member_number not in self.samples for task in self.tasks.values()
         )
 
-    def _compute_lateness(self, base_weight: UpdateWeight | None) -> float:
-        """Return 0 if the base version has all earlier rounds, up to 1 if it lacks a whole one."""
-        base_round_count = 0.0
-        if base_weight is not None:
-            base_round_count = base_weight.round_index + min(base_weight.round_progress, 1.0)
-        missing_fraction = max(self.round_index - base_round_count, 0.0)
-        if missing_fraction > 1:
-            missing_fraction = 1 / missing_fraction if DECAY else 1.0
-        return missing_fraction**POWER
+    def _count_stale_records(self, base_weight: UpdateWeight | None, concurrent_count: float) -> float:
+        """Return the records that the base version lacks, but for a slow member only the typical count.
+
+        Stability depends on the mean staleness. Weighting each update by its own would leave the data of
+        slow members almost out of the model.
+        """
+        own_count = self.record_count - (base_weight.total_record_count if base_weight else 0)
+        self.mean_stale_count += (own_count - self.mean_stale_count) / _STALENESS_WINDOW
+        if not concurrent_count:
+            return own_count
+        typical_count = max(self.mean_stale_count, concurrent_count)
+        return max(min(own_count, typical_count), own_count / MAX_STALENESS_RATIO)
 
     def _estimate_records(self, reported_count: int, task_count: int) -> float:
         """Scale what `task_count` tasks have reported by the fraction that recent tasks really trained."""

@@ -1,0 +1,129 @@
+"""Computes slices of model versions, with memory in proportion to a slice."""
+
+import asyncio
+import collections
+import mmap
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from bodega.aggregation.accepted_updates import compute_batch_size, estimate_update_bytes
+from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
+from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
+from bodega.protocol.blobs import UploadedBlob, format_model_blob_name
+from bodega.protocol.buffers import BlobData
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.protocol.manifest import Aggregation
+from bodega.protocol.slices import ModelLayout
+from bodega.protocol.tensors import TensorBuffer, Tensors, read_buffer_names, view_file, view_tensors
+from bodega.runtime.tasks import cancel_futures
+from bodega.transport.blobs import compute_digest, upload_blob
+from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
+from bodega.transport.tensors import TensorReader
+
+SLICES_PER_WORKER = 2  # At a time, so that one is folded while the other waits for the stores.
+
+_PREFETCHED_BATCH_COUNT = 2
+_MAX_CACHE_BYTES = 256 * 2**20
+
+
+class _CachedSlice(NamedTuple):
+    digests: tuple[bytes, bytes | None]  # Of the weights and of the state.
+    byte_count: int
+    model: Tensors
+    state: Tensors
+
+
+class SliceWorker:
+    def __init__(self, context: ServiceContext) -> None:
+        self.layout = ModelLayout(context.config.model_schema)
+        self._router = context.router
+        self._reader = TensorReader(context.router)
+        self._initial_model_path = context.node_directory / INITIAL_MODEL_FILE_NAME
+        self._aggregation = context.config.manifest.aggregation
+        update_byte_count = estimate_update_bytes(context.config.model_schema)
+        self._batch_size = compute_batch_size(update_byte_count) if len(self.layout.slices) == 1 else 1
+        self._slots = asyncio.Semaphore(SLICES_PER_WORKER)
+        # The last results, by slice index. They are usually the base of the next version.
+        self._cache: dict[int, _CachedSlice] = {}
+
+    async def fold_slice(self, request: FoldSlice) -> FoldedSlice:
+        base, index = request.base, request.slice_index
+        async with self._slots:
+            if base is None:
+                model, state = self.layout.select_slice(index, self._map_initial_model()), Tensors()
+            else:
+                accumulator = await asyncio.to_thread(UpdateAccumulator, *await self._read_base(base, index))
+                await self._add_updates(accumulator, request.updates, index)
+                model, state = await asyncio.to_thread(accumulator.compute_version)
+            version = 0 if base is None else base.version + 1
+            weights_blob = await self._upload_blob(version, self.layout.encode_slice(index, model))
+            state_blob = await self._upload_blob(version, view_file(state)) if state else None
+        byte_count = weights_blob.byte_count + (state_blob.byte_count if state_blob else 0)
+        if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= _MAX_CACHE_BYTES:
+            digests = (weights_blob.digest, state_blob.digest if state_blob else None)
+            self._cache[index] = _CachedSlice(digests, byte_count, model, state)
+        return FoldedSlice(weights_blob, state_blob)
+
+    async def _read_base(self, base: ModelVersion, index: int) -> tuple[Tensors, Tensors]:
+        """Return the slice's weights and state."""
+        cached = self._cache.pop(index, None)
+        is_sliced = len(base.slices) == len(self.layout.slices)  # Format 1 stored a model as one blob.
+        if cached and is_sliced and cached.digests == (base.slices[index].digest, base.slices[index].state_digest):
+            return cached.model, cached.state
+        model = await self._reader.read_model_slice(self.layout, base, index)
+        location = base.state_locations[index if is_sliced else 0]
+        if location is None:
+            return model, {}
+        if is_sliced:
+            return model, view_tensors(await self._reader.blob_reader.read_blob(location))
+        entries = (await self._reader.read_header(location)).entries
+        ranges = [part for part in self.layout.slices[index] if part.name in entries]
+        return model, await self._reader.read_ranges(location, ranges)
+
+    async def _add_updates(
+        self, accumulator: UpdateAccumulator, updates: list[AcceptedUpdate], index: int
+    ) -> None:
+        weights = list_weights(updates, self._aggregation)
+        batches = [slice(start, start + self._batch_size) for start in range(0, len(updates), self._batch_size)]
+        reads: collections.deque[asyncio.Task[list[SliceUpdate]]] = collections.deque()
+        try:
+            for batch_index, batch in enumerate(batches):
+                for next_batch in batches[batch_index + len(reads) : batch_index + 1 + _PREFETCHED_BATCH_COUNT]:
+                    reads.append(asyncio.create_task(self._read_updates(updates[next_batch], index)))
+                await asyncio.to_thread(accumulator.add_updates, await reads.popleft(), weights[batch])
+        finally:
+            cancel_futures(reads)
+
+    async def _read_updates(self, updates: Sequence[AcceptedUpdate], index: int) -> list[SliceUpdate]:
+        if self._batch_size == 1:
+            return [await self._read_update(updates[0], index)]
+        locations = [update.location for update in updates]
+        contents = await self._reader.blob_reader.read_small_blobs(locations)
+        return [
+            self._view_update(data) if (data := contents.get(location.key)) and not update.is_lost else await self._read_update(update, index)
+            for update, location in zip(updates, locations, strict=True)
+        ]
+
+    def _view_update(self, data: TensorBuffer) -> SliceUpdate:
+        tensors = {name: tensor.reshape(-1) for name, tensor in view_tensors(data).items()}
+        return SliceUpdate(tensors, read_buffer_names(data) if self._aggregation == Aggregation.MEAN else ())
+
+    async def _read_update(self, update: AcceptedUpdate, index: int) -> SliceUpdate:
+        if update.is_lost:
+            return SliceUpdate({}, ())
+        header = await self._reader.read_header(update.location)
+        tensors = await self._reader.read_ranges(update.location, self.layout.slices[index])
+        return SliceUpdate(tensors, header.buffer_names)
+
+    async def _upload_blob(self, version: int, data: BlobData) -> UploadedBlob:
+        digest = await compute_digest(data)
+        return await upload_blob(self._router, format_model_blob_name(version, digest), data, digest)
+
+    def _map_initial_model(self) -> Tensors:
+        """The mapping ends with the last view, so its pages do not add up over the slices."""
+        try:
+            with self._initial_model_path.open("rb") as file:
+                return view_tensors(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        except OSError as error:
+            raise InputError(f"cannot read {self._initial_model_path}: {error.strerror}") from error
