@@ -116,10 +116,12 @@ def test_stale_update_of_an_unreported_task_counts_the_records_since_its_base(le
     for version in range(19):
         ledger.submit_update(1, base_version=version)
         ledger.publish_model()
-    assert ledger.submit_update(2, base_version=0).share == 0.05
-    assert ledger.submit_update(2, base_version=18).share < 0.25  # Late by a round, with two in between.
+    ledger.submit_update(2, base_version=0)
+    ledger.submit_update(2, base_version=18)  # Late by a round, with two updates in between.
     ledger.publish_model()
-    assert ledger.submit_update(2, base_version=10**9).share == 1
+    ledger.submit_update(2, base_version=10**9)
+    shares = [weight.share for weight in ledger.list_weights()[-3:]]
+    assert (shares[0], shares[1] < 0.1, shares[2]) == (0.05, True, 1)
 
 
 def test_late_reports_change_nothing(ledger):

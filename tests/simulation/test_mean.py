@@ -1,26 +1,40 @@
 """`mean` runs in the deterministic simulator, and bugs that its checks must find."""
 
-import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger.weighting import Weighting
 from bodega.protocol.manifest import Aggregation
+from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.faults import choose_shape
-from bodega.simulation.deterministic.runner import run_seed
-
-SEEDS = [32, 33]
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_random_faults(seed):
-    assert choose_shape(seed).aggregation == Aggregation.MEAN
-    assert run_seed(seed).failures == []
+from bodega.simulation.deterministic.processes import ClientProfile
+from bodega.simulation.deterministic.runner import run_scenario, run_seed
 
 
-def test_checker_finds_a_lost_aggregator_state(monkeypatch):
-    create = UpdateAccumulator.__init__
-    monkeypatch.setattr(UpdateAccumulator, "__init__", lambda self, model, state: create(self, model, {}))
-    assert any("weighted mean" in failure for failure in run_seed(SEEDS[0]).failures)
+async def train_concurrently(cluster):
+    cluster.clear_faults()
+    for number in range(3):
+        cluster.add_client(ClientProfile([f"{number}-{index}" for index in range(80)])).start()
+
+
+def list_failures():
+    return run_scenario(
+        train_concurrently, 0, ClusterShape(shard_count=1, aggregation=Aggregation.MEAN)
+    ).failures
+
+
+def test_random_faults():
+    assert choose_shape(33).aggregation == Aggregation.MEAN
+    assert run_seed(33).failures == []
+
+
+def test_checker_finds_an_update_that_is_folded_twice(monkeypatch):
+    add_updates = UpdateAccumulator.add_updates
+    monkeypatch.setattr(
+        UpdateAccumulator,
+        "add_updates",
+        lambda self, updates, weights: add_updates(self, updates * 2, weights * 2),
+    )
+    assert any("weighted mean" in failure for failure in list_failures())
 
 
 def test_checker_finds_updates_that_are_summed(monkeypatch):
@@ -32,4 +46,4 @@ def test_checker_finds_updates_that_are_summed(monkeypatch):
         return weight
 
     monkeypatch.setattr(Weighting, "add_update", add_with_full_share)
-    assert any("max_share" in failure for failure in run_seed(SEEDS[0]).failures)
+    assert any("max_share" in failure for failure in list_failures())

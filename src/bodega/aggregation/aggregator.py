@@ -63,7 +63,7 @@ class Aggregator:
             max(_MIN_VERSION_CAPACITY, _MAX_VERSION_BYTES // self._update_byte_count),
         )
         self._newest_version: ModelVersion | None = None
-        self._is_active = False
+        self._is_active = all(self._name < peer for peer in self._list_peers())
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
         self._is_blocked = False
         self._published_version_count = 0
@@ -84,8 +84,7 @@ class Aggregator:
         }
 
     async def run(self) -> None:
-        is_first = all(self._name < peer for peer in self._list_peers())
-        self._is_active = is_first and not await self._is_peer_active()
+        self._is_active = self._is_active and not await self._is_peer_active()
         while True:
             self._newest_version = version = await self._router.call_leader(GetModelVersion())
             try:
@@ -114,13 +113,17 @@ class Aggregator:
 
     def _list_peers(self) -> list[str]:
         return [
-            name for name in self._router.topology.get_process_names(ProcessRole.AGGREGATOR) if name != self._name
+            name
+            for name in self._router.topology.get_process_names(ProcessRole.AGGREGATOR)
+            if name != self._name
         ]
 
     async def _is_peer_active(self) -> bool:
         async def check_peer(name: str) -> bool:
             with contextlib.suppress(BodegaError):
-                return await self._router.call_process(name, CheckActivity(), self._settings.takeover_seconds / 2)
+                return await self._router.call_process(
+                    name, CheckActivity(), self._settings.takeover_seconds / 2
+                )
             return False
 
         return any(await asyncio.gather(*map(check_peer, self._list_peers())))
@@ -146,7 +149,11 @@ class Aggregator:
                 continue
             self._expect_progress(_POLL_SECONDS)
             updates = await list_updates(
-                self._router, base.last_update_number, self._version_capacity, _POLL_SECONDS, omit_deferred=True
+                self._router,
+                base.last_update_number,
+                self._version_capacity,
+                _POLL_SECONDS,
+                omit_deferred=True,
             )
             if not updates:
                 self._is_blocked = False
@@ -181,7 +188,9 @@ class Aggregator:
         """Let updates gather after a publication, until there are enough or somebody waits for one."""
         now = asyncio.get_running_loop().time()
         version_bytes, update_bytes = self._version_byte_count, self._update_byte_count
-        write_seconds = (now - start_time) * version_bytes / (version_bytes + len(last_updates) * update_bytes)
+        write_seconds = (
+            (now - start_time) * version_bytes / (version_bytes + len(last_updates) * update_bytes)
+        )
         wait_seconds = max(
             start_time + self._settings.min_publication_interval_seconds - now,
             min(write_seconds / _PUBLICATION_COST_FRACTION - write_seconds, MAX_WAIT_SECONDS),
@@ -200,7 +209,9 @@ class Aggregator:
         )
 
     def _expect_progress(self, seconds: float) -> None:
-        self._progress_deadline = asyncio.get_running_loop().time() + seconds + self._settings.takeover_seconds
+        self._progress_deadline = (
+            asyncio.get_running_loop().time() + seconds + self._settings.takeover_seconds
+        )
 
     def _become_standby(self) -> None:
         logger.info("another aggregator has published; standing by")

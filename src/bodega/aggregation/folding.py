@@ -58,7 +58,8 @@ def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) ->
         return [None] * len(updates)
     record_count = sum(update.record_count for update in updates if update.weight is None)
     return [
-        update.weight or UpdateWeight(1.0, update.record_count / record_count, 0, 1.0, 0) for update in updates
+        update.weight or UpdateWeight(1.0, update.record_count / record_count, 0, 1.0, 0)
+        for update in updates
     ]
 
 
@@ -194,7 +195,7 @@ class _FloatTensor:
         return self._weights.astype(self._dtype, copy=False)
 
     def _saturate(self, values: Array) -> bool:
-        """Return whether a value changed. A NaN, which opposite overflows produce, becomes the lower limit."""
+        """Return whether a value changed. A NaN, from opposite overflows, becomes the lower limit."""
         if -self._limit <= values.min() and values.max() <= self._limit:
             return False
         np.fmin(np.fmax(values, -self._limit, out=values), self._limit, out=values)

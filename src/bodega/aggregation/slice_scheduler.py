@@ -67,7 +67,9 @@ class SliceScheduler:
                     for name in names:
                         if unassigned_indexes and sum(call[0] == name for call in calls.values()) <= slot:
                             assign_slice(name)
-                await asyncio.wait(calls, timeout=self._min_timeout_seconds / 4, return_when="FIRST_COMPLETED")
+                await asyncio.wait(
+                    calls, timeout=self._min_timeout_seconds / 4, return_when="FIRST_COMPLETED"
+                )
                 for call, (name, index, start_time) in list(calls.items()):
                     seconds = loop.time() - start_time
                     if call not in calls:

@@ -69,7 +69,11 @@ class SliceWorker:
         """Return the slice's weights and state."""
         cached = self._cache.pop(index, None)
         is_sliced = len(base.slices) == len(self.layout.slices)  # Format 1 stored a model as one blob.
-        if cached and is_sliced and cached.digests == (base.slices[index].digest, base.slices[index].state_digest):
+        if (
+            cached
+            and is_sliced
+            and cached.digests == (base.slices[index].digest, base.slices[index].state_digest)
+        ):
             return cached.model, cached.state
         model = await self._reader.read_model_slice(self.layout, base, index)
         location = base.state_locations[index if is_sliced else 0]
@@ -85,11 +89,15 @@ class SliceWorker:
         self, accumulator: UpdateAccumulator, updates: list[AcceptedUpdate], index: int
     ) -> None:
         weights = list_weights(updates, self._aggregation)
-        batches = [slice(start, start + self._batch_size) for start in range(0, len(updates), self._batch_size)]
+        batches = [
+            slice(start, start + self._batch_size) for start in range(0, len(updates), self._batch_size)
+        ]
         reads: collections.deque[asyncio.Task[list[SliceUpdate]]] = collections.deque()
         try:
             for batch_index, batch in enumerate(batches):
-                for next_batch in batches[batch_index + len(reads) : batch_index + 1 + _PREFETCHED_BATCH_COUNT]:
+                for next_batch in batches[
+                    batch_index + len(reads) : batch_index + 1 + _PREFETCHED_BATCH_COUNT
+                ]:
                     reads.append(asyncio.create_task(self._read_updates(updates[next_batch], index)))
                 await asyncio.to_thread(accumulator.add_updates, await reads.popleft(), weights[batch])
         finally:
@@ -101,7 +109,9 @@ class SliceWorker:
         locations = [update.location for update in updates]
         contents = await self._reader.blob_reader.read_small_blobs(locations)
         return [
-            self._view_update(data) if (data := contents.get(location.key)) and not update.is_lost else await self._read_update(update, index)
+            self._view_update(data)
+            if (data := contents.get(location.key)) and not update.is_lost
+            else await self._read_update(update, index)
             for update, location in zip(updates, locations, strict=True)
         ]
 

@@ -1,6 +1,7 @@
 """One term of the ledger's leader: its clock, its request handlers and their long polls."""
 
 import asyncio
+import collections
 from collections.abc import Callable
 from typing import Any
 
@@ -70,6 +71,7 @@ class LedgerLeader:
         self._feed_signals = [ChangeSignal() for _ in self._live.feeds]
         self._update_signal = ChangeSignal()
         self._model_signal = ChangeSignal()
+        self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
         self._control_signal = ChangeSignal()
         self._notified_position = self._live.position
         self._notified_final_count = self._live.final_update_count
@@ -170,7 +172,11 @@ class LedgerLeader:
 
         first_number = request.after_update_number + 1
         await self._wait_until(
-            self._update_signal, lambda: get_last_number() >= first_number, request.wait_seconds
+            self._update_signal,
+            lambda: (
+                get_last_number() >= first_number or (request.ends_on_demand and self._is_model_awaited())
+            ),
+            request.wait_seconds,
         )
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()
@@ -188,11 +194,17 @@ class LedgerLeader:
         self, peer: Peer, request: messages.GetModelVersion
     ) -> messages.ModelVersion | None:
         live = self._live
-        await self._wait_until(
-            self._model_signal,
-            lambda: live.model is not None and live.model.last_update_number >= request.min_update_number,
-            request.wait_seconds,
-        )
+
+        def is_published() -> bool:
+            return live.model is not None and live.model.last_update_number >= request.min_update_number
+
+        if request.wait_seconds and not is_published():
+            self._awaited_update_numbers[request.min_update_number] += 1
+            self._update_signal.notify_waiters()
+            try:
+                await self._wait_until(self._model_signal, is_published, request.wait_seconds)
+            finally:
+                self._awaited_update_numbers -= collections.Counter([request.min_update_number])
         if peer.role != Role.MEMBER:  # Any published version is a valid start for a member's task.
             await self._leadership.confirm_leadership()
         return live.model
@@ -297,6 +309,11 @@ class LedgerLeader:
             members=self._state.get_member_totals(),
             lost_leases=live.lost_leases,
         )
+
+    def _is_model_awaited(self) -> bool:
+        published_count = self._live.model.last_update_number if self._live.model else 0
+        final_count = self._live.final_update_count
+        return any(published_count < number <= final_count for number in self._awaited_update_numbers)
 
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
         return _raise_if_error(await self._enqueue_lease_request(request))

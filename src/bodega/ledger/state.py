@@ -322,7 +322,7 @@ class LedgerState:
             update_number=update.update_number,
             ledger_position=entry.ledger_position,
             mark=entry.mark,
-            share=update.weight.share if update.weight else 0.0,
+            share=update.weight.nominal_share if update.weight else 0.0,
             is_deferred=update.update_number > self.live.final_update_count,
         )
 

@@ -15,11 +15,13 @@ from bodega.protocol.weights import UpdateWeight
 
 # An update whose base version lacks part of an earlier round repeats that part of its step. With a full
 # share it would make the model overshoot and oscillate wherever one task nearly converges.
-LATENESS_PENALTY = 16.0
-MAX_STALENESS_RATIO = 4.0  # A slow member's staleness counts as at least its own over this.
+LATENESS_PENALTY = 20.0
 CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of the median.
 MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
 
+# A base version counts as at most this multiple of the mean staleness, and at least this part of its own.
+_TYPICAL_STALENESS_RATIO = 1.4
+_MIN_STALENESS_FRACTION = 0.25
 _STALENESS_WINDOW = 16  # Updates.
 _MAX_SAMPLE_COUNT = 31
 _SAMPLE_LIFETIME_ROUNDS = 8  # Members that have left stop setting the median.
@@ -62,7 +64,6 @@ class Weighting(msgspec.Struct):
     samples: dict[int, Sample] = {}  # Each recent member's last update, by member number, oldest first.
     round_index: int = 0
     round_progress: float = 0.0
-    round_record_count: int = 0
     record_count: int = 0
     mean_stale_count: float = 0.0
 
@@ -106,19 +107,17 @@ class Weighting(msgspec.Struct):
         self.end_task(session_id, update_id)
 
         nominal_count = record_count + concurrent_count
-        stale_count = self._count_stale_records(base_weight, concurrent_count)
-        lateness = min(max(stale_count - self.round_record_count, 0.0) / nominal_count, 1.0)
+        stale_count, lateness = self._measure_staleness(base_weight, concurrent_count)
         penalty = LATENESS_PENALTY * (lateness * lateness) * (lateness * lateness)
         share = record_count / max(nominal_count * (1 + penalty), record_count + stale_count)
         self.record_count += record_count
-        self.round_record_count += record_count
         self.round_progress += share
         weight = UpdateWeight(
             record_count / nominal_count, share, self.round_index, self.round_progress, self.record_count
         )
         if weight.ends_round:
             self.round_index += 1
-            self.round_progress, self.round_record_count = 0.0, 0
+            self.round_progress = 0.0
         return weight
 
     def compute_clip_factors(self, sample: Sample) -> tuple[float, float]:
@@ -141,18 +140,29 @@ class Weighting(msgspec.Struct):
             task.member_number not in self.samples for task in self.tasks.values()
         )
 
-    def _count_stale_records(self, base_weight: UpdateWeight | None, concurrent_count: float) -> float:
-        """Return the records that the base version lacks, but for a slow member only the typical count.
+    def _measure_staleness(
+        self, base_weight: UpdateWeight | None, concurrent_count: float
+    ) -> tuple[float, float]:
+        """Return the records that the base version lacks, and how much of earlier rounds, from 0 to 1.
 
-        Stability depends on the mean staleness. Weighting each update by its own would leave the data of
-        slow members almost out of the model.
+        A slow member's base counts as only typically old. Stability depends on the mean staleness, and
+        weighting each update by its own would leave the data of slow members almost out of the model.
         """
-        own_count = self.record_count - (base_weight.total_record_count if base_weight else 0)
+        own_count, base_round_count = self.record_count, 0.0
+        if base_weight is not None:
+            own_count -= base_weight.total_record_count
+            base_round_count = base_weight.round_index + min(base_weight.round_progress, 1.0)
         self.mean_stale_count += (own_count - self.mean_stale_count) / _STALENESS_WINDOW
-        if not concurrent_count:
-            return own_count
-        typical_count = max(self.mean_stale_count, concurrent_count)
-        return max(min(own_count, typical_count), own_count / MAX_STALENESS_RATIO)
+        if not own_count:
+            return 0.0, 0.0
+        typical_count = (
+            _TYPICAL_STALENESS_RATIO * max(self.mean_stale_count, concurrent_count)
+            if concurrent_count
+            else own_count
+        )
+        fraction = min(max(typical_count / own_count, _MIN_STALENESS_FRACTION), 1.0)
+        missing_round_count = fraction * (self.round_index + self.round_progress - base_round_count)
+        return fraction * own_count, min(max(missing_round_count - self.round_progress, 0.0), 1.0)
 
     def _estimate_records(self, reported_count: int, task_count: int) -> float:
         """Scale what `task_count` tasks have reported by the fraction that recent tasks really trained."""

@@ -112,7 +112,7 @@ class Verdict(msgspec.Struct):
     ledger_position: int = 0  # The update is saved on a shard that has reached this position.
     rejection: Rejection | None = None
     mark: HistoryMark = START_MARK
-    share: float = 0.0  # In a `mean` run, the update's weight: 1 if no other session was training.
+    share: float = 0.0  # In a `mean` run, its part of the records in training: 1 for a member alone.
     is_deferred: bool = False  # Its aggregation waits for other members' first updates.
 
 
@@ -186,6 +186,7 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     max_count: Count = 4096
     wait_seconds: WaitSeconds = 0.0
     omit_deferred: bool = False  # List only updates whose weights are final.
+    ends_on_demand: bool = False  # Stop waiting once a GetModelVersion waits for an unpublished update.
 
 
 class DiscardUpdate(LedgerRequest[None]):
@@ -242,7 +243,10 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
 
 class GetModelVersion(LedgerRequest[ModelVersion | None]):
-    """Return the newest version, waiting for one that contains `min_update_number`. None before version 0."""
+    """Return the newest version, waiting for one that contains `min_update_number`. None before version 0.
+
+    Such a wait makes the aggregator publish that update at once.
+    """
 
     roles = MEMBERS | NODES | OPERATORS
     min_update_number: Count = 0

@@ -52,7 +52,9 @@ class StoreService:
         self._settings = settings = context.config.get_settings("store", StoreSettings)
         schema = context.config.model_schema
         update_byte_count = estimate_update_bytes(schema)
-        reserved_byte_count = compute_reserved_bytes(settings, estimate_version_bytes(schema))
+        reserved_byte_count = compute_reserved_bytes(
+            settings, estimate_version_bytes(schema, context.config.manifest.aggregation)
+        )
         self._storage = storage = BlobStorage(context.data_directory, context.runtime.disk, schema, settings)
         self._index = storage.index
         self._collector = collector = Collector(

@@ -18,12 +18,16 @@ from bodega.simulation.history.report import CheckReport, Promise
 def check_weights(
     report: CheckReport, updates: Sequence[AcceptedUpdate], versions: Sequence[ModelVersion]
 ) -> None:
-    """No update may count for more than its part of the records that were accepted since its base."""
+    """No share may exceed the nominal one, or four times the update's part of the records since its base."""
     record_counts = [0, *itertools.accumulate(update.record_count for update in updates)]
     for update in updates:
         base_count = record_counts[versions[update.base_version].last_update_number]
-        max_share = update.record_count / (record_counts[update.update_number] - base_count)
+        stale_count = record_counts[update.update_number - 1] - base_count
         weight = update.weight
+        max_share = min(
+            update.record_count / (update.record_count + stale_count / 4),
+            weight.nominal_share if weight else 0,
+        ) * (1 + 1e-12)
         is_valid = weight is not None and 0 < weight.share <= max_share and 0 < weight.clip_factor <= 1
         report.require(Promise.P1, is_valid, f"update {update.update_id} has {weight}, and {max_share=}")
 
