@@ -113,15 +113,15 @@ def test_one_oversized_report_does_not_silence_the_others(ledger):
 
 
 def test_stale_update_of_an_unreported_task_counts_the_records_since_its_base(ledger):
-    for version in range(19):
+    for version in range(39):
         ledger.submit_update(1, base_version=version)
         ledger.publish_model()
     ledger.submit_update(2, base_version=0)
-    ledger.submit_update(2, base_version=18)  # Late by a round, with two updates in between.
+    ledger.submit_update(2, base_version=38)  # Late by a round, with two updates in between.
     ledger.publish_model()
     ledger.submit_update(2, base_version=10**9)
     shares = [weight.share for weight in ledger.list_weights()[-3:]]
-    assert (shares[0], shares[1] < 0.1, shares[2]) == (0.05, True, 1)
+    assert (shares[0], shares[1] < 0.1, shares[2]) == (0.025, True, 1)
 
 
 def test_late_reports_change_nothing(ledger):

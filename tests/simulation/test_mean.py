@@ -1,6 +1,5 @@
 """`mean` runs in the deterministic simulator, and bugs that its checks must find."""
 
-
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger.weighting import Weighting
 from bodega.protocol.manifest import Aggregation

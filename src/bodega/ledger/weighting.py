@@ -20,7 +20,7 @@ CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of t
 MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
 
 # A base version counts as at most this multiple of the mean staleness, and at least this part of its own.
-_TYPICAL_STALENESS_RATIO = 1.4
+_TYPICAL_STALENESS_RATIO = 1.3
 _MIN_STALENESS_FRACTION = 0.25
 _STALENESS_WINDOW = 16  # Updates.
 _MAX_SAMPLE_COUNT = 31
