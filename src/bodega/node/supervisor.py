@@ -41,7 +41,13 @@ _LOG_TAIL_BYTES = 4096
 _PYTHON_COMMAND = (sys.executable, "-P")
 # Each server process uses one core; BLAS would start a thread for every core of the machine.
 # A virtual machine may take 20 ms to back a huge page, which stalls elections (journal/scale-latency.md).
-_DEFAULT_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "NUMPY_MADVISE_HUGEPAGE": "0"}
+_DEFAULT_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "NUMPY_MADVISE_HUGEPAGE": "0",
+    # Otherwise glibc returns the buffer of each blob chunk to the kernel, and faults it in for the next.
+    "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
+}
 
 
 class _LogRecord(msgspec.Struct):

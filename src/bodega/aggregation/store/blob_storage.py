@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 _COMPACTION_LIVE_FRACTION = 0.25
 _LOAD_RETRY_SECONDS = 1.0
+_MAX_UNSENT_CHUNKS = 8
 _MAX_RECENT_BYTES = 32 * 2**20
 
 
@@ -116,7 +117,10 @@ class BlobStorage:
         if offset < self.get_next_offset(info) and (
             upload := self.partial_uploads.get((info.key, info.byte_count))
         ):
-            data = await asyncio.to_thread(blob_format.read_chunk, upload.describe_blob(), offset)
+            upload.is_replicated = True
+            data = upload.unsent_chunks.pop(offset, None) or await asyncio.to_thread(
+                blob_format.read_chunk, upload.describe_blob(), offset
+            )
             if data is None:  # The file was renamed meanwhile, or is damaged.
                 async with upload.lock:
                     if info.key not in self.index.blobs:
@@ -257,6 +261,8 @@ class BlobStorage:
                 if offset == upload.next_offset:
                     await loop.run_in_executor(None, upload.append_chunk, data)
                     self._check_header_size(info)
+                    if upload.is_replicated and len(upload.unsent_chunks) < _MAX_UNSENT_CHUNKS:
+                        upload.unsent_chunks[offset] = data
                 upload.last_activity_time = loop.time()
                 if upload.next_offset == info.byte_count:
                     blob = await loop.run_in_executor(None, upload.finish_file)

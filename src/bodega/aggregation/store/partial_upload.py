@@ -41,6 +41,9 @@ class PartialUpload:
         self.lock = asyncio.Lock()
         self.changed = ChangeSignal()  # After a chunk, and when the upload ends.
         self.last_activity_time = asyncio.get_running_loop().time()
+        self.is_replicated = False  # From this store to another.
+        # By offset, a few chunks that the replica has not been sent yet. Only the event loop uses it.
+        self.unsent_chunks: dict[int, bytes] = {}
         self._disk = disk
         self._validator = validator  # None for a model.
         self._synced_offset = 0
