@@ -67,8 +67,8 @@ class RecordingNetwork(asyncio.Transport):
     def get_peer(self, transport):
         return Peer(Role.MEMBER, "member", 1)
 
-    def write(self, frame):
-        self.frames.append(frame)
+    def writelines(self, frames):
+        self.frames += frames
 
     def is_closing(self):
         return False
@@ -99,6 +99,7 @@ def check_wire(edits):
         stream = b"".join(encode_frame(FrameKind.REQUEST, 1, request) for request in REQUESTS)
         network.connection.data_received(apply_edits(stream, edits))
         await asyncio.gather(*server.tasks)
+        network.connection.flush_frames()
         serving.cancel()
         return network.frames
 

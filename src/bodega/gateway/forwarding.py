@@ -58,6 +58,8 @@ _STORE_RUNNING_COST = 16 * MAX_BLOB_CHUNK_BYTES // TAG_BYTES
 
 _CLAIM_TYPES = frozenset({"ClaimTags", "AcceptUpdate"})
 _BULK_TYPES = frozenset({"RegisterTags", "LookUpTags"})
+# Renewals wait for the ledger's next tick anyway, so they are sent in batches.
+_SEND_DELAYS = {"RenewSession": 0.025}
 _REPLY_COSTS = {"ReadChunk": MAX_BLOB_CHUNK_BYTES // TAG_BYTES}
 
 
@@ -90,7 +92,14 @@ class _Destination:
 class _Call:
     __slots__ = (
         *("body", "byte_count", "channel", "connection", "cost", "deadline", "destination", "forwarder"),
-        *("member_call_id", "progress_time", "queue", "timeout_seconds", "upstream_call_id"),
+        *(
+            "member_call_id",
+            "progress_time",
+            "queue",
+            "send_delay_seconds",
+            "timeout_seconds",
+            "upstream_call_id",
+        ),
     )
 
     def __init__(
@@ -113,6 +122,7 @@ class _Call:
         self.progress_time = connection.receive_time  # Of the last report to the member.
         self.queue: FairQueue[_Call] | None = None
         self.cost = 0
+        self.send_delay_seconds = 0.0
         self.channel: Channel | None = None
         self.upstream_call_id = 0
         self.deadline = math.inf
@@ -173,6 +183,7 @@ class Forwarder:
         self._held_byte_count += len(frame)
         call.queue = self._choose_queue(destination, envelope)
         if call.queue is None:
+            call.send_delay_seconds = _SEND_DELAYS.get(envelope.type, 0.0)
             self.start_call(call)
         else:
             call.cost = _REQUEST_COST + len(body) // TAG_BYTES + _REPLY_COSTS.get(envelope.type, 0)
@@ -284,7 +295,11 @@ class Forwarder:
             call.channel = self._router.get_channel(name)
             call.deadline = self._loop.time() + call.timeout_seconds
             call.upstream_call_id = call.channel.start_encoded_call(
-                call, FrameKind.FORWARDED_REQUEST, encode_prefix(call.connection.peer), call.body
+                call,
+                FrameKind.FORWARDED_REQUEST,
+                encode_prefix(call.connection.peer),
+                call.body,
+                call.send_delay_seconds,
             )
             self._drop_body(call)
             self._forwarded_count += 1

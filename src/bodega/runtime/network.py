@@ -15,7 +15,7 @@ class Listener(Protocol):
 
 
 class Network(Protocol):
-    """Authenticated, ordered streams. Each `write` to a transport carries exactly one frame."""
+    """Authenticated, ordered streams. Each item of a transport's `writelines` is exactly one frame."""
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         """Raise OSError if `process` is unreachable, or AccessDeniedError if it fails authentication."""

@@ -95,11 +95,16 @@ class Channel(FramedConnection):
         return call.future
 
     def start_encoded_call(
-        self, call: PendingCall, kind: FrameKind, prefix: bytes, body: bytes | memoryview
+        self,
+        call: PendingCall,
+        kind: FrameKind,
+        prefix: bytes,
+        body: bytes | memoryview,
+        max_delay_seconds: float = 0.0,
     ) -> int:
         """Return the id for `forget_call`."""
         call_id = self._add_call(call)
-        self._send_request(call_id, join_frame(kind, call_id, prefix, body))
+        self._send_request(call_id, join_frame(kind, call_id, prefix, body), max_delay_seconds)
         return call_id
 
     def forget_call(self, call_id: int) -> None:
@@ -113,6 +118,7 @@ class Channel(FramedConnection):
                 self._unsent_notifications.append(request)
         elif self.transport.get_write_buffer_size() < _MAX_QUEUED_NOTIFICATION_BYTES:
             self.send_frame(FrameKind.NOTIFICATION, CONNECTION_CALL_ID, request)
+            self.flush_frames()  # The sender has formed its own batch.
 
     def record_silence(self, start_time: float) -> float:
         """Note that an answer has been due since `start_time`. Return the whole silence in seconds."""
@@ -170,11 +176,11 @@ class Channel(FramedConnection):
         self._calls[call_id] = call
         return call_id
 
-    def _send_request(self, call_id: int, frame: bytes | bytearray) -> None:
+    def _send_request(self, call_id: int, frame: bytes | bytearray, max_delay_seconds: float = 0.0) -> None:
         if self.transport is None:
             self._unsent_frames[call_id] = frame
         else:
-            self.write_frame(frame)
+            self.write_frame(frame, max_delay_seconds)
 
     def _record_progress(self, call_ids: list[int] | None) -> None:
         if call_ids is None:

@@ -75,6 +75,8 @@ class FramedConnection(asyncio.Protocol):
         self.transport: asyncio.Transport | None = None
         self._chunks: list[bytes] = []
         self._missing_byte_count = 0
+        self._queued_frames: list[bytes | bytearray] = []
+        self._is_flush_scheduled = False
         self._slow_transfer_time = math.inf  # From when the incomplete frame counts as slow.
 
     def handle_slow_transfer(self) -> None:
@@ -131,14 +133,30 @@ class FramedConnection(asyncio.Protocol):
     def send_frame(self, kind: FrameKind, call_id: int, body: object) -> None:
         self.write_frame(encode_frame(kind, call_id, body))
 
-    def write_frame(self, frame: bytes | bytearray) -> None:
-        if self.transport is not None and not self.transport.is_closing():
-            self.transport.write(frame)
+    def write_frame(self, frame: bytes | bytearray, max_delay_seconds: float = 0.0) -> None:
+        """The frames of one iteration of the event loop share a system call, most of a small frame's cost.
+
+        With `max_delay_seconds`, the frame waits for a later one to share with.
+        """
+        if self.transport is None:
+            return
+        if max_delay_seconds and not self._queued_frames:
+            self.loop.call_later(max_delay_seconds, self.flush_frames)
+        elif not max_delay_seconds and not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self.loop.call_soon(self.flush_frames)
+        self._queued_frames.append(frame)
+
+    def flush_frames(self) -> None:
+        frames, self._queued_frames, self._is_flush_scheduled = self._queued_frames, [], False
+        if frames and self.transport is not None and not self.transport.is_closing():
+            self.transport.writelines(frames)
 
     def fail_connection(self, error: BodegaError, version: int = PROTOCOL_VERSION) -> None:
         """Tell the peer why, in a frame of the protocol `version` that it reads. Then close."""
         body = msgspec.msgpack.encode(encode_error(error))
         self.write_frame(HEADER.pack(len(body), version, FrameKind.ERROR, CONNECTION_CALL_ID) + body)
+        self.flush_frames()
         if self.transport is not None:
             self.transport.close()
             self.transport = None

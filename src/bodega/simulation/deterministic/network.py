@@ -4,7 +4,7 @@ import asyncio
 import collections
 import dataclasses
 import errno
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, cast
 
 from bodega.protocol.identity import Peer, Role
@@ -108,6 +108,10 @@ class _Transport(asyncio.Transport):
 
     def get_write_buffer_size(self) -> int:
         return 0
+
+    def writelines(self, frames: Iterable[Any]) -> None:
+        for frame in frames:
+            self.write(frame)
 
     def write(self, data: Any) -> None:
         network, conditions = self._network, self._network.conditions

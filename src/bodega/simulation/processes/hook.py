@@ -4,7 +4,7 @@ import asyncio
 import os
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, cast
 
@@ -106,6 +106,10 @@ class _FaultyTransport:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._transport, name)
+
+    def writelines(self, frames: Iterable[Any]) -> None:
+        for frame in frames:
+            self.write(frame)
 
     def write(self, frame: bytes) -> None:
         if self._has_gap:
