@@ -258,6 +258,7 @@ def _sum_windows(
 
     def add_window(index: Index, total: list[Element]) -> CompletedPoint:
         total = repeat(WINDOW_BITS, lambda _, point: double_point(extend_point(point)), total, is_hot)
-        return _add_to_completed(total, load_addend(window_count - 1 - index))
+        return _add_to_completed(total, load_addend(window_count - 2 - index))
 
-    return extend_point(repeat(window_count, add_window, _make_identity(function), is_hot))
+    top = _add_to_completed(_make_identity(function), load_addend(Index(function, str(window_count - 1))))
+    return extend_point(repeat(window_count - 1, add_window, top, is_hot))
