@@ -1,5 +1,7 @@
 # Tagging workers, failover, fair queuing and the quota
 
+Since 0.2.0 tagging runs in [threads](oprf-kernel.md#design). The worker processes and the benchmarks named below are in commit 4c48f5f.
+
 ## Client processes
 
 The client's 127 µs of library calls per record must use several cores inside a user's training script.

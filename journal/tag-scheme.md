@@ -1,5 +1,7 @@
 # The tag scheme
 
+These figures are libsodium's, from benchmarks in commit 4c48f5f. [oprf-kernel.md](oprf-kernel.md) has today's.
+
 ## Problem
 
 The registry must recognise equal records from different members without learning the records. An unkeyed

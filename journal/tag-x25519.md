@@ -1,5 +1,7 @@
 # The X25519 OPRF, and a fault in crypto_mb
 
+Since 0.2.0 this scheme runs on [our own kernel](oprf-kernel.md). crypto_mb, Monocypher and the experiment named below are in commit 4c48f5f.
+
 ## Problem
 
 Tagging 80 billion records with ristretto255 costs the key service about 1,300 core-hours and the members

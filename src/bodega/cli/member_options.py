@@ -56,7 +56,7 @@ def add_source_options(command: CommandT) -> CommandT:
             "--tagging-workers",
             "tagging_worker_count",
             type=click.IntRange(min=0),
-            help="Processes that tag records.  [default: half of the cores, at most 8]",
+            help="Threads that tag records.  [default: half of the cores, at most 8]",
         ),
     ]
     return _apply_decorators(command, decorators)

@@ -48,7 +48,7 @@ class KeyServiceSettings(msgspec.Struct, frozen=True):
     busy_queue_elements: _Positive = 32_768
     max_queue_elements: _Positive = 262_144  # Per thread: 0.8 s with IFMA.
     # "libsodium" evaluates with an audited library instead of Bodega's kernel. It is off because it takes
-    # 3 to 17 times the CPU; turn it on if policy requires it. See journal/oprf-kernel.md.
+    # 2 to 17 times the CPU; turn it on if policy requires it. See journal/oprf-kernel.md.
     library: Literal["bodega", "libsodium"] = "bodega"
 
 
