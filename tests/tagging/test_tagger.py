@@ -22,7 +22,7 @@ TEXTS = create_texts(100)
 @pytest.fixture(autouse=True)
 def use_small_batches(monkeypatch):
     """64 elements, or 47 records."""
-    for name in ("_MIN_BATCH_SIZE", "_INITIAL_BATCH_SIZE", "_MAX_BATCH_SIZE"):
+    for name in ("_MIN_BATCH_SIZE", "_INITIAL_BATCH_SIZE", "MAX_BATCH_SIZE"):
         monkeypatch.setattr(key_client, name, 64)
 
 
@@ -187,13 +187,30 @@ def test_replica_that_corrupts_one_element_causes_no_wrong_key_and_is_never_used
     asyncio.run(run_scenario())
 
 
-@pytest.mark.parametrize(("call_seconds", "expected_size"), [(0.1, 8192), (1.0, 1024), (3.0, 128)])
+@pytest.mark.parametrize(("call_seconds", "expected_size"), [(0.1, 8192), (1.0, 1024), (3.0, 512)])
 def test_batch_size_follows_the_duration_of_calls(monkeypatch, call_seconds, expected_size):
     monkeypatch.undo()
     client = key_client.KeyClient(None)
     for _ in range(10):
         client._adjust_batch_size(client.batch_size, call_seconds)
     assert client.batch_size == expected_size
+
+
+def test_few_batches_are_in_flight_while_they_are_small(tmp_path):
+    async def run_scenario():
+        cluster, in_flight_counts = KeyCluster(tmp_path, process_count=1), [0]
+
+        async def answer_slowly(peer, request):
+            in_flight_counts.append(in_flight_counts[-1] + bool(request.elements))
+            await asyncio.sleep(0.05)
+            in_flight_counts.append(in_flight_counts[-1] - bool(request.elements))
+            return await create_handler(cluster.tag_key)(peer, request)
+
+        async with cluster.serve_handler("key-1", answer_slowly), cluster.open_tagger(8) as tagger:
+            await asyncio.gather(*(tagger.compute_record_keys(TEXTS) for _ in range(4)))
+        assert 1 <= max(in_flight_counts) <= 2
+
+    asyncio.run(run_scenario())
 
 
 def test_outage_is_waited_out_with_a_reason(tmp_path):

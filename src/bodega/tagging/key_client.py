@@ -23,7 +23,7 @@ _MAX_BACKOFF_SECONDS = 2.0
 _EXCLUSION_SECONDS = 60.0  # After a quota error, since the operator may raise the quota.
 # In elements. The size doubles while calls are fast and halves while they are slow, so that the batches
 # in flight occupy a slow link for only about _SLOW_CALL_SECONDS.
-_MIN_BATCH_SIZE, _INITIAL_BATCH_SIZE, _MAX_BATCH_SIZE = 128, 1024, 8192
+_MIN_BATCH_SIZE, _INITIAL_BATCH_SIZE, MAX_BATCH_SIZE = 512, 1024, 8192
 _FAST_CALL_SECONDS, _SLOW_CALL_SECONDS = 0.5, 2.0
 _TOPOLOGY_REFRESH_SECONDS = 300.0
 _OUTAGE_TOPOLOGY_REFRESH_SECONDS = 5.0
@@ -171,7 +171,7 @@ class KeyClient:
     def _adjust_batch_size(self, element_count: int, call_seconds: float) -> None:
         """Only a call of about the current size says anything about that size."""
         if call_seconds < _FAST_CALL_SECONDS and element_count > self.batch_size // 2:
-            self.batch_size = min(2 * self.batch_size, _MAX_BATCH_SIZE)
+            self.batch_size = min(2 * self.batch_size, MAX_BATCH_SIZE)
         elif call_seconds > _SLOW_CALL_SECONDS and element_count <= self.batch_size:
             self.batch_size = max(self.batch_size // 2, _MIN_BATCH_SIZE)
 

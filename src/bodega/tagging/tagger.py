@@ -13,14 +13,14 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, TagKeyMismatchError
 from bodega.protocol.manifest import TagScheme
 from bodega.runtime.tasks import unwrap_exception_group
-from bodega.tagging.key_client import KeyClient
+from bodega.runtime.waiting import ChangeSignal
+from bodega.tagging.key_client import MAX_BATCH_SIZE, KeyClient
 from bodega.tagging.keys import check_tag_key, compute_digests, compute_local_record_keys, derive_tags
 from bodega.tagging.normalization import check_unicode_version, encode_test_record
 from bodega.tagging.oprf import RECORD_KEY_BYTES, BlindedBatch, load_suite
 from bodega.transport.router import Router
 
 _DIGEST_BYTES = 32
-_WAITING_BATCH_COUNT = 4  # Beyond one per thread, to cover the round trip and the key service's queue.
 _MAX_EXTRA_ELEMENTS = 17  # The test record, and ristretto255's check elements.
 
 
@@ -37,7 +37,9 @@ class Tagger:
             check_tag_key(self._manifest, self._shared_key)
         self._key_client = KeyClient(router)
         self._executor = ThreadPoolExecutor(max(1, worker_count), "bodega-tagging")
-        self._batch_slots = asyncio.Semaphore(worker_count + _WAITING_BATCH_COUNT)
+        self._worker_count = worker_count
+        self._running_batch_count = 0
+        self._batch_ended = ChangeSignal()
         self._test_tag: bytes | None = None
 
     async def __aenter__(self) -> Self:
@@ -75,11 +77,12 @@ class Tagger:
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
                 while start < len(hashes):
-                    await self._batch_slots.acquire()
+                    await self._batch_ended.wait_until(self._can_start_batch)
+                    self._running_batch_count += 1
                     record_count = self._key_client.batch_size // elements_per_record - _MAX_EXTRA_ELEMENTS
                     end = start + record_count * _DIGEST_BYTES
                     batches.append(tasks.create_task(self._tag_batch(hashes[start:end])))
-                    batches[-1].add_done_callback(lambda _: self._batch_slots.release())
+                    batches[-1].add_done_callback(self._end_batch)
                     start = end
         return b"".join(batch.result() for batch in batches)
 
@@ -89,6 +92,15 @@ class Tagger:
             record_key = await self.compute_record_keys([encode_test_record(self._manifest.normalization)])
             self._test_tag = derive_tags(record_key, self._manifest.run_salt).tobytes()
         return self._test_tag
+
+    def _can_start_batch(self) -> bool:
+        """Two batches overlap a round trip with the computation. A fast link gets more, for every thread."""
+        extra_count = max(self._worker_count, 4) * self._key_client.batch_size // MAX_BATCH_SIZE
+        return self._running_batch_count < 2 + extra_count
+
+    def _end_batch(self, task: asyncio.Task[bytes]) -> None:
+        self._running_batch_count -= 1
+        self._batch_ended.notify_waiters()
 
     async def _tag_batch(self, digests: bytes) -> bytes:
         loop = asyncio.get_running_loop()
