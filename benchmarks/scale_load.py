@@ -176,7 +176,8 @@ async def preload_node(arguments):
         for name in topology.replicas[group]
         if topology.processes[name].node == config.name
     }
-    await write_preloaded_shards(directories, BenchOptions(preload_count=arguments.preload), shard_count)
+    options = BenchOptions(preload_count=arguments.preload)
+    await write_preloaded_shards(directories, options, shard_count, arguments.registered)
 
 
 async def run_load(testbed, arguments):
@@ -333,6 +334,7 @@ def main():
     run.add_argument("--reconnection-phase", type=int, help="index of a phase with a rate above 0")
     for command in (run, preload):
         command.add_argument("--preload", type=int, default=0, help="done tags of the whole cluster")
+    preload.add_argument("--registered", type=int, default=0, help="registered tags, the done ones included")
     preload.add_argument("node_directory", type=Path)
     probe.add_argument("--duration", type=float, required=True, help="seconds")
     scenario.add_argument("name", choices=SCENARIOS)

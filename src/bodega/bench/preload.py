@@ -47,7 +47,9 @@ async def preload_cluster(cluster: ClusterDirectory, options: BenchOptions) -> N
         shutil.rmtree(partial_directory, ignore_errors=True)
         _check_free_space(parent, options)
         directories = {shard: partial_directory / format_shard_group(shard) for shard in range(shard_count)}
-        await write_preloaded_shards(directories, options, shard_count)
+        await write_preloaded_shards(
+            directories, options, shard_count, options.preload_count * options.register
+        )
         partial_directory.rename(directory)
     for shard in range(shard_count):
         group = format_shard_group(shard)
@@ -67,14 +69,20 @@ def _check_free_space(directory: Path, options: BenchOptions) -> None:
 
 
 async def write_preloaded_shards(
-    directories: dict[int, Path], options: BenchOptions, shard_count: int
+    directories: dict[int, Path], options: BenchOptions, shard_count: int, registered_count: int
 ) -> None:
-    """Write the state of each shard in `directories`, with its share of `options.preload_count` tags."""
+    """Write the state of each shard in `directories`, with its share of `options.preload_count` done tags.
+
+    The first `registered_count` tags, which may be more than those, are registered by one member.
+    """
     row_count = options.preload_count // shard_count
     logger.info("preloading %d tags", row_count * len(directories))
     max_tag_count = psutil.virtual_memory().available // 2 // _MEMORY_BYTES_PER_TAG
-    runs = _split_rows(range(row_count), max_tag_count)
-    writer_slots = asyncio.Semaphore(max(1, max_tag_count // max(map(len, runs), default=1)))
+    done_runs = _split_rows(range(row_count), max_tag_count)
+    holder_runs = _split_rows(range(registered_count // shard_count), max_tag_count)
+    writer_slots = asyncio.Semaphore(
+        max(1, max_tag_count // max(map(len, done_runs + holder_runs), default=1))
+    )
 
     async def write_shard(shard: int) -> None:
         async with writer_slots:
@@ -85,10 +93,10 @@ async def write_preloaded_shards(
                 IndexSettings(step_pause_ratio=0.0, step_entry_count=2**21),
                 options.seed % 2**64,
             )
-            for rows in runs:
+            for rows in done_runs:
                 await storage.done.preload_tags(_iter_tags(rows, shard, shard_count), _UPDATE_NUMBER)
-                if options.register:
-                    await storage.holders.preload_tags(_iter_tags(rows, shard, shard_count), MAX_MEMBER_COUNT)
+            for rows in holder_runs:
+                await storage.holders.preload_tags(_iter_tags(rows, shard, shard_count), MAX_MEMBER_COUNT)
             await storage.save_checkpoint()
             await storage.close()
 
