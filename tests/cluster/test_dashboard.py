@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import signal
+import socket
 import subprocess
 
 import numpy as np
@@ -12,10 +13,11 @@ import pytest
 from bodega.client.session import Session
 from bodega.cluster.directory import Member
 from bodega.cluster.launcher import stop_cluster
+from bodega.node.supervisor import terminate_pids
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import create_runtime, split_address
 from tests.cluster.browser import open_page
 from tests.cluster.commands import BODEGA_COMMAND, train_texts
 from tests.cluster.test_monitoring import fetch_url
@@ -33,6 +35,16 @@ def run_dashboard(cluster):
             yield process, process.stdout.readline().strip()
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def make_aggregator_unreachable(cluster):
+    """Without its directory the node counts as another machine, and its port then never answers."""
+    process = cluster.read_topology().processes["aggregator"]
+    terminate_pids([cluster.get_local_process(process).read_pid()])
+    shutil.rmtree(cluster.get_node_directory(process.node))
+    with socket.create_server(split_address(process.address)):
+        yield
 
 
 def create_router(credentials):
@@ -90,6 +102,11 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
             await page.wait_for_text("#stale-notice", "This data is from .*cannot read .*members.toml")
             members_path.rename(cluster.path / "members.toml")
             await page.wait_for_text("#health", "healthy")
+
+            with make_aggregator_unreachable(cluster):
+                await page.wait_for_text("#problems", "Unreachable on aggregator")
+                assert "aggregator\t0 of 1" in await page.read_text("#nodes")
+                assert "1,234 records done" in await page.read_text("#progress-text")
 
             dashboard.send_signal(signal.SIGSTOP)
             await asyncio.to_thread(stop_cluster, cluster)
