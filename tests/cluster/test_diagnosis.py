@@ -1,9 +1,12 @@
 """What `bodega status` concludes from given answers of the processes."""
 
+import asyncio
+import socket
+
 import pytest
 
 from bodega.cluster.diagnosis import Diagnosis
-from bodega.node.host_probe import parse_tcp_counters
+from bodega.node.host_probe import read_segment_counts
 from bodega.node.survey import Survey
 from bodega.protocol.process_messages import GroupStatus, ProcessStatus
 
@@ -72,6 +75,15 @@ def test_refusals_and_losses_are_problems(describe_problems, arguments, expected
     assert expected_text in description
 
 
-def test_tcp_counters_are_found_by_name():
-    text = "Ip: OutSegs\nIp: 1\nTcp: InSegs RetransSegs OutSegs\nTcp: 5 7 900\n"
-    assert parse_tcp_counters(text) == (900, 7)
+def test_sent_segments_are_counted():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as sender,
+        listener.accept()[0] as receiver,
+    ):
+        for _ in range(7):
+            sender.send(b"a")
+            receiver.recv(1)
+        transport = asyncio.Transport({"socket": sender})
+        resent_count, sent_count = read_segment_counts([transport])[transport]
+    assert sent_count - resent_count == 7

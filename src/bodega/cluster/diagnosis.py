@@ -20,7 +20,7 @@ _MAX_LISTED_NAME_COUNT = 8
 # Metric -> the least value that is a problem, its least ratio to the other nodes' median, and its text.
 _SLOW_NODE_METRICS = {
     "disk_sync_seconds": (0.08, 4.0, "has a slow disk: a sync takes {:.2f} s"),
-    "tcp_retransmitted_fraction": (0.05, 1.5, "loses packets: it retransmits {:.0%} of its TCP segments"),
+    "tcp_retransmitted_fraction": (0.05, 2.0, "loses packets: it retransmits {:.0%} of its TCP segments"),
 }
 _ROLE_OUTAGES = {
     ProcessRole.AGGREGATOR: "No aggregator responds, so accepted updates wait in the stores.",
@@ -265,11 +265,10 @@ class Diagnosis:
     def _check_slow_nodes(self) -> Iterator[Problem]:
         """Nodes that share a host, and so are equally slow, are not named."""
         for metric_name, (min_value, min_ratio, description) in _SLOW_NODE_METRICS.items():
-            values = {
-                process.node: status.metrics[metric_name]
-                for name, process in self._topology.processes.items()
-                if (status := self._survey.statuses.get(name)) and metric_name in status.metrics
-            }
+            values: dict[str, float] = {}
+            for name, process in self._topology.processes.items():
+                if (status := self._survey.statuses.get(name)) and metric_name in status.metrics:
+                    values[process.node] = max(values.get(process.node, 0.0), status.metrics[metric_name])
             for node, value in values.items():
                 others = [other for other_node, other in values.items() if other_node != node]
                 if others and value >= max(min_value, min_ratio * statistics.median(others)):

@@ -58,7 +58,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
         asyncio.get_running_loop().add_signal_handler(signal_number, terminated.set)
     async with serve_monitoring(server), asyncio.TaskGroup() as tasks:
         collector_task = tasks.create_task(run_garbage_collector())
-        probe_task = tasks.create_task(run_host_probe(server.context.data_directory, server.host_metrics))
+        probe_task = tasks.create_task(run_host_probe(server))
         server_task = tasks.create_task(server.run())
         logger.info("starting %s on %s", process_name, server.info.address)
         await terminated.wait()

@@ -204,6 +204,9 @@ class Router:
             self._next_refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
             self._refresh_task = loop.create_task(self.refresh_topology())
 
+    def list_channels(self) -> list[Channel]:
+        return list(self._channels.values())
+
     def get_channel(self, process_name: str) -> Channel:
         channel = self._channels.get(process_name)
         if channel is None or channel.is_closed:
