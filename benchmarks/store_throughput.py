@@ -21,9 +21,9 @@ import numpy as np
 import psutil
 import uvloop
 
+from bodega.client.model_files import write_model_file
 from bodega.client.session import Session
 from bodega.cluster import launcher
-from bodega.cluster.initial_model import write_model_file
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import download_newest_model
 from bodega.protocol.config import Credentials

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from bodega.client.async_client import AsyncClient
     from bodega.client.batch import Batch
-    from bodega.client.blocking_client import Client
+    from bodega.client.blocking_client import Client, download_model
     from bodega.client.settings import ClientSettings
     from bodega.client.sources.sequence_source import Texts
     from bodega.client.statistics import Statistics
@@ -42,6 +42,7 @@ _EXPORT_MODULES = {
     "TagKeyMismatchError": "bodega.protocol.errors",
     "Task": "bodega.client.task",
     "Texts": "bodega.client.sources.sequence_source",
+    "download_model": "bodega.client.blocking_client",
 }
 
 __all__ = [
@@ -61,6 +62,7 @@ __all__ = [
     "TagKeyMismatchError",
     "Task",
     "Texts",
+    "download_model",
 ]
 
 

@@ -5,13 +5,14 @@ from pathlib import Path
 
 import click
 
+from bodega.cli.member_options import credentials_option
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import output_option, print_progress
+from bodega.client.blocking_client import download_model
+from bodega.client.model_export import ExportedModel, export_model
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.lost_updates import discard_updates, find_lost_updates
-from bodega.cluster.model import export_model_file
 from bodega.protocol.errors import InputError
-from bodega.runtime.disk import Disk
 
 
 @click.group("model")
@@ -22,22 +23,31 @@ def manage_models() -> None:
 @manage_models.command("export")
 @cluster_argument
 @output_option
-def export_model(cluster: ClusterDirectory, output_path: Path) -> None:
-    """Write the newest model version as safetensors, once aggregation is complete or stalls for 20 s."""
-    output_path = output_path.resolve()
-    if not output_path.parent.is_dir() or (output_path.exists() and not output_path.is_file()):
-        raise InputError(f"--output {output_path} must name a regular file in an existing directory")
+def export_newest_model(cluster: ClusterDirectory, output_path: Path) -> None:
+    """Write the newest model version as safetensors, once aggregation is complete or stalls for 20 s.
+
+    If the run trains a PEFT adapter and FILE is an existing directory, write the files that PEFT loads.
+    """
     cluster.check_started()
-    try:
-        with Disk().open_replacement(output_path) as descriptor:
-            model = asyncio.run(export_model_file(cluster, descriptor))
-    except OSError as error:
-        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
-    finally:
-        output_path.with_name(output_path.name + ".tmp").unlink(missing_ok=True)
-    print_progress(
-        f"Wrote version {model.version}, with {model.last_update_number} updates, to {output_path}."
-    )
+
+    async def export_as_operator() -> ExportedModel:
+        metadata = cluster.read_config().plan.manifest.model_metadata
+        async with cluster.connect_as_operator() as router:
+            return await export_model(router, output_path, metadata)
+
+    _print_exported_model(asyncio.run(export_as_operator()))
+
+
+@manage_models.command("download")
+@credentials_option
+@output_option
+def download_as_member(credentials: Path, output_path: Path) -> None:
+    """Like `export`, for a member."""
+    _print_exported_model(download_model(credentials, output_path))
+
+
+def _print_exported_model(model: ExportedModel) -> None:
+    print_progress(f"Wrote version {model.version}, with {model.update_count} updates, to {model.path}.")
 
 
 @manage_models.command("skip-lost-updates")

@@ -12,6 +12,7 @@ from typing import Self
 import msgspec
 
 from bodega.client.corpus import Corpus
+from bodega.client.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
 from bodega.client.optimizer_steps import count_optimizer_steps
 from bodega.client.pipeline.engine import Engine
@@ -27,7 +28,9 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.runtime.environment import Runtime
+from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
+from bodega.transport.tls import create_runtime
 
 DEFAULT_MAX_RECORDS = 4096
 
@@ -205,6 +208,14 @@ class AsyncClient:
         self.is_stopping = True
         if self._engine is not None:
             self._engine.request_stop()
+
+    async def download_model(self, output_path: PathArgument) -> ExportedModel:
+        """Write the model with every update accepted so far. The client need not be open."""
+        router = MemberRouter(create_runtime(self.credentials.tls), self.credentials.topology)
+        async with contextlib.AsyncExitStack() as cleanup:
+            cleanup.push_async_callback(router.close)
+            check_identity(self.credentials.tls)
+            return await export_model(router, Path(output_path), self.credentials.manifest.model_metadata)
 
     def get_statistics(self) -> Statistics:
         statistics = self._engine.get_statistics() if self._engine else Statistics()

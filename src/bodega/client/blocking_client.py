@@ -1,6 +1,7 @@
 """The synchronous client: an AsyncClient whose event loop runs on a background thread."""
 
 import asyncio
+import contextlib
 import inspect
 import os
 import threading
@@ -10,8 +11,11 @@ from typing import Any, Concatenate, ParamSpec, Self
 import uvloop
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
+from bodega.client.model_export import ExportedModel
+from bodega.client.opening import PathArgument
 from bodega.client.statistics import Statistics
 from bodega.client.task import Task, call_on_loop
+from bodega.protocol.config import Credentials
 
 Parameters = ParamSpec("Parameters")
 
@@ -74,6 +78,10 @@ class Client:
         if not self._loop.is_closed():
             self._loop.call_soon_threadsafe(self._client.stop)
 
+    def download_model(self, output_path: PathArgument) -> ExportedModel:
+        """See `AsyncClient.download_model`."""
+        return call_on_loop(self._loop, self._pid, self._client.download_model(output_path))
+
     def get_statistics(self) -> Statistics:
         """Safe on any thread, and after `close`."""
         return self._client.get_statistics()
@@ -89,3 +97,9 @@ class Client:
 
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(close_when_asked())
+
+
+def download_model(credentials: PathArgument | Credentials, output_path: PathArgument) -> ExportedModel:
+    """Write the model with every update accepted so far, as `bodega model download` does."""
+    with contextlib.closing(Client(credentials, source=[])) as client:
+        return client.download_model(output_path)

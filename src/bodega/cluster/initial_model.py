@@ -1,6 +1,5 @@
 """Reads the model that a run starts from: one safetensors file, or the shards that an index names."""
 
-import mmap
 import re
 from pathlib import Path
 from typing import NamedTuple
@@ -8,12 +7,19 @@ from typing import NamedTuple
 import msgspec
 
 from bodega.client.fake_trainer import create_fake_model
+from bodega.client.model_files import map_file
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.tensors import Tensors, describe_tensors, validate_update, view_file, view_tensors
-from bodega.runtime.disk import Disk
+from bodega.protocol.manifest import MODEL_METADATA_PREFIX, TensorSpec
+from bodega.protocol.tensors import (
+    Tensors,
+    describe_tensors,
+    read_metadata,
+    validate_update,
+    view_file,
+    view_tensors,
+)
 
 _INDEX_SUFFIX = ".safetensors.index.json"
 _MAX_INDEX_BYTES = 64 * 2**20
@@ -23,6 +29,7 @@ _match_shard_name = re.compile(r".*-\d{5}-of-(?!00001)\d{5}\.safetensors").fullm
 class InitialModel(NamedTuple):
     data: BufferList  # One safetensors file, which maps the operator's files.
     schema: dict[str, TensorSpec]
+    metadata: dict[str, str]  # For the manifest.
 
 
 class _ShardIndex(msgspec.Struct):
@@ -32,35 +39,20 @@ class _ShardIndex(msgspec.Struct):
 def load_initial_model(path: Path | None) -> InitialModel:
     """`path` is a safetensors file, an index of shards or their directory. None is the fake model."""
     try:
-        tensors = create_fake_model() if path is None else _map_model(path)
+        tensors, metadata = (create_fake_model(), {}) if path is None else _map_model(path)
         if not tensors:
             raise InputError("it has no tensor")
         if (byte_count := sum(tensor.nbytes for tensor in tensors.values())) > MAX_MODEL_BYTES:
             raise InputError(f"its tensors have {byte_count} bytes, and the limit is {MAX_MODEL_BYTES}")
-        model = InitialModel(view_file(tensors), describe_tensors(tensors))
+        metadata = {key: value for key, value in metadata.items() if key.startswith(MODEL_METADATA_PREFIX)}
+        model = InitialModel(view_file(tensors), describe_tensors(tensors), metadata)
         validate_update(model.schema, model.data)
     except (OSError, InputError) as error:
         raise InputError(f"cannot use {path} as the model: {error}") from error
     return model
 
 
-def write_model_file(path: Path, data: BufferList) -> None:
-    disk = Disk()
-    with disk.open_replacement(path) as descriptor:
-        offset = 0
-        for part in data.iter_parts():
-            disk.write_at(descriptor, part, offset)
-            offset += len(part)
-
-
-def map_file(path: Path) -> memoryview:
-    with path.open("rb") as file:
-        if not file.peek(1):
-            raise InputError(f"{path.name} is empty")
-        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-
-
-def _map_model(path: Path) -> Tensors:
+def _map_model(path: Path) -> tuple[Tensors, dict[str, str]]:
     if path.is_dir():
         candidates = sorted(path.glob(f"*{_INDEX_SUFFIX}")) or sorted(path.glob("*.safetensors"))
         if len(candidates) != 1:
@@ -68,10 +60,11 @@ def _map_model(path: Path) -> Tensors:
             raise InputError(f"expected one *{_INDEX_SUFFIX} or one *.safetensors in it, found {names}")
         path = candidates[0]
     if path.suffix == ".json":
-        return _map_shards(path)
+        return _map_shards(path), {}
     if _match_shard_name(path.name):
         raise InputError(f"{path.name} is one shard of several; name the model's *{_INDEX_SUFFIX}")
-    return view_tensors(map_file(path))
+    data = map_file(path)
+    return view_tensors(data), read_metadata(data)
 
 
 def _map_shards(index_path: Path) -> Tensors:

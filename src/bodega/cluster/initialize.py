@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from bodega.client.model_files import map_file, write_model_file
 from bodega.cluster import machines as machine_model
 from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory
-from bodega.cluster.initial_model import load_initial_model, map_file, write_model_file
+from bodega.cluster.initial_model import load_initial_model
 from bodega.cluster.machines import Machine
 from bodega.cluster.planning import (
     OPERATOR,
@@ -76,7 +77,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     _check_empty(cluster.path)
     _validate_options(options)
     tags, tag_key = _choose_tag_key(options)
-    model_data, model_schema = load_initial_model(options.model_path)
+    model_data, model_schema, model_metadata = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
     machines = (
         options.machines
@@ -95,6 +96,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         Aggregation(options.aggregation or (Aggregation.MEAN if options.model_path else Aggregation.SUM)),
         options.lease_seconds,
         options.progress_timeout_seconds,
+        model_metadata=model_metadata,
     )
     plan = ClusterPlan(
         manifest,

@@ -159,6 +159,12 @@ def read_schema(data: TensorBuffer) -> dict[str, TensorSpec]:
     return {name: TensorSpec(entry.dtype, entry.shape) for name, entry in entries.items()}
 
 
+def read_metadata(data: TensorBuffer) -> dict[str, str]:
+    header = _decode_header(data[_LENGTH_BYTES : parse_header(data, len(data)).data_start])
+    metadata = msgspec.json.decode(header.get(_METADATA_KEY, b"null")) or {}
+    return {key: value for key, value in metadata.items() if isinstance(value, str)}
+
+
 def read_buffer_names(data: TensorBuffer) -> frozenset[str]:
     return parse_header(data, len(data)).buffer_names
 

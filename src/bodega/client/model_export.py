@@ -1,0 +1,114 @@
+"""Downloads the model with every update accepted so far, for the operator or a member."""
+
+import asyncio
+import contextlib
+import logging
+import os
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from bodega.client.model_files import choose_output_file, map_file, write_exported_model
+from bodega.protocol.errors import InputError, NotFoundError, OutcomeUnknownError
+from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion, ModelVersion
+from bodega.protocol.tensors import view_tensors
+from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import run_blocking
+from bodega.transport.router import Router
+from bodega.transport.tensors import download_model_file
+
+logger = logging.getLogger(__name__)
+
+_LEDGER_TIMEOUT_SECONDS = 10.0
+_AGGREGATION_WAIT_SECONDS = 20.0
+_DOWNLOAD_TIMEOUT_SECONDS = 120.0
+_MIN_BYTES_PER_SECOND = 1e5  # Extends the timeout of a download.
+
+ResultT = TypeVar("ResultT")
+
+
+class ExportedModel(msgspec.Struct, frozen=True):
+    path: Path
+    version: int
+    update_count: int
+
+
+async def export_model(router: Router, path: Path, metadata: Mapping[str, str]) -> ExportedModel:
+    """Write the final model to `path`, which a failure leaves as it was. `metadata` is the manifest's."""
+    path = choose_output_file(path, metadata)
+    download_path = path.with_name(f"{path.name}.download")
+
+    async def download_file(router: Router, model: ModelVersion) -> None:
+        with Disk().open_replacement(download_path if metadata else path) as descriptor:
+            await download_model_file(router, model, descriptor)
+
+    try:
+        model, _ = await download_final_model(router, download_file)
+        if metadata:
+            await run_blocking(write_exported_model, path, view_tensors(map_file(download_path)), metadata)
+    except OSError as error:
+        raise InputError(f"cannot write --output {path}: {error.strerror}") from error
+    finally:
+        for suffix in (".tmp", ".download", ".download.tmp"):
+            with contextlib.suppress(OSError):
+                os.unlink(f"{path}{suffix}")
+    return ExportedModel(path, model.version, model.last_update_number)
+
+
+async def download_final_model(
+    router: Router, download: Callable[[Router, ModelVersion], Awaitable[ResultT]]
+) -> tuple[ModelVersion, ResultT]:
+    """Call `download` with the newest version, once aggregation has caught up or stalled."""
+    accepted_count = await router.call_leader(CountAcceptedUpdates(), _LEDGER_TIMEOUT_SECONDS)
+    await router.refresh_topology()
+    await _wait_for_aggregation(router, accepted_count)
+    model, data = await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
+    if model.last_update_number < accepted_count:
+        logger.warning(
+            "model version %d has only %d of the %d accepted updates; `bodega status` shows why",
+            model.version,
+            model.last_update_number,
+            accepted_count,
+        )
+    return model, data
+
+
+async def _wait_for_aggregation(router: Router, update_count: int) -> None:
+    """Return once a version has `update_count` updates, or the aggregator has published none for a while."""
+    min_update_number = 0
+    while True:
+        model = await router.call_leader(
+            GetModelVersion(min_update_number, _AGGREGATION_WAIT_SECONDS),
+            _AGGREGATION_WAIT_SECONDS + _LEDGER_TIMEOUT_SECONDS,
+        )
+        if model is None or not min_update_number <= model.last_update_number < update_count:
+            return
+        min_update_number = model.last_update_number + 1
+
+
+async def download_newest_version(
+    router: Router, download: Callable[[Router, ModelVersion], Awaitable[ResultT]], timeout_seconds: float
+) -> tuple[ModelVersion, ResultT]:
+    start_time = asyncio.get_running_loop().time()
+    missing_model = None
+    try:
+        async with asyncio.timeout(timeout_seconds) as timeout:
+            while True:
+                model = await router.call_leader(GetModelVersion(), _LEDGER_TIMEOUT_SECONDS)
+                if model is None:
+                    raise NotFoundError("no model version is published yet; is the aggregator running?")
+                byte_count = sum(part.byte_count for part in model.slices)
+                timeout.reschedule(start_time + timeout_seconds + byte_count / _MIN_BYTES_PER_SECOND)
+                try:
+                    return model, await download(router, model)
+                except NotFoundError:
+                    if model == missing_model:  # Otherwise a newer version may have replaced it.
+                        raise
+                    missing_model = model
+    except TimeoutError:
+        elapsed_seconds = asyncio.get_running_loop().time() - start_time
+        raise OutcomeUnknownError(
+            f"the stores did not deliver the model within {elapsed_seconds:.0f} s"
+        ) from None
