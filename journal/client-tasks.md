@@ -12,19 +12,51 @@ look the same.
 |---|---|
 | Cover the batch | `if step == limit: break` at the top of the body marks untrained records done. They are lost for good. |
 | Leave it uncovered, silently | `train(batch); break` trains it twice. |
-| Refuse to submit until the user says which | Always right, but it breaks programs that follow the published rule ("covers the batches that the loop finished"). |
-| **Leave it uncovered, and warn if it was read and not marked** | Chosen. |
+| Leave it uncovered, and warn if it was read and not marked | Release 0.1.0. With `break` or `islice`, 320 of 1,000 records were in the model twice. |
+| **Refuse to submit until the user says which** | Chosen. Always right, and nothing is lost: the user marks the batch and submits again. |
 
-A batch whose texts were never read cannot be in the delta, so the commonest `break` needs no warning. `task.stop()` ends the loop after
-the body, which is what "train, then break" means. The warning comes before anything is sent, so a warnings filter turns it into the third
-option. The remaining risk is a user who trains, breaks and ignores the warning.
+A batch whose texts were never read cannot be in the delta, so the commonest `break` is not refused. `task.stop()` ends the loop after
+the body, which is what "train, then break" means.
 
-Refusing by default was examined a second time. `if too_long(batch.texts): break` and `train(batch.texts); break` make the same
-calls, so any default that protects the second also fails the first, which follows the published rule. Returning a rejection
-instead of raising only turns the failure into a loop that never gets an update accepted. The default stayed. The text is now also
-logged for each update, because Python shows a warning once and training scripts often ignore all warnings.
+Refusing was turned down twice for 0.1.0, because `if too_long(batch.texts): break` is correct and makes the same calls as `train(batch.texts); break`.
+That weighed the two wrongly. The first user loses a minute to an error that shows the fix; the second got a wrong model and a line in a log.
 
 For prefetching, `auto_mark=False` and `mark_trained(task_indexes)` mark single records, since a shuffling loader mixes batches.
+
+## A finished body that trained nothing
+
+Of 1,000 records, a remainder of gradient accumulation left 232 done but never trained, `drop_last` 88, collecting batches and stopping at `max_steps` 488,
+and `except OutOfMemoryError: continue` 128. PyTorch's global step hook shows when steps run. The rules below were compared on paper against those loops.
+
+| Rule | Failure |
+|---|---|
+| A step covers every batch since the previous step | Passes the caught exception and the collected batches. Returning the remainder is also wrong: its gradient stays in the parameters, and enters the next task. |
+| The same, if all steps cover equally many batches | Passes an exception within accumulation, and collecting followed by one step. |
+| Count backward passes, by autograd's task ids or the gradients' version counters | Private interfaces. Clipping adds to the counter, and a backward pass that fails half way counts. |
+| **A batch counts only if a step ran during its body; `submit` refuses any other unmarked batch** | Chosen. It also refuses correct accumulation, which must now mark its records or use `iter_steps`. |
+
+Two cases needed more than the hook.
+
+- A DataLoader with `drop_last` and a smaller batch size steps during every batch and still drops records. So the first batch looks up the call stack for such a loader.
+- A task too short for one step looks like a trainer without an optimizer. It is refused if an earlier task of the client had a step, or if the process has
+  created an optimizer and the delta is all zero.
+
+A step that runs although the backward pass was skipped, and any framework other than PyTorch, remain invisible.
+
+## Declining records
+
+A trainer that dropped records got them back in every task, and each finished batch counted as progress, so it held them against other members for ever.
+
+- **A filter before registration** costs no claim, and does not make the record look shared to others. It runs after tagging, so the tag cache does not depend on it.
+- **Declining a claimed record closes the session** after the verdict. A release per tag would be cheaper, but breaks P5. No task starts in between, because the close would void it.
+- **Marking nothing is not progress.** That alone does not end the livelock, since the trainer's next session competes for the same records.
+  So 100 such tasks in a row are an error; a gradient scaler skips about 16.
+
+## Claims of a trainer that stops early
+
+`task.stop()` after one batch held 21 minutes of claims. A task took a whole read-ahead chunk from the hot queue, which the claimer took for the trainer's rate.
+After a task that the trainer ended, the client now claims and reads for twice that task's size, and doubles that whenever a task outgrows it. With batches of 32
+and `max_records=4096`, it holds at most 192 claims once its first claim of 1,000 is used up.
 
 ## Smaller decisions
 

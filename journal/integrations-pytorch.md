@@ -39,6 +39,32 @@ side of `optimizer.step()`. It clears the gradients itself, because those of a s
 
 Removing the gradient clearing, the `forward` unwrapping or the two stop conditions of the Trainer callback each fails a test. Nothing here has run on a GPU.
 
+## Long records
+
+| Option | Why not |
+|---|---|
+| All windows of a record in one step | Exact without further rules, but a book becomes one step, and ranks get unequal numbers of backward passes. |
+| Return a partly trained record to a later task | Its trained windows enter the model twice. |
+| **Windows are items; the loop ends with passes over the missing windows of started records; `submit` refuses a partly trained record** | Chosen. Stopping takes longer, up to the rest of the task if windows are shuffled. |
+
+## Trainer's schedule and seed
+
+A new Trainer per task starts every warmup at learning rate 0, so with one step per task 45 of 45 records were done and the model unchanged. Not counting that
+step would never finish, and Adam's momentum would carry its gradient into the next step. So the schedule is built one step longer and starts at its second value.
+Any other step at rate 0 is refused. Trainer also seeds every generator from `args.seed`, so each task had the same dropout masks; the seed now includes the update's id.
+
+## DDP
+
+Accelerate's loader and `DistributedSampler` even out the ranks by repeating records. Instead a remainder of less than one item per rank goes to a later task or pass. If that
+is all there is, idle ranks repeat an item under a hook that zeroes their gradient. A user who forgets the DDP wrapper would submit rank 0's weights for all ranks' records,
+so `submit_weights` compares a hash of the parameters across ranks.
+
+## The fingerprint
+
+It is in the manifest, not in each model version, so the aggregator need not know of it. Frozen weights are hashed exactly: a base model in BF16 is refused in an
+F32 run. A model is hashed once, because a frozen BatchNorm still changes its buffers. Adapter settings are compared by name, so that the error says which differs and a
+setting that a newer PEFT adds does not matter.
+
 ## The distilgpt2 comparison
 
 The figures are in `docs/integrations.md`. The baseline uses the same cluster, trainer and kill, and only identifies a record by its member and line,
