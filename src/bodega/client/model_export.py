@@ -12,10 +12,11 @@ import msgspec
 
 from bodega.client.model_files import choose_output_file, map_file, write_exported_model
 from bodega.protocol.errors import InputError, NotFoundError, OutcomeUnknownError
-from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion, ModelVersion
+from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ModelVersion
 from bodega.protocol.tensors import view_tensors
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model_file
 
@@ -61,7 +62,11 @@ async def download_final_model(
     router: Router, download: Callable[[Router, ModelVersion], Awaitable[ResultT]]
 ) -> tuple[ModelVersion, ResultT]:
     """Call `download` with the newest version, once aggregation has caught up or stalled."""
-    accepted_count = await router.call_leader(CountAcceptedUpdates(), _LEDGER_TIMEOUT_SECONDS)
+    accepted_count = 0
+    if not isinstance(router, MemberRouter):  # Only the operator may read the summary.
+        accepted_count = (
+            await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
+        ).accepted_update_count
     await router.refresh_topology()
     await _wait_for_aggregation(router, accepted_count)
     model, data = await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
