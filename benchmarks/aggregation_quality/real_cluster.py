@@ -55,7 +55,8 @@ class Experiment:
                 weights = await task.load_model()
                 record_seconds = task_seconds * self.random.lognormal(0, 0.2) / arguments.task_records
                 rows = []
-                async for batch in task.iter_batches(8):
+                async for batch in task.iter_batches(8, auto_mark=False):
+                    batch.mark_trained()  # All of the task's steps run together, below.
                     rows += map(int, batch.texts)
                     await asyncio.sleep(record_seconds * len(batch))
                 if not rows:

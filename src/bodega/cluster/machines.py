@@ -33,6 +33,8 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     process_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 2
     # One store process takes about 250 MB/s of updates.
     store_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 1
+    # Aggregators share a model's slices of 8 MiB or more. One folds about 400 MB/s of updates.
+    aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 1
     # Process i listens on base_port + i, and serves HTTP on loopback after the last such port.
     base_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 7400
     listen_host: str = ""  # The address to bind, where `host` is not one of the machine's own.
@@ -47,9 +49,10 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 noun = role.value.removeprefix("key-")
                 roles |= {f"{self.name}-{noun}-{index + 1}": role for index in range(self.process_count)}
             else:
-                roles[self.name if self.name == role else f"{self.name}-{role}"] = role
-            if role == ProcessRole.STORE:
-                roles |= {f"{self.name}-store-{number}": role for number in range(2, self.store_count + 1)}
+                name = self.name if self.name == role else f"{self.name}-{role}"
+                count = {ProcessRole.STORE: self.store_count, ProcessRole.AGGREGATOR: self.aggregator_count}
+                roles[name] = role
+                roles |= {f"{name}-{number}": role for number in range(2, count.get(role, 1) + 1)}
         return roles
 
     def count_ports(self) -> int:
@@ -79,7 +82,11 @@ class MachinesFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def create_local_machines(
-    node_count: int, registry_process_count: int, key_process_count: int, store_count: int = 1
+    node_count: int,
+    registry_process_count: int,
+    key_process_count: int,
+    store_count: int = 1,
+    aggregator_count: int = 1,
 ) -> list[Machine]:
     """Return a one-host cluster, without key nodes if `key_process_count` is 0. Ports are not assigned."""
     servers = [
@@ -93,7 +100,10 @@ def create_local_machines(
         for name in ("key-1", "key-2")
         if key_process_count
     ]
-    return [*servers, *key_nodes, Machine("aggregator", LOOPBACK_HOST, roles=(ProcessRole.AGGREGATOR,))]
+    aggregator = Machine(
+        "aggregator", LOOPBACK_HOST, roles=(ProcessRole.AGGREGATOR,), aggregator_count=aggregator_count
+    )
+    return [*servers, *key_nodes, aggregator]
 
 
 def add_default_gateways(machines: list[Machine]) -> list[Machine]:
@@ -123,6 +133,11 @@ def choose_registry_process_count() -> int:
 def choose_store_count(model_byte_count: int, node_count: int) -> int:
     """Return the store processes per node of a one-host cluster: for a large model, one per 3 cores."""
     return max(1, _count_cores() // 3 // node_count) if model_byte_count > MIN_SLICE_BYTES else 1
+
+
+def choose_aggregator_count(model_byte_count: int) -> int:
+    """Return the aggregators of a one-host cluster: one per 5 cores, and at most one per slice."""
+    return max(1, min(_count_cores() // 5, model_byte_count // MIN_SLICE_BYTES))
 
 
 def validate_machine(machine: Machine) -> None:

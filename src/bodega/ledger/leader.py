@@ -187,6 +187,10 @@ class LedgerLeader:
                 updates[index] = msgspec.structs.replace(updates[index], is_lost=True)
         return updates
 
+    async def count_updates(self, peer: Peer, request: messages.CountAcceptedUpdates) -> int:
+        await self._leadership.confirm_leadership()
+        return self._live.update_count
+
     async def discard_update(self, peer: Peer, request: messages.DiscardUpdate) -> None:
         await self._commit_command(commands.DiscardCommand(request.update_number))
 
@@ -213,6 +217,9 @@ class LedgerLeader:
         self, peer: Peer, request: messages.ListModelVersions
     ) -> list[messages.ModelVersion]:
         await self._leadership.confirm_leadership()
+        if request.is_retained and self._live.model is not None:
+            retained_versions = {0, self._live.model.version, *dict(self._live.retained_models)}
+            return self._read_models(sorted(retained_versions), request.first_version)
         versions = range(
             request.first_version, 0 if self._live.model is None else self._live.model.version + 1
         )
@@ -226,12 +233,15 @@ class LedgerLeader:
     ) -> messages.BlobRetention:
         self._submissions.incarnations.record_report(request.store, request.incarnation)
         await self._leadership.confirm_leadership()
+        retained_versions = [version for version, _ in self._live.retained_models]
         return messages.BlobRetention(
             self._live.model,
             self._live.update_count,
             self._state.filter_expired(request.session_ids),
             self._state.list_owners(request.after_session_id),
             self._downloads.exchange_versions(request.downloaded_versions),
+            retained_versions,
+            self._read_models(retained_versions, request.after_version + 1),
         )
 
     # The event feed and control
@@ -309,6 +319,13 @@ class LedgerLeader:
             members=self._state.get_member_totals(),
             lost_leases=live.lost_leases,
         )
+
+    def _read_models(self, versions: list[int], first_version: int) -> list[messages.ModelVersion]:
+        return [
+            self._database.read_models(range(version, version + 1))[0]
+            for version in versions
+            if version >= first_version
+        ]
 
     def _is_model_awaited(self) -> bool:
         published_count = self._live.model.last_update_number if self._live.model else 0

@@ -3,6 +3,7 @@
 import msgspec
 
 from bodega.ledger.history import UpdateEntry
+from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.weighting import Sample, Weighting
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.history import HistoryMark
@@ -50,6 +51,7 @@ class LiveState(msgspec.Struct):
     unix_time: int = 0  # Of the last tick. It is only reported, and decides nothing.
     members: dict[int, MemberTotals] = {}  # By member number.
     lost_leases: list[LostLease] = []  # The most recent ones, oldest first.
+    retained_models: RetainedModels = ()
     weighting: Weighting = msgspec.field(default_factory=Weighting)
     deferred_updates: list[DeferredUpdate] = []  # The last accepted updates, which the history lacks so far.
     lost_update_numbers: tuple[int, ...] = ()  # Discarded by the operator.

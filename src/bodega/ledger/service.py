@@ -33,6 +33,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.AcceptUpdate: LedgerLeader.accept_update,
     messages.AcceptMemberUpdate: LedgerLeader.accept_member_update,
     messages.DiscardUpdate: LedgerLeader.discard_update,
+    messages.CountAcceptedUpdates: LedgerLeader.count_updates,
     messages.ListUpdates: LedgerLeader.list_updates,
     messages.GetModelVersion: LedgerLeader.get_model_version,
     messages.ListModelVersions: LedgerLeader.list_model_versions,

@@ -29,6 +29,7 @@ from bodega.ledger.commands import (
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Session
 from bodega.ledger.ranges import merge_ranges
+from bodega.ledger.retained_models import add_retained_model
 from bodega.ledger.update_recorder import UpdateRecorder
 from bodega.ledger.weighting import Task
 from bodega.protocol.contributions import LostLease, MemberTotals
@@ -340,6 +341,8 @@ class LedgerState:
             )
         self.live.model = model
         self._history.add_model(model)
+        if model.version and self.live.has_left_format_1:  # The operator has version 0 as a file.
+            self.live.retained_models = add_retained_model(self.live.retained_models, model)
         return model
 
     def _discard_update(self, update_number: int) -> BodegaError | None:

@@ -189,6 +189,10 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     ends_on_demand: bool = False  # Stop waiting once a GetModelVersion waits for an unpublished update.
 
 
+class CountAcceptedUpdates(LedgerRequest[int]):
+    roles = MEMBERS | OPERATORS
+
+
 class DiscardUpdate(LedgerRequest[None]):
     """Let aggregation pass an accepted update that has no copy left. Its tags stay done."""
 
@@ -257,6 +261,7 @@ class ListModelVersions(LedgerRequest[list[ModelVersion]]):
     roles = NODES | OPERATORS
     first_version: Count
     max_count: Count = 4096
+    is_retained: bool = False  # List only version 0, the newest one and those that the stores keep.
 
 
 class PublishModelVersion(LedgerRequest[ModelVersion]):
@@ -281,6 +286,9 @@ class BlobRetention(msgspec.Struct):
     # The member number of each open session after `after_session_id`. It saves a GetSessionOwner per store.
     session_owners: dict[int, int] = {}
     downloaded_versions: list[int] = []  # That any store has reported within the last minute.
+    # The stores keep the weights of these versions, and `retained_models` has those after `after_version`.
+    retained_versions: list[int] = []
+    retained_models: list[ModelVersion] = []
 
 
 class GetBlobRetention(LedgerRequest[BlobRetention]):
@@ -291,6 +299,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     store: str = ""
     incarnation: bytes = b""
     downloaded_versions: list[int] = msgspec.field(default_factory=list)  # Since its last request.
+    after_version: int = -1
 
 
 class GetSessionOwner(LedgerRequest[int]):

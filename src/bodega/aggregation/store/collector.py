@@ -3,7 +3,8 @@
 Each deletion rests on facts that a committed ledger prefix shows and that never change back:
 - an update, if a published version contains it;
 - any other blob of a session, if the session has expired and no pending update names that blob;
-- a slice of a model or its state, if it is not in the published version and its version is not higher.
+- a slice of a model or its state, if it is not in the published version and its version is not higher. The
+  weights of the versions that the ledger retains stay for as long as there is space.
 """
 
 import asyncio
@@ -56,6 +57,7 @@ class Collector:
         self._required_free_bytes = required_free_bytes
         self._contact_deadline = math.inf  # Of the request to the ledger that is in flight.
         self._supersession_times: dict[int, float] = {}  # By model version.
+        self._retained_keys: dict[int, set[BlobKey]] = {}  # Of the weights of the ledger's retained versions.
         self._listed_update_number = 0
         self._listed_session_id = 0
         # Recently aggregated updates. A retried upload or replication may still bring a copy.
@@ -83,7 +85,14 @@ class Collector:
         versions, self.downloaded_versions = sorted(self.downloaded_versions), set()
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         retention = await self._router.call_leader(
-            GetBlobRetention(session_ids, self._listed_session_id, self._name, self.incarnation, versions)
+            GetBlobRetention(
+                session_ids,
+                self._listed_session_id,
+                self._name,
+                self.incarnation,
+                versions,
+                max(self._retained_keys, default=-1),
+            )
         )
         self._contact_deadline = math.inf
         self.session_owners.update(retention.session_owners)
@@ -104,6 +113,10 @@ class Collector:
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)
+        for model in retention.retained_models:
+            self._retained_keys[model.version] = {location.key for location in model.weight_locations}
+        for version in self._retained_keys.keys() - retention.retained_versions:
+            del self._retained_keys[version]
         self._collect_models(retention.downloaded_versions)
         await self._collect_aggregated_updates(aggregated_number)
         await self._discard_abandoned_uploads(frozenset(retention.expired_session_ids))
@@ -173,7 +186,7 @@ class Collector:
             is_due = (
                 now - time >= self._settings.model_retention_seconds and version not in downloaded_versions
             )
-            if is_due or missing_byte_count > 0:
+            if (is_due and key not in self._retained_keys.get(version, ())) or missing_byte_count > 0:
                 self._delete_blob(key)
                 missing_byte_count -= blob.info.byte_count
         self._supersession_times = supersession_times

@@ -1,0 +1,21 @@
+import itertools
+
+import pytest
+
+from bodega.ledger.retained_models import add_retained_model
+from bodega.protocol.ledger_messages import ModelSlice, ModelVersion
+
+
+@pytest.mark.parametrize(("byte_count", "expected_count"), [(1024, 64), (2**28, 16), (2**34, 4)])
+def test_history_is_bounded_and_thins_out_with_age(byte_count, expected_count):
+    retained = ()
+    for version in range(1, 3001):
+        model = ModelVersion(version, bytes(32), 3 * version, slices=(ModelSlice(bytes(32), byte_count, ()),))
+        retained = add_retained_model(retained, model)
+        assert (len(retained), retained[-1][0]) == (min(version, expected_count), version)
+    if expected_count == 64:
+        versions = [0, *dict(retained)]
+        assert versions[-4:] == [2997, 2998, 2999, 3000]
+        assert all(
+            later - earlier <= max(1, (3000 - earlier) / 4) for earlier, later in itertools.pairwise(versions)
+        )
