@@ -84,3 +84,18 @@ distinct keys share one.
 Seven faults were injected one at a time (no ctime, no key checksum, no body checksum, unordered windows, a stale fingerprint,
 fixed chunks, rejections counted again on resume). The last survived, because the damage test had malformed JSON but no
 undecodable bytes, which are rejected at an earlier stage. It now has both, and fails on that fault.
+
+## Several processes of one member
+
+Eight processes on one file each had a cache of their own, tagged everything, and all died on the member's quota.
+
+| Option | Problem |
+|---|---|
+| One process tags and the others follow its index | One paused process stops all, and a process with other files would truncate the index under its readers. |
+| One key file with a lock for appending | A process killed in a write leaves a torn frame in the middle; one paused in it blocks the rest. |
+| **A key file per process, read by all, and a lock per chunk** | Each process still parses the files and keeps its own index and spool. |
+
+The file format is unchanged, and every file has one writer. Keys are copied, not referenced, so deleting one slot harms no other. The locks
+only save work. After 20 s a waiting process moves to the chunk's next lock, so one of them takes over from a paused holder, not all seven;
+the timeout doubles so that a slow link does not multiply its own traffic. They are POSIX locks, which forked data loaders do not inherit, but
+which do not exclude two clients inside one process. The eight processes now evaluate 50,000 records once, and all finish.
