@@ -57,9 +57,10 @@ def run_section(heading):
     return subprocess.run(["bash", "-ec", script], stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
-def check_trained_model(output):
+def check_trained_model(output, path):
     assert sum(map(int, re.findall(r"accepted=True, .*?record_count=(\d+)", output))) == len(TEXTS)
-    initial, trained = (safetensors.numpy.load_file(f"{name}.safetensors") for name in ("initial", "trained"))
+    initial, trained = map(safetensors.numpy.load_file, ("initial.safetensors", path))
+    initial = {name.replace(".default.", "."): tensor for name, tensor in initial.items()}  # As PEFT saves.
     assert initial.keys() == trained.keys()
     assert not any(np.array_equal(initial[name], trained[name]) for name in initial)
     return trained
@@ -99,12 +100,12 @@ def is_port_open(port):
 
 def test_pytorch_section():
     require_modules("torch")
-    check_trained_model(run_section("PyTorch"))
+    check_trained_model(run_section("PyTorch"), "trained.safetensors")
 
 
 def test_hugging_face_section():
     create_tiny_model()
-    trained = check_trained_model(run_section("Hugging Face"))
+    trained = check_trained_model(run_section("Hugging Face"), "adapter/adapter_model.safetensors")
     assert all("lora_" in name for name in trained)
 
 
