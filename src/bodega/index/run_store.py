@@ -24,6 +24,10 @@ from bodega.runtime.tasks import WorkerThreads
 
 _logger = logging.getLogger(__name__)
 
+# Empty steps fill a short pass up to this count. A small index would otherwise cost as much as a large one,
+# 0.2 cores for the 834 indexes of 139 shards.
+_MIN_SCRUB_STEP_COUNT = 100
+
 
 def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> list[Run]:
     """Open the given runs, and only then delete all other runs of this kind. Blocks."""
@@ -264,11 +268,13 @@ class RunStore:
         """Sweep the prefixes again and again. The position survives merges, unlike a position in a run."""
         while True:
             entry_count = sum(run.descriptor.entry_count for run in self.run_set.runs)
-            yield from split_prefixes(entry_count + 1, self._settings.step_entry_count)
+            steps = list(split_prefixes(entry_count + 1, self._settings.step_entry_count))
+            yield from steps
             self.counters["scrub_pass_count"] += 1
+            yield from [(0, 0)] * (_MIN_SCRUB_STEP_COUNT - len(steps))
 
     async def _scrub_range(self, first_prefix: int, end_prefix: int) -> None:
-        if not self.run_set.runs:
+        if not self.run_set.runs or first_prefix == end_prefix:
             return
         reader = RunReader(self.run_set.runs)
         # The index may have grown since the sweep chose its range.
