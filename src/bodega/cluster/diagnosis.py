@@ -271,7 +271,10 @@ class Diagnosis:
                     values[process.node] = max(values.get(process.node, 0.0), status.metrics[metric_name])
             for node, value in values.items():
                 others = [other for other_node, other in values.items() if other_node != node]
-                if others and value >= max(min_value, min_ratio * statistics.median(others)):
+                # The peers of a node that loses packets retransmit too, at up to half of its rate.
+                if others and value >= max(
+                    min_value, min_ratio * statistics.median(others), max(others) * 2 / 3
+                ):
                     yield Problem(
                         f"{node} {description.format(value)}.",
                         f"Repair the machine, or take it out with `bodega node remove {self._path} {node}`.",
