@@ -20,8 +20,8 @@ from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.steady import find_violations, run_phase, start_steady_load
 from bodega.bench.testbed import start_testbed
 from bodega.cluster import launcher, nodes
+from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import list_started_processes
-from bodega.node.survey import Survey
 
 DESTROYED_NODE = "server-3"
 SESSION_COUNT = 24
@@ -42,11 +42,11 @@ async def rebuild_node(testbed, options):
     start_time = None
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while True:
-            survey = Survey()
-            await survey.ask_processes(testbed.router, names, 5.0)
-            if start_time is None and any(status.groups for status in survey.statuses.values()):
+            poll = StatusPoll()
+            await poll.ask_processes(testbed.router, names, 5.0)
+            if start_time is None and any(status.groups for status in poll.statuses.values()):
                 start_time = time.monotonic()
-            if all(survey.is_caught_up(group, name) for group, name in replicas):
+            if all(poll.is_caught_up(group, name) for group, name in replicas):
                 end_time = time.monotonic()
                 return start_time, end_time, count_stored_bytes(cluster)
             await asyncio.sleep(0.02)

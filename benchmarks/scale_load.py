@@ -39,7 +39,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.settings import ClientSettings
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 from bodega.node import layout
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.ledger_messages import GetLedgerSummary
@@ -87,11 +87,11 @@ async def sleep_until(wall_clock_time):
 
 async def measure_server_cpu(testbed, start_time, end_time):
     """Return the cores used by the ledger's leader and by each role, as mean and maximum."""
-    surveys = []
+    polls = []
     for sample_time in (start_time, end_time):
         await sleep_until(sample_time)
-        surveys.append(await survey_cluster(testbed.router))
-    first, last = surveys
+        polls.append(await poll_cluster(testbed.router))
+    first, last = polls
     cores = {
         name: round((status.cpu_seconds - first.statuses[name].cpu_seconds) / (end_time - start_time), 2)
         for name, status in last.statuses.items()
@@ -100,7 +100,7 @@ async def measure_server_cpu(testbed, start_time, end_time):
     roles = {}
     for name, value in cores.items():
         roles.setdefault(testbed.router.topology.processes[name].role.value, []).append(value)
-    reads = [testbed.sum_shard_metrics(survey)["done_index_disk_read_count"] for survey in surveys]
+    reads = [testbed.sum_shard_metrics(poll)["done_index_disk_read_count"] for poll in polls]
     read_count = reads[1] - reads[0]
     ledger_leader = last.find_leader("ledger")
     return {
@@ -108,9 +108,9 @@ async def measure_server_cpu(testbed, start_time, end_time):
         "ledger_leader": ledger_leader and cores.get(ledger_leader.process_name),
         "disk_reads_per_second": round(read_count / (end_time - start_time)),
         "election_count": sum(
-            max((replica.status.term for replica in survey.get_replicas(group)), default=0) * sign
+            max((replica.status.term for replica in poll.get_replicas(group)), default=0) * sign
             for group in testbed.router.topology.replicas
-            for survey, sign in ((first, -1), (last, 1))
+            for poll, sign in ((first, -1), (last, 1))
         ),
     }
 
@@ -235,8 +235,8 @@ async def run_load(testbed, arguments):
     figures = {"phases": phases, **msgspec.to_builtins(result)}
     if is_first_machine:
         await sleep_until(end_time + SETTLE_SECONDS)
-        survey = await survey_cluster(testbed.router)
-        counts = [survey.get_highest_metric(group, "done_tag_count") for group in testbed.shard_groups]
+        poll = await poll_cluster(testbed.router)
+        counts = [poll.get_highest_metric(group, "done_tag_count") for group in testbed.shard_groups]
         figures["done_tag_count"] = sum(counts)
         figures["model"] = (await fetch_model(testbed.cluster))[FAKE_TENSOR_NAME].view(np.uint64)[:2].tolist()
         summary = await testbed.router.call_leader(GetLedgerSummary())

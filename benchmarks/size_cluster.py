@@ -28,7 +28,7 @@ from bodega.bench.load import SteadyLoad
 from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.testbed import start_testbed
 from bodega.cluster import launcher
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 from bodega.index.direct_reader import DirectReader
 from bodega.index.run_format import compute_line_offset
 from bodega.node import supervisor
@@ -125,9 +125,9 @@ def measure_disk_reads(paths, thread_count=4, duration_seconds=1.5):
 async def wait_until_loaded(testbed):
     """Return the shards' metrics once every shard has a leader that has loaded its filters and prefetched."""
     while True:
-        survey = await survey_cluster(testbed.router)
-        metrics = testbed.sum_shard_metrics(survey)
-        leaders = [survey.find_leader(group) for group in testbed.shard_groups]
+        poll = await poll_cluster(testbed.router)
+        metrics = testbed.sum_shard_metrics(poll)
+        leaders = [poll.find_leader(group) for group in testbed.shard_groups]
         is_led = all(leader and leader.metrics.get("claim_table_bytes") for leader in leaders)
         pending_names = ("unloaded_filter_count", "pending_prefetch_bytes")
         if is_led and not any(sum_index_metric(metrics, name) for name in pending_names):
@@ -215,7 +215,7 @@ async def run_benchmark(options, memory_bytes_per_tag, failover_records_per_seco
         led_directories = {
             group
             for group in testbed.shard_groups
-            if (await survey_cluster(testbed.router)).find_leader(group).process_name in names
+            if (await poll_cluster(testbed.router)).find_leader(group).process_name in names
         }
 
         def kill_node():

@@ -20,7 +20,7 @@ from bodega.bench.load import SteadyLoad
 from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import start_testbed
 from bodega.cluster import launcher
-from bodega.cluster.status import fetch_status, survey_cluster
+from bodega.cluster.status import fetch_status, poll_cluster
 from bodega.node import supervisor
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.config_file import write_config_file
@@ -69,8 +69,8 @@ async def print_trainer_output(testbed):
 
 async def report_stage(testbed):
     async def count_accepted_records():
-        survey = await survey_cluster(testbed.router)
-        return survey.get_highest_metric(LEDGER_GROUP, "accepted_records_total")
+        poll = await poll_cluster(testbed.router)
+        return poll.get_highest_metric(LEDGER_GROUP, "accepted_records_total")
 
     start_count = await count_accepted_records()
     await print_trainer_output(testbed)

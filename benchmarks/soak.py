@@ -29,7 +29,7 @@ from bodega.bench.workload import RecordStream, compute_tags
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
 from bodega.cluster import launcher
 from bodega.cluster.model import fetch_model
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 from bodega.node import layout, supervisor
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.shard_messages import ClaimTags
@@ -142,7 +142,7 @@ class Soak:
         testbed = self._testbed
         sample: dict[str, float] = collections.defaultdict(float)
         sample["seconds"] = time.monotonic() - self._start_time
-        for name, status in (await survey_cluster(testbed.router)).statuses.items():
+        for name, status in (await poll_cluster(testbed.router)).statuses.items():
             owners = {name: status.metrics} | {f"{name}/{g}": s.metrics for g, s in status.groups.items()}
             for owner, metrics in owners.items():
                 sample.update({f"{owner} {gauge}": metrics[gauge] for gauge in GAUGES if gauge in metrics})

@@ -7,7 +7,7 @@ import pytest
 
 from bodega.cluster.diagnosis import Diagnosis
 from bodega.node.host_probe import read_segment_counts
-from bodega.node.survey import Survey
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.process_messages import GroupStatus, ProcessStatus
 
 LEADER = "server-1-registry-1"
@@ -19,7 +19,7 @@ def describe_problems(create_cluster):
     topology = cluster.read_topology()
 
     def describe_with_metrics(node_metrics=None, shard_metrics=None, silent_names=()):
-        survey = Survey()
+        poll = StatusPoll()
         for name, process in topology.processes.items():
             replica = {"role": "leader" if name == LEADER else "follower", "leader": LEADER}
             metrics = {"has_read_ledger": 1} | (shard_metrics or {})
@@ -31,8 +31,8 @@ def describe_problems(create_cluster):
             process_metrics = {"disk_sync_seconds": 0.002, "tcp_retransmitted_fraction": 0.01}
             process_metrics |= (node_metrics or {}).get(process.node, {})
             if name not in silent_names:
-                survey.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, process_metrics, groups))
-        problems = Diagnosis(cluster, topology, survey, topology.processes).list_problems(None, None)
+                poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, process_metrics, groups))
+        problems = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
         return [problem.description for problem in problems if "did not confirm" not in problem.description]
 
     return describe_with_metrics

@@ -18,7 +18,7 @@ from bodega.bench.population import BackgroundLoad, get_session_count, start_pop
 from bodega.bench.testbed import Testbed
 from bodega.client.session import Session
 from bodega.cluster import launcher
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 from bodega.protocol.ledger_messages import GetLedgerSummary
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import compute_shards
@@ -184,11 +184,11 @@ async def wait_until_balanced(testbed: Testbed) -> float:
     """Return how long it took until every replica votes and every group has its preferred leader."""
     start_time = time.monotonic()
     while time.monotonic() - start_time < _REBALANCE_TIMEOUT_SECONDS:
-        survey = await survey_cluster(testbed.router)
-        if not survey.errors and all(
-            (leader := survey.find_leader(group))
+        poll = await poll_cluster(testbed.router)
+        if not poll.errors and all(
+            (leader := poll.find_leader(group))
             and leader.process_name == voters[0]
-            and all(survey.is_caught_up(group, voter) for voter in voters)
+            and all(poll.is_caught_up(group, voter) for voter in voters)
             for group, voters in testbed.router.topology.replicas.items()
         ):
             break

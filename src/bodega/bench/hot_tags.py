@@ -9,7 +9,7 @@ from bodega.bench.contention import check_contention
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import PopulationStarter, get_session_count, split_client_cpus, start_population
 from bodega.bench.testbed import Testbed
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 
 _HOT_RECORDS = range(10_000)
 _HELD_RECORDS = range(10_000, 20_000)  # Held by one client before the others ask.
@@ -71,11 +71,11 @@ async def _count_loser_log_entries(testbed: Testbed, pool: ContenderPool, racers
 
     async def count_log_entries() -> int:
         """Each term and each event of the ledger may add an entry too."""
-        survey = await survey_cluster(testbed.router)
+        poll = await poll_cluster(testbed.router)
         return sum(
-            max(replica.status.last_index for replica in survey.get_replicas(group))
-            - max(replica.status.term for replica in survey.get_replicas(group))
-            - (survey.get_highest_metric(group, "ledger_position") or 0)
+            max(replica.status.last_index for replica in poll.get_replicas(group))
+            - max(replica.status.term for replica in poll.get_replicas(group))
+            - (poll.get_highest_metric(group, "ledger_position") or 0)
             for group in testbed.shard_groups
         )
 

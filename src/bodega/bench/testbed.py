@@ -17,8 +17,8 @@ from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.planning import plan_credentials
-from bodega.cluster.status import survey_cluster
-from bodega.node.survey import Survey
+from bodega.cluster.status import poll_cluster
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.identity import Peer, Role
@@ -71,30 +71,26 @@ class Testbed:
         ]
         return str(max(mounts, key=lambda mount: len(mount.mountpoint)).fstype)
 
-    def sum_shard_metrics(self, survey: Survey) -> collections.Counter[str]:
+    def sum_shard_metrics(self, poll: StatusPoll) -> collections.Counter[str]:
         """Sum each metric over all replicas of all shards."""
         totals: collections.Counter[str] = collections.Counter()
         for group in self.shard_groups:
-            for replica in survey.get_replicas(group):
+            for replica in poll.get_replicas(group):
                 totals.update({name: round(value) for name, value in replica.metrics.items()})
         return totals
 
-    async def wait_until_quiescent(self) -> Survey:
+    async def wait_until_quiescent(self) -> StatusPoll:
         """Wait until every replica has applied the load and finished the flushes and merges it caused."""
         deadline = time.monotonic() + _QUIESCENCE_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            survey = await survey_cluster(self.router)
-            totals = self.sum_shard_metrics(survey)
+            poll = await poll_cluster(self.router)
+            totals = self.sum_shard_metrics(poll)
             is_replicated = all(
-                len({replica.metrics.get("done_tag_count") for replica in survey.get_replicas(group)}) == 1
+                len({replica.metrics.get("done_tag_count") for replica in poll.get_replicas(group)}) == 1
                 for group in self.shard_groups
             )
-            if (
-                is_replicated
-                and not survey.errors
-                and not any(totals[name] for name in _PENDING_WORK_METRICS)
-            ):
-                return survey
+            if is_replicated and not poll.errors and not any(totals[name] for name in _PENDING_WORK_METRICS):
+                return poll
             await asyncio.sleep(_POLL_SECONDS)
         raise OutcomeUnknownError(
             f"the servers are still busy {_QUIESCENCE_TIMEOUT_SECONDS:g} s after the load"

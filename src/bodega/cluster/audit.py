@@ -14,10 +14,10 @@ import numpy as np
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster, stop_cluster
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 from bodega.node import layout
 from bodega.node.blob_copies import count_blob_copies, iter_accepted_updates
-from bodega.node.survey import Survey
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, NotFoundError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
     GetLedgerSummary,
@@ -142,7 +142,7 @@ class _Audit:
         self._scan_slots = asyncio.Semaphore(_MAX_CONCURRENT_SCANS)
 
     async def run(self, has_just_started: bool) -> None:
-        first_survey = await survey_cluster(self._router, CALL_TIMEOUT_SECONDS)
+        first_poll = await poll_cluster(self._router, CALL_TIMEOUT_SECONDS)
         await asyncio.gather(*map(self._compare_replicas, self._router.topology.replicas))
         try:
             summary = await self._fetch_summary()
@@ -151,26 +151,26 @@ class _Audit:
             await self._check_done_counts(summary)
         except BodegaError as error:
             self._report.findings.append(f"the audit is incomplete: {error}")
-        last_survey = await survey_cluster(self._router, CALL_TIMEOUT_SECONDS)
-        self._report_repairs(Survey() if has_just_started else first_survey, last_survey)
+        last_poll = await poll_cluster(self._router, CALL_TIMEOUT_SECONDS)
+        self._report_repairs(StatusPoll() if has_just_started else first_poll, last_poll)
 
     async def _fetch_summary(self) -> LedgerSummary:
         return await self._router.call_leader(GetLedgerSummary(), _CALL_TIMEOUT_SECONDS)
 
-    async def _survey_group(self, group: str) -> Survey:
-        survey = Survey()
-        await survey.ask_processes(self._router, self._router.topology.replicas[group], CALL_TIMEOUT_SECONDS)
-        return survey
+    async def _poll_group(self, group: str) -> StatusPoll:
+        poll = StatusPoll()
+        await poll.ask_processes(self._router, self._router.topology.replicas[group], CALL_TIMEOUT_SECONDS)
+        return poll
 
     async def _compare_replicas(self, group: str) -> None:
         async with self._scan_slots:
-            survey = await self._survey_group(group)
+            poll = await self._poll_group(group)
             names = []
             for name in self._router.topology.replicas[group]:
-                if survey.is_caught_up(group, name):
+                if poll.is_caught_up(group, name):
                     names.append(name)
                 else:
-                    cause = survey.errors.get(name, "it is not caught up")
+                    cause = poll.errors.get(name, "it is not caught up")
                     self._report.findings.append(f"{group} on {name} was not checked: {cause}")
             for attempt in range(_DIGEST_ATTEMPT_COUNT):
                 digests = await self._fetch_digests(group, names, await self._choose_index(group, attempt))
@@ -193,7 +193,7 @@ class _Audit:
         """Return a log index that no replica has passed, and that a busy group will reach soon."""
 
         async def fetch_last_index() -> int:
-            replicas = (await self._survey_group(group)).get_replicas(group)
+            replicas = (await self._poll_group(group)).get_replicas(group)
             return max((replica.status.last_index for replica in replicas), default=0)
 
         earlier_index = await fetch_last_index()
@@ -283,7 +283,7 @@ class _Audit:
         group = format_shard_group(shard)
         deadline = asyncio.get_running_loop().time() + _CALL_TIMEOUT_SECONDS
         while True:
-            leader = (await self._survey_group(group)).find_leader(group)
+            leader = (await self._poll_group(group)).find_leader(group)
             if leader is not None and leader.metrics.get("ledger_position", -1) >= ledger_position:
                 with contextlib.suppress(NotLeaderError):
                     return await self._read_count_pages(shard, leader.process_name)
@@ -301,29 +301,29 @@ class _Audit:
                 return np.concatenate([counts, page_counts])
             counts = np.concatenate([counts, np.pad(page_counts, (0, request.max_count - len(page_counts)))])
 
-    def _report_repairs(self, first_survey: Survey, last_survey: Survey) -> None:
-        earlier_damage = _list_damage(first_survey, self._router.topology.replicas)
-        for subject, (count, cause) in _list_damage(last_survey, self._router.topology.replicas).items():
+    def _report_repairs(self, first_poll: StatusPoll, last_poll: StatusPoll) -> None:
+        earlier_damage = _list_damage(first_poll, self._router.topology.replicas)
+        for subject, (count, cause) in _list_damage(last_poll, self._router.topology.replicas).items():
             if count > earlier_damage.get(subject, (0, ""))[0]:
                 self._report.findings.append(
                     f"{subject} was found damaged, and repairs from its peers: {cause}"
                 )
             else:
                 self._report.notes.append(f"{subject} was found damaged before this audit: {cause}")
-        for name, status in last_survey.statuses.items():
+        for name, status in last_poll.statuses.items():
             if count := int(status.metrics.get("repaired_blobs_total", 0)):
                 self._report.notes.append(f"{name} has fetched {count} missing blobs since it started")
 
 
-def _list_damage(survey: Survey, groups: Iterable[str]) -> dict[str, tuple[int, str]]:
+def _list_damage(poll: StatusPoll, groups: Iterable[str]) -> dict[str, tuple[int, str]]:
     """Return how often each replica or store was found damaged since its process started, and why."""
     damage = {
         f"{group} on {replica.process_name}": (replica.status.damage_count, str(replica.status.last_damage))
         for group in groups
-        for replica in survey.get_replicas(group)
+        for replica in poll.get_replicas(group)
         if replica.status.damage_count
     }
-    for name, status in survey.statuses.items():
+    for name, status in poll.statuses.items():
         if count := int(status.metrics.get("corrupt_blobs_total", 0)):
             damage[name] = count, f"{count} blobs failed their checksum"
     return damage

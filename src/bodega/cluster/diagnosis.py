@@ -1,4 +1,4 @@
-"""Turns a survey into what is wrong and what the operator should do about it."""
+"""Turns the answers of the processes into what is wrong and what the operator should do about it."""
 
 import datetime
 import shlex
@@ -9,7 +9,7 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.renewal import read_expiry_time
-from bodega.node.survey import Survey
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import AccessDeniedError, ConflictError
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
@@ -48,16 +48,16 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
 
 class Diagnosis:
     def __init__(
-        self, cluster: ClusterDirectory, topology: Topology, survey: Survey, running_names: Collection[str]
+        self, cluster: ClusterDirectory, topology: Topology, poll: StatusPoll, running_names: Collection[str]
     ) -> None:
         self._cluster = cluster
         self._path = shlex.quote(str(cluster.path))
         self._topology = topology
-        self._survey = survey
+        self._poll = poll
         self._running_names = running_names
 
     def list_problems(self, summary: LedgerSummary | None, control: ControlState | None) -> list[Problem]:
-        if not self._survey.statuses:
+        if not self._poll.statuses:
             return [*self._check_processes(), *self._check_certificate()]
         return [
             *self._check_consistency(),
@@ -75,21 +75,21 @@ class Diagnosis:
     def _check_processes(self) -> Iterator[Problem]:
         names_by_cause: dict[tuple[str, str], list[str]] = {}
         for name, process in self._topology.processes.items():
-            if name not in self._survey.statuses:
+            if name not in self._poll.statuses:
                 names_by_cause.setdefault(self._explain_silence(process), []).append(name)
         for (cause, action), names in names_by_cause.items():
             yield Problem(f"{cause}: {_format_names(names)}.", action)
 
     def _explain_silence(self, process: ProcessInfo) -> tuple[str, str]:
         path = self._path
-        if isinstance(self._survey.errors.get(process.name), ConflictError):
+        if isinstance(self._poll.errors.get(process.name), ConflictError):
             return (
                 "Not running, and another copy of this directory serves on their ports",
                 "Use that copy, or stop it with `bodega down` first. Two copies must never run together.",
             )
         if self._cluster.is_local(process) and process.name not in self._running_names:
             return "Not running", f"Run `bodega up {path} --detach`; logs are in {path}/nodes/*/logs."
-        if isinstance(self._survey.errors.get(process.name), AccessDeniedError):
+        if isinstance(self._poll.errors.get(process.name), AccessDeniedError):
             return (
                 "Failing authentication (an expired certificate, or another cluster on the port)",
                 f"Check what listens there; `bodega node renew {path}` issues new certificates.",
@@ -107,7 +107,7 @@ class Diagnosis:
 
     def _check_consistency(self) -> Iterator[Problem]:
         def list_shards(metric_name: str) -> list[str]:
-            return [g for g in self._topology.replicas if self._survey.get_highest_metric(g, metric_name)]
+            return [g for g in self._topology.replicas if self._poll.get_highest_metric(g, metric_name)]
 
         ahead, behind = list_shards("is_ahead_of_ledger"), list_shards("is_behind_ledger")
         for shards, relation in ((ahead, "newer"), (behind, "older")):
@@ -119,14 +119,14 @@ class Diagnosis:
                     "Otherwise export the model and start a new run from it.",
                 )
         if shards := list_shards("lost_tag_count"):
-            count = sum(self._survey.get_highest_metric(shard, "lost_tag_count") or 0 for shard in shards)
+            count = sum(self._poll.get_highest_metric(shard, "lost_tag_count") or 0 for shard in shards)
             yield Problem(
                 f"{count:,} records of accepted updates may be trained twice: a restore or a forced recovery "
                 f"lost their claims on {_format_names(shards)}.",
                 "The run goes on. To rule out duplicates, start a new run from an earlier model version.",
             )
         checked = {*list_shards("has_read_ledger"), *ahead, *behind, LEDGER_GROUP}
-        if shards := [g for g in self._topology.replicas if g not in checked and self._survey.find_leader(g)]:
+        if shards := [g for g in self._topology.replicas if g not in checked and self._poll.find_leader(g)]:
             yield Problem(
                 f"Waiting for the ledger's events: {_format_names(shards)}.",
                 "If it lasts, check the ledger and the network between nodes.",
@@ -136,17 +136,17 @@ class Diagnosis:
         blocked, empty, electing, recovering = [], [], [], []
         missing_names: dict[str, None] = {}
         for group, voters in self._topology.replicas.items():
-            silent = [n for n in self._topology.get_group_hosts(group) if n not in self._survey.statuses]
-            if self._survey.find_leader_name(group, len(voters)) is not None:
+            silent = [n for n in self._topology.get_group_hosts(group) if n not in self._poll.statuses]
+            if self._poll.find_leader_name(group, len(voters)) is not None:
                 recovering += [
                     f"{group} on {name}"
                     for name in voters
-                    if name not in silent and not self._survey.is_caught_up(group, name)
+                    if name not in silent and not self._poll.is_caught_up(group, name)
                 ]
             elif silent and self._is_quorum_missing(group):
                 blocked.append(group)
                 missing_names |= dict.fromkeys(silent)
-            elif not any(replica.status.last_index for replica in self._survey.get_replicas(group)):
+            elif not any(replica.status.last_index for replica in self._poll.get_replicas(group)):
                 empty.append(group)
             else:
                 electing.append(group)
@@ -173,7 +173,7 @@ class Diagnosis:
                 "Wait before you restart another node.",
             )
         for group in self._topology.replicas:
-            for replica in self._survey.get_replicas(group):
+            for replica in self._poll.get_replicas(group):
                 if replica.status.error:
                     yield Problem(
                         f"{group} on {replica.process_name} reports: {replica.status.error}",
@@ -182,19 +182,19 @@ class Diagnosis:
 
     def _is_quorum_missing(self, group: str) -> bool:
         voters = self._topology.replicas[group]
-        return sum(self._survey.is_caught_up(group, name) for name in voters) <= len(voters) // 2
+        return sum(self._poll.is_caught_up(group, name) for name in voters) <= len(voters) // 2
 
     def _check_roles(self) -> Iterator[Problem]:
         for role, description in _ROLE_OUTAGES.items():
             names = self._topology.get_process_names(role)
-            if names and not any(name in self._survey.statuses for name in names):
+            if names and not any(name in self._poll.statuses for name in names):
                 yield Problem(description, "Start one, or add one with `bodega node add`. Nothing is lost.")
         stores = set(self._topology.get_process_names(ProcessRole.STORE)) - set(
             self._topology.retiring_stores
         )
-        if len(stores - self._survey.statuses.keys()) >= min(2, (len(stores) + 1) // 2):
+        if len(stores - self._poll.statuses.keys()) >= min(2, (len(stores) + 1) // 2):
             yield Problem("Too few stores respond, so uploads of updates wait.", "Bring the stores back.")
-        statuses = self._survey.statuses
+        statuses = self._poll.statuses
         if names := [name for name, status in statuses.items() if status.metrics.get("has_caught_up") == 0]:
             yield Problem(
                 f"Restoring copies of updates: {_format_names(names)}.",
@@ -206,12 +206,10 @@ class Diagnosis:
                 yield Problem(f"{problem.description}: {_format_names(names)}.", problem.action)
 
     def _check_gateways(self) -> Iterator[Problem]:
-        led_group_count = sum(
-            self._survey.find_leader(group) is not None for group in self._topology.replicas
-        )
+        led_group_count = sum(self._poll.find_leader(group) is not None for group in self._topology.replicas)
         if names := [
             name
-            for name, status in self._survey.statuses.items()
+            for name, status in self._poll.statuses.items()
             if status.metrics.get("reachable_group_count", led_group_count) < led_group_count
         ]:
             yield Problem(
@@ -220,7 +218,7 @@ class Diagnosis:
             )
 
     def _check_ledger(self, summary: LedgerSummary | None, control: ControlState | None) -> Iterator[Problem]:
-        if summary is None and self._survey.find_leader(LEDGER_GROUP) is not None:
+        if summary is None and self._poll.find_leader(LEDGER_GROUP) is not None:
             yield Problem(
                 "The ledger's leader did not confirm its state in time; counts may be slightly behind.",
                 "If it lasts, check the load on the ledger's nodes and the network between them.",
@@ -251,9 +249,9 @@ class Diagnosis:
 
     def _check_disks(self) -> Iterator[Problem]:
         free_bytes_by_node = {
-            process.node: self._survey.statuses[name].free_disk_bytes
+            process.node: self._poll.statuses[name].free_disk_bytes
             for name, process in self._topology.processes.items()
-            if name in self._survey.statuses
+            if name in self._poll.statuses
         }
         for node, free_bytes in free_bytes_by_node.items():
             if free_bytes < _LOW_DISK_BYTES:
@@ -267,7 +265,7 @@ class Diagnosis:
         for metric_name, (min_value, min_ratio, description) in _SLOW_NODE_METRICS.items():
             values: dict[str, float] = {}
             for name, process in self._topology.processes.items():
-                if (status := self._survey.statuses.get(name)) and metric_name in status.metrics:
+                if (status := self._poll.statuses.get(name)) and metric_name in status.metrics:
                     values[process.node] = max(values.get(process.node, 0.0), status.metrics[metric_name])
             for node, value in values.items():
                 others = [other for other_node, other in values.items() if other_node != node]

@@ -13,7 +13,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import write_node_directory
 from bodega.cluster.machines import Machine
 from bodega.cluster.ports import reserve_port_range
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.node import topology_changes
 from bodega.node.blob_copies import count_blob_copies
@@ -119,12 +119,12 @@ async def wait_until_placed(
 async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo]:
     """Write an empty directory for a node whose own is lost. This works while groups wait for it."""
     async with cluster.connect_as_operator() as router:
-        survey = await survey_cluster(router)
+        poll = await poll_cluster(router)
     processes = [process for process in router.topology.processes.values() if process.node == node]
     if not processes:
         raise InputError(f"the cluster in {cluster.path} has no node {node!r}")
     started = list_started_processes(cluster.get_node_directory(node))
-    if any(p.name in survey.statuses for p in processes) or any(p.read_pid() for p in started):
+    if any(p.name in poll.statuses for p in processes) or any(p.read_pid() for p in started):
         raise InputError(f"{node} is still running, and two nodes must never share a name; stop it first")
     if (machine := cluster.read_config().machines.get(node)) is None:
         raise InputError(

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.status import survey_cluster
+from bodega.cluster.status import poll_cluster
 from bodega.protocol.errors import InputError
 from bodega.protocol.process_messages import ForceRecovery
 from bodega.transport.router import CALL_TIMEOUT_SECONDS
@@ -14,14 +14,14 @@ async def plan_forced_recovery(
 ) -> list[tuple[str, ForceRecovery]]:
     """Return a request for each replica of a leaderless group, by default any, that waits for a dead peer."""
     async with cluster.connect_as_operator() as router:
-        survey = await survey_cluster(router, CALL_TIMEOUT_SECONDS)
+        poll = await poll_cluster(router, CALL_TIMEOUT_SECONDS)
     if unknown_groups := [group for group in groups if group not in router.topology.replicas]:
         raise InputError(f"the cluster has no group {unknown_groups[0]!r}")
     requests = []
     for group in groups or router.topology.replicas:
-        if survey.find_leader(group) is None:
-            for replica in survey.get_replicas(group):
-                if dead_peers := [name for name in replica.status.waiting_for if name not in survey.statuses]:
+        if poll.find_leader(group) is None:
+            for replica in poll.get_replicas(group):
+                if dead_peers := [name for name in replica.status.waiting_for if name not in poll.statuses]:
                     requests.append((replica.process_name, ForceRecovery(group, dead_peers)))
     return requests
 

@@ -10,14 +10,14 @@ from bodega.cluster.diagnosis import Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
-from bodega.node.survey import Survey
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary, WatchControlState
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 from bodega.transport.router import Router
 
-_SURVEY_TIMEOUT_SECONDS = 1.5
+_POLL_TIMEOUT_SECONDS = 1.5
 _FOLLOW_UP_TIMEOUT_SECONDS = 1.5
 _SETTLE_ATTEMPT_COUNT = 3
 _SETTLE_DELAY_SECONDS = 0.1
@@ -68,7 +68,7 @@ class ClusterStatus(msgspec.Struct):
 
 class Observation(NamedTuple):
     status: ClusterStatus
-    survey: Survey
+    poll: StatusPoll
     ledger: LedgerSummary | None
 
 
@@ -78,49 +78,49 @@ async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
 
 async def observe_cluster(cluster: ClusterDirectory) -> Observation:
     async with cluster.connect_as_operator() as router:
-        survey = await _survey_own_processes(cluster, router)
-        summary, control = await _ask_ledger(router, survey)
+        poll = await _poll_own_processes(cluster, router)
+        summary, control = await _ask_ledger(router, poll)
         # The shards save an accepted update a moment after the ledger.
         for _ in range(_SETTLE_ATTEMPT_COUNT):
-            done_count = _count_done_tags(router.topology, survey)
-            if survey.errors or summary is None or done_count == summary.accepted_record_count:
+            done_count = _count_done_tags(router.topology, poll)
+            if poll.errors or summary is None or done_count == summary.accepted_record_count:
                 break
             await asyncio.sleep(_SETTLE_DELAY_SECONDS)
-            survey = await _survey_own_processes(cluster, router)
-            summary, control = await _ask_ledger(router, survey)
-    return Observation(_build_status(cluster, router.topology, survey, summary, control), survey, summary)
+            poll = await _poll_own_processes(cluster, router)
+            summary, control = await _ask_ledger(router, poll)
+    return Observation(_build_status(cluster, router.topology, poll, summary, control), poll, summary)
 
 
-async def survey_cluster(router: Router, timeout_seconds: float = _SURVEY_TIMEOUT_SECONDS) -> Survey:
+async def poll_cluster(router: Router, timeout_seconds: float = _POLL_TIMEOUT_SECONDS) -> StatusPoll:
     """Ask every process for its status, and bring the router's topology up to date."""
-    survey = Survey()
-    await survey.ask_processes(router, router.topology.processes, timeout_seconds)
-    versions = {name: status.topology_version for name, status in survey.statuses.items()}
+    poll = StatusPoll()
+    await poll.ask_processes(router, router.topology.processes, timeout_seconds)
+    versions = {name: status.topology_version for name, status in poll.statuses.items()}
     newest = max(versions, key=versions.__getitem__, default=None)
     if newest is not None and versions[newest] > router.topology.version:
         with contextlib.suppress(RetryableError):
             router.update_topology(await router.call_process(newest, GetTopology(), timeout_seconds))
-        asked = survey.statuses.keys() | survey.errors.keys()
-        await survey.ask_processes(router, router.topology.processes.keys() - asked, timeout_seconds)
-    return survey
+        asked = poll.statuses.keys() | poll.errors.keys()
+        await poll.ask_processes(router, router.topology.processes.keys() - asked, timeout_seconds)
+    return poll
 
 
-async def _survey_own_processes(cluster: ClusterDirectory, router: Router) -> Survey:
+async def _poll_own_processes(cluster: ClusterDirectory, router: Router) -> StatusPoll:
     """A copy of a local cluster has the original's ports and certificates, but not its pid files' locks."""
-    survey = await survey_cluster(router)
-    for name, status in list(survey.statuses.items()):
+    poll = await poll_cluster(router)
+    for name, status in list(poll.statuses.items()):
         process = router.topology.processes.get(name)
         if (
             process
             and cluster.is_local(process)
             and cluster.get_local_process(process).read_pid() != status.pid
         ):
-            survey.remove_status(name, ConflictError(f"pid {status.pid} runs from another directory"))
-    return survey
+            poll.remove_status(name, ConflictError(f"pid {status.pid} runs from another directory"))
+    return poll
 
 
-async def _ask_ledger(router: Router, survey: Survey) -> tuple[LedgerSummary | None, ControlState | None]:
-    if leader := survey.find_leader(LEDGER_GROUP):
+async def _ask_ledger(router: Router, poll: StatusPoll) -> tuple[LedgerSummary | None, ControlState | None]:
+    if leader := poll.find_leader(LEDGER_GROUP):
         with contextlib.suppress(RetryableError, TimeoutError):
             async with asyncio.timeout(_FOLLOW_UP_TIMEOUT_SECONDS):
                 summary = await router.call_process(leader.process_name, GetLedgerSummary())
@@ -128,38 +128,38 @@ async def _ask_ledger(router: Router, survey: Survey) -> tuple[LedgerSummary | N
     return None, None
 
 
-def _count_done_tags(topology: Topology, survey: Survey) -> int | None:
-    counts = [survey.get_highest_metric(g, "done_tag_count") for g in topology.replicas if g != LEDGER_GROUP]
+def _count_done_tags(topology: Topology, poll: StatusPoll) -> int | None:
+    counts = [poll.get_highest_metric(g, "done_tag_count") for g in topology.replicas if g != LEDGER_GROUP]
     return None if None in counts else sum(filter(None, counts))
 
 
 def _build_status(
     cluster: ClusterDirectory,
     topology: Topology,
-    survey: Survey,
+    poll: StatusPoll,
     summary: LedgerSummary | None,
     control: ControlState | None,
 ) -> ClusterStatus:
     groups = [
         GroupReport(
             group,
-            survey.find_leader_name(group, len(voters)),
+            poll.find_leader_name(group, len(voters)),
             voters,
             topology.retiring_replicas.get(group, []),
-            {replica.process_name: replica.status.applied_index for replica in survey.get_replicas(group)},
+            {replica.process_name: replica.status.applied_index for replica in poll.get_replicas(group)},
         )
         for group, voters in topology.replicas.items()
     ]
-    processes = [_report_process(cluster, process, survey, groups) for process in topology.processes.values()]
+    processes = [_report_process(cluster, process, poll, groups) for process in topology.processes.values()]
     running_names = {process.name for process in processes if process.pid is not None}
-    problems = Diagnosis(cluster, topology, survey, running_names).list_problems(summary, control)
+    problems = Diagnosis(cluster, topology, poll, running_names).list_problems(summary, control)
     model = summary.model if summary else None
     # A busy ledger may not answer in time. An aggregator then tells whether it has published a version.
     has_model = model is not None or any(
-        s.metrics.get("model_version", -1) >= 0 for s in survey.statuses.values()
+        s.metrics.get("model_version", -1) >= 0 for s in poll.statuses.values()
     )
     gateways = topology.get_process_names(ProcessRole.GATEWAY)  # A run of version 0.1.0 has none at first.
-    has_gateway = not gateways or any(name in survey.statuses for name in gateways)
+    has_gateway = not gateways or any(name in poll.statuses for name in gateways)
 
     has_clipped = summary is not None and any(
         totals.clipped_update_count for totals in summary.members.values()
@@ -167,15 +167,15 @@ def _build_status(
     members = build_member_reports(cluster.list_members(), summary) if has_clipped else []
 
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
-        return confirmed_count if summary else survey.get_highest_metric(LEDGER_GROUP, metric_name)
+        return confirmed_count if summary else poll.get_highest_metric(LEDGER_GROUP, metric_name)
 
     return ClusterStatus(
         run_id=cluster.read_config().plan.manifest.run_id,
         is_serving=has_model
         and has_gateway
-        and all(group.leader and _is_consistent(survey, group.name) for group in groups),
+        and all(group.leader and _is_consistent(poll, group.name) for group in groups),
         is_healthy=not problems,
-        done_tag_count=_count_done_tags(topology, survey),
+        done_tag_count=_count_done_tags(topology, poll),
         accepted_update_count=get_ledger_count(
             "accepted_updates_total", summary.accepted_update_count if summary else None
         ),
@@ -186,8 +186,8 @@ def _build_status(
             "aggregated_updates_total", model.last_update_number if model else 0
         ),
         model_version=model.version if model else None,
-        session_count=survey.get_highest_metric(LEDGER_GROUP, "session_count"),
-        timed_out_session_count=survey.get_highest_metric(LEDGER_GROUP, "timed_out_sessions_total"),
+        session_count=poll.get_highest_metric(LEDGER_GROUP, "session_count"),
+        timed_out_session_count=poll.get_highest_metric(LEDGER_GROUP, "timed_out_sessions_total"),
         topology_version=topology.version,
         clipped_members=[member for member in members if member.clipped_update_count],
         problems=problems,
@@ -196,9 +196,9 @@ def _build_status(
     )
 
 
-def _is_consistent(survey: Survey, group: str) -> bool:
+def _is_consistent(poll: StatusPoll, group: str) -> bool:
     """Tell whether a shard's leader has found its state to match the ledger's, as far as is known."""
-    leader = survey.find_leader(group)
+    leader = poll.find_leader(group)
     if leader is None or group == LEDGER_GROUP:
         return True
     is_refusing = leader.metrics.get("is_ahead_of_ledger") or leader.metrics.get("is_behind_ledger")
@@ -206,9 +206,9 @@ def _is_consistent(survey: Survey, group: str) -> bool:
 
 
 def _report_process(
-    cluster: ClusterDirectory, process: ProcessInfo, survey: Survey, groups: list[GroupReport]
+    cluster: ClusterDirectory, process: ProcessInfo, poll: StatusPoll, groups: list[GroupReport]
 ) -> ProcessReport:
-    status = survey.statuses.get(process.name)
+    status = poll.statuses.get(process.name)
     node_directory = cluster.get_node_directory(process.node)
     data_directory = layout.get_data_directory(node_directory, process.name)
     pid = cluster.get_local_process(process).read_pid()
@@ -226,7 +226,7 @@ def _report_process(
         str(data_directory),
         is_responding=status is not None,
         is_ready=status is not None
-        and all(survey.is_caught_up(group, process.name) for group in hosted_groups),
+        and all(poll.is_caught_up(group, process.name) for group in hosted_groups),
         cpu_seconds=status.cpu_seconds if status else None,
         leader_of=[group.name for group in groups if group.leader == process.name],
     )

@@ -12,7 +12,7 @@ import msgspec
 
 from bodega.node import topology_changes
 from bodega.node.blob_copies import count_blob_copies
-from bodega.node.survey import Survey
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import SetTopology
 from bodega.protocol.topology import Topology
@@ -30,7 +30,7 @@ class HealingSettings(msgspec.Struct, frozen=True):
     idle_poll_seconds: float = 10.0
 
 
-class Healer:
+class TopologyController:
     def __init__(
         self, router: Router, settings: HealingSettings, is_ledger_leader: Callable[[], bool]
     ) -> None:
@@ -62,10 +62,10 @@ class Healer:
 
     async def _update_topology(self, topology: Topology) -> None:
         names = [name for role in topology_changes.DATA_ROLES for name in topology.get_process_names(role)]
-        survey = Survey()
-        await survey.ask_processes(self._router, names, CALL_TIMEOUT_SECONDS)
-        responding, dead = self._classify_processes(topology, names, survey)
-        moved_groups = [group for group in topology.retiring_replicas if has_moved(topology, group, survey)]
+        poll = StatusPoll()
+        await poll.ask_processes(self._router, names, CALL_TIMEOUT_SECONDS)
+        responding, dead = self._classify_processes(topology, names, poll)
+        moved_groups = [group for group in topology.retiring_replicas if has_moved(topology, group, poll)]
         updated = topology_changes.finish_moves(
             topology, moved_groups, await self._are_blobs_copied(topology)
         )
@@ -82,7 +82,7 @@ class Healer:
             )
 
     def _classify_processes(
-        self, topology: Topology, names: list[str], survey: Survey
+        self, topology: Topology, names: list[str], poll: StatusPoll
     ) -> tuple[list[str], list[str]]:
         """Return the processes to activate, and those that count as dead."""
         now = asyncio.get_running_loop().time()
@@ -90,7 +90,7 @@ class Healer:
         responding, dead = [], []
         is_activation_due = False
         for name in names:
-            is_responding = name in survey.statuses
+            is_responding = name in poll.statuses
             was_responding, start_time = previous.get(name, (None, now))
             if was_responding != is_responding:
                 start_time = now
@@ -112,16 +112,16 @@ class Healer:
         )
 
 
-def has_moved(topology: Topology, group: str, survey: Survey) -> bool:
+def has_moved(topology: Topology, group: str, poll: StatusPoll) -> bool:
     """Tell whether the group has committed the planned voters, and none of them would still undo that."""
     voters = topology.replicas[group]
-    leader = survey.find_leader(group)
+    leader = poll.find_leader(group)
     return (
         leader is not None
         and leader.status.is_membership_committed
         and sorted(leader.status.voters) == sorted(voters)
         and all(
-            name in survey.statuses and survey.statuses[name].topology_version >= topology.version
+            name in poll.statuses and poll.statuses[name].topology_version >= topology.version
             for name in {*voters, leader.process_name}
         )
     )

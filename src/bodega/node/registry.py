@@ -10,7 +10,7 @@ import msgspec
 from bodega.ledger import service as ledger_service
 from bodega.node.claim_backoff import ClaimBackoff
 from bodega.node.group_news import watch_groups
-from bodega.node.healing import Healer, HealingSettings
+from bodega.node.healing import HealingSettings, TopologyController
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.gateway_messages import WatchGroups
@@ -55,7 +55,7 @@ class RegistryService:
             ),
             min_free_disk_bytes=context.config.get_settings("shard", ShardSettings).min_free_disk_bytes,
         )
-        self._healer = Healer(
+        self._topology_controller = TopologyController(
             context.router,
             context.config.get_settings("healing", HealingSettings),
             lambda: self.host.get_leader(LEDGER_GROUP) == context.process_name,
@@ -91,7 +91,7 @@ class RegistryService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_topology())
             tasks.create_task(self.host.run())
-            tasks.create_task(self._healer.run())
+            tasks.create_task(self._topology_controller.run())
 
     async def _follow_topology(self) -> None:
         """Also follow a topology learned from a peer: the ledger may be waiting for a replica in it."""

@@ -53,11 +53,11 @@ class Timeline:
         self._stride = 1
 
     def add_observation(self, time: float, observation: Observation) -> Progress:
-        status, survey, ledger = observation
+        status, poll, ledger = observation
         shards = [group.name for group in status.groups if group.name != LEDGER_GROUP]
 
         def sum_over_shards(metric_name: str) -> int | None:
-            counts = [survey.get_highest_metric(shard, metric_name) for shard in shards]
+            counts = [poll.get_highest_metric(shard, metric_name) for shard in shards]
             return None if None in counts else sum(filter(None, counts))
 
         if status.done_tag_count is not None:
@@ -100,7 +100,7 @@ class Timeline:
             self._latency_counts,
             {
                 (name, status.pid): status.claim_latency.counts
-                for name, status in observation.survey.statuses.items()
+                for name, status in observation.poll.statuses.items()
                 if status.claim_latency is not None
             },
         )

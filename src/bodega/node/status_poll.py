@@ -19,7 +19,7 @@ class Replica(NamedTuple):
     metrics: dict[str, float]
 
 
-class Survey:
+class StatusPoll:
     def __init__(self) -> None:
         self.statuses: dict[str, ProcessStatus] = {}
         self.errors: dict[str, BodegaError] = {}  # Why the other processes did not answer.
