@@ -7,6 +7,7 @@ That must exceed the time that the thread needs for one task of every member.
 import argparse
 import asyncio
 import concurrent.futures
+import functools
 import json
 import tempfile
 from pathlib import Path
@@ -15,16 +16,17 @@ import numpy as np
 from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 
 from bodega import AsyncClient
+from bodega.client.model_export import download_final_model, download_newest_version
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.cluster.model import fetch_model
 from bodega.protocol.config import Credentials
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
 from bodega.protocol.manifest import TagScheme
-from bodega.protocol.tensors import encode_tensors
+from bodega.protocol.tensors import encode_tensors, view_tensors
 from bodega.runtime.config_file import read_config_file
 from bodega.simulation.deterministic.processes import MemoryCorpus
 from bodega.transport.member_router import MemberRouter
+from bodega.transport.tensors import download_model
 from bodega.transport.tls import create_runtime
 
 
@@ -33,7 +35,10 @@ class Experiment:
         self.arguments, self.problem, self.cluster = arguments, problem, cluster
         self.random = np.random.default_rng(1)
         self.executor = concurrent.futures.ThreadPoolExecutor(1)
-        self.start_barrier = asyncio.Barrier(arguments.members)
+        self.start_barrier = asyncio.Barrier(
+            arguments.members + 2
+        )  # With the idle sessions and the observer.
+        problem.train_weights(problem.initial_weights, problem.rows[:8])  # PyTorch imports modules here.
         self.losses = [problem.compute_loss(problem.initial_weights)]
 
     async def run_on_thread(self, function, *arguments):
@@ -44,11 +49,11 @@ class Experiment:
         self.cluster.add_member(name, path)
         return read_config_file(path, Credentials)
 
-    async def run_member(self, index, credentials):
+    async def run_member(self, index, credentials, runtime):
         arguments, problem = self.arguments, self.problem
         corpus = MemoryCorpus([str(row) for row in range(index, len(problem.rows), arguments.members)])
         task_seconds = arguments.task_seconds * arguments.speed_ratio ** self.random.random()
-        async with AsyncClient.from_parts(credentials, corpus, create_runtime(credentials.tls)) as client:
+        async with AsyncClient.from_parts(credentials, corpus, runtime) as client:
             await self.start_barrier.wait()
             await asyncio.sleep(arguments.task_seconds * self.random.random())
             async for task in client.iter_tasks(arguments.task_records):
@@ -76,6 +81,7 @@ class Experiment:
             *(router.call_leader(request) for _ in range(self.arguments.idle_sessions))
         )
         try:
+            await self.start_barrier.wait()
             while True:
                 await asyncio.sleep(5)
                 await asyncio.gather(
@@ -84,22 +90,23 @@ class Experiment:
         finally:
             await router.close()
 
-    async def record_loss(self):
-        self.losses.append(
-            await self.run_on_thread(self.problem.compute_loss, await fetch_model(self.cluster))
-        )
+    async def record_loss(self, router, download_version):
+        _, data = await download_version(router, download_model)
+        self.losses.append(await self.run_on_thread(self.problem.compute_loss, view_tensors(data)))
 
     async def measure_losses(self):
         await launcher.wait_until_serving(self.cluster)
-        idle_sessions = asyncio.create_task(self.hold_idle_sessions(self.add_member("idle")))
         credentials = [self.add_member(f"member-{index}") for index in range(self.arguments.members)]
-        members = asyncio.gather(*map(self.run_member, range(len(credentials)), credentials))
-        while not members.done():
-            await asyncio.wait([members], timeout=self.arguments.task_seconds / 4)
-            await self.record_loss()
-        await members
-        await self.record_loss()
+        runtimes = [create_runtime(member.tls) for member in credentials]
+        idle_sessions = asyncio.create_task(self.hold_idle_sessions(self.add_member("idle")))
+        members = asyncio.gather(*map(self.run_member, range(len(credentials)), credentials, runtimes))
         async with self.cluster.connect_as_operator() as router:
+            await self.start_barrier.wait()
+            while not members.done():
+                await asyncio.wait([members], timeout=self.arguments.task_seconds / 4)
+                await self.record_loss(router, functools.partial(download_newest_version, timeout_seconds=60))
+            await members
+            await self.record_loss(router, download_final_model)
             summary = await router.call_leader(GetLedgerSummary())
         idle_sessions.cancel()
         return summarize_losses(self.losses) | {

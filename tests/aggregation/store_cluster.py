@@ -60,6 +60,7 @@ class FakeLedger:
         self.owners = {SESSION_ID: MEMBER.member_number}
         self.updates = []
         self.versions = []
+        self.retained_models = []
         self.downloads = ModelDownloads()
         self.retention_count = 0
         self.before_publish = None  # An async callable.
@@ -98,7 +99,11 @@ class FakeLedger:
         self.retention_count += 1
         expired_ids = [session_id for session_id in request.session_ids if session_id not in self.owners]
         versions = self.downloads.exchange_versions(request.downloaded_versions)
-        return messages.BlobRetention(self.model, len(self.updates), expired_ids, {}, versions)
+        retained_versions = [model.version for model in self.retained_models]
+        models = [model for model in self.retained_models if model.version > request.after_version]
+        return messages.BlobRetention(
+            self.model, len(self.updates), expired_ids, {}, versions, retained_versions, models
+        )
 
     async def list_updates(self, peer, request):
         start = request.after_update_number

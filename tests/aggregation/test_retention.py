@@ -160,6 +160,19 @@ def test_old_models_and_losers_are_deleted_but_not_candidates(tmp_path):
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=0.0)
 
 
+def test_retained_version_is_kept_until_the_ledger_evicts_it(tmp_path):
+    async def scenario(cluster):
+        retained, loser, newest = [await upload_model(cluster, version) for version in (0, 0, 1)]
+        cluster.ledger.versions += [retained, newest]
+        cluster.ledger.retained_models = [retained, newest]
+        await cluster.wait_for_holders(loser.weight_locations[0].key, [])
+        assert await cluster.find_holders(retained.weight_locations[0].key) == ["store-0"]
+        cluster.ledger.retained_models = [newest]
+        await cluster.wait_for_holders(retained.weight_locations[0].key, [])
+
+    run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=0.0)
+
+
 def test_superseded_model_is_kept_for_downloads_in_progress(tmp_path):
     async def scenario(cluster):
         cluster.ledger.versions += [await upload_model(cluster, version) for version in (0, 1)]

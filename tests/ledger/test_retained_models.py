@@ -14,7 +14,7 @@ def test_history_is_bounded_and_thins_out_with_age(byte_count, expected_count):
         retained = add_retained_model(retained, model)
         assert (len(retained), retained[-1][0]) == (min(version, expected_count), version)
     if expected_count == 64:
-        versions = [0, *dict(retained)]
+        versions = list(dict(retained))
         assert versions[-4:] == [2997, 2998, 2999, 3000]
         assert all(
             later - earlier <= max(1, (3000 - earlier) / 4) for earlier, later in itertools.pairwise(versions)

@@ -7,12 +7,16 @@ import click
 
 from bodega.cli.member_options import credentials_option
 from bodega.cli.operator_options import cluster_argument
-from bodega.cli.options import output_option, print_progress
+from bodega.cli.options import json_option, output_option, print_json, print_progress
 from bodega.client.blocking_client import download_model
-from bodega.client.model_export import ExportedModel, export_model
+from bodega.client.model_export import ExportedModel, export_model, list_retained_versions
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.lost_updates import discard_updates, find_lost_updates
+from bodega.cluster.members import escape_name
+from bodega.cluster.update_reports import iter_update_reports
 from bodega.protocol.errors import InputError
+
+_UPDATE_ROW_FORMAT = "{:>10} {:>8} {:>10} {:>10} {:>10} {:>12}  {}"
 
 
 @click.group("model")
@@ -23,19 +27,24 @@ def manage_models() -> None:
 @manage_models.command("export")
 @cluster_argument
 @output_option
-def export_newest_model(cluster: ClusterDirectory, output_path: Path) -> None:
+@click.option(
+    "--version",
+    type=click.IntRange(min=0),
+    help="One of those in `bodega model list`.  [default: the newest]",
+)
+def export_as_operator(cluster: ClusterDirectory, output_path: Path, version: int | None) -> None:
     """Write the newest model version as safetensors, once aggregation is complete or stalls for 20 s.
 
     If the run trains a PEFT adapter and FILE is an existing directory, write the files that PEFT loads.
     """
     cluster.check_started()
 
-    async def export_as_operator() -> ExportedModel:
+    async def export_version() -> ExportedModel:
         metadata = cluster.read_config().plan.manifest.model_metadata
         async with cluster.connect_as_operator() as router:
-            return await export_model(router, output_path, metadata)
+            return await export_model(router, output_path, metadata, version)
 
-    _print_exported_model(asyncio.run(export_as_operator()))
+    _print_exported_model(asyncio.run(export_version()))
 
 
 @manage_models.command("download")
@@ -48,6 +57,62 @@ def download_as_member(credentials: Path, output_path: Path) -> None:
 
 def _print_exported_model(model: ExportedModel) -> None:
     print_progress(f"Wrote version {model.version}, with {model.update_count} updates, to {model.path}.")
+
+
+@manage_models.command("list")
+@cluster_argument
+@json_option
+def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
+    """Print the versions that can be exported. Each contains exactly the updates 1 to its last one."""
+    cluster.check_started()
+
+    async def fetch_versions() -> list[dict[str, int]]:
+        async with cluster.connect_as_operator() as router:
+            models = await list_retained_versions(router)
+        return [
+            {"version": model.version, "last_update_number": model.last_update_number} for model in models
+        ]
+
+    versions = asyncio.run(fetch_versions())
+    if as_json:
+        print_json(versions)
+        return
+    for row in [("VERSION", "LAST UPDATE"), *(version.values() for version in versions)]:
+        click.echo("{:>10} {:>12}".format(*row))
+
+
+@manage_models.command("updates")
+@cluster_argument
+@click.option("--member", "member_name", metavar="NAME", help="Only this member's.")
+@click.option("--after", "after_number", type=click.IntRange(0, 2**48), default=0, help="An update number.")
+@json_option
+def list_updates(
+    cluster: ClusterDirectory, member_name: str | None, after_number: int, as_json: bool
+) -> None:
+    """Print the accepted updates in the order of aggregation."""
+    cluster.check_started()
+
+    async def print_updates() -> None:
+        reports = iter_update_reports(cluster, after_number, member_name)
+        if as_json:
+            print_json([report async for report in reports])
+            return
+        click.echo(
+            _UPDATE_ROW_FORMAT.format("UPDATE", "RECORDS", "NORM", "SHARE", "CLIP", "BASE VERSION", "MEMBER")
+        )
+        async for report in reports:
+            figures = (report.norm, report.share, report.clip_factor)
+            click.echo(
+                _UPDATE_ROW_FORMAT.format(
+                    report.update_number,
+                    report.record_count,
+                    *("-" if figure is None else f"{figure:.3g}" for figure in figures),
+                    report.base_version,
+                    escape_name(report.member),
+                )
+            )
+
+    asyncio.run(print_updates())
 
 
 @manage_models.command("skip-lost-updates")

@@ -12,11 +12,15 @@ import msgspec
 
 from bodega.client.model_files import choose_output_file, map_file, write_exported_model
 from bodega.protocol.errors import InputError, NotFoundError, OutcomeUnknownError
-from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion, ModelVersion
+from bodega.protocol.ledger_messages import (
+    CountAcceptedUpdates,
+    GetModelVersion,
+    ListModelVersions,
+    ModelVersion,
+)
 from bodega.protocol.tensors import view_tensors
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
-from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model_file
 
@@ -36,8 +40,13 @@ class ExportedModel(msgspec.Struct, frozen=True):
     update_count: int
 
 
-async def export_model(router: Router, path: Path, metadata: Mapping[str, str]) -> ExportedModel:
-    """Write the final model to `path`, which a failure leaves as it was. `metadata` is the manifest's."""
+async def export_model(
+    router: Router, path: Path, metadata: Mapping[str, str], version: int | None = None
+) -> ExportedModel:
+    """Write the final model, or the operator's `version`, to `path`, which a failure leaves as it was.
+
+    `metadata` is the manifest's.
+    """
     path = choose_output_file(path, metadata)
     download_path = path.with_name(f"{path.name}.download")
 
@@ -46,7 +55,10 @@ async def export_model(router: Router, path: Path, metadata: Mapping[str, str]) 
             await download_model_file(router, model, descriptor)
 
     try:
-        model, _ = await download_final_model(router, download_file)
+        if version is None:
+            model, _ = await download_final_model(router, download_file)
+        else:
+            model = await _download_retained_version(router, download_file, version)
         if metadata:
             await run_blocking(write_exported_model, path, view_tensors(map_file(download_path)), metadata)
     except OSError as error:
@@ -62,11 +74,7 @@ async def download_final_model(
     router: Router, download: Callable[[Router, ModelVersion], Awaitable[ResultT]]
 ) -> tuple[ModelVersion, ResultT]:
     """Call `download` with the newest version, once aggregation has caught up or stalled."""
-    accepted_count = 0
-    if not isinstance(router, MemberRouter):  # Only the operator may read the summary.
-        accepted_count = (
-            await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
-        ).accepted_update_count
+    accepted_count = await router.call_leader(CountAcceptedUpdates(), _LEDGER_TIMEOUT_SECONDS)
     await router.refresh_topology()
     await _wait_for_aggregation(router, accepted_count)
     model, data = await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
@@ -78,6 +86,40 @@ async def download_final_model(
             accepted_count,
         )
     return model, data
+
+
+async def list_retained_versions(router: Router) -> list[ModelVersion]:
+    """Return the versions that the operator can export, oldest first."""
+    return await router.call_leader(ListModelVersions(0, is_retained=True), _LEDGER_TIMEOUT_SECONDS)
+
+
+async def _download_retained_version(
+    router: Router, download: Callable[[Router, ModelVersion], Awaitable[None]], version: int
+) -> ModelVersion:
+    models = {model.version: model for model in await list_retained_versions(router)}
+    if version not in models:
+        earlier_versions = [number for number in models if number < version]
+        raise InputError(
+            f"model version {version} is not retained"
+            + (f"; the newest one before it is {earlier_versions[-1]}" if earlier_versions else "")
+        )
+    await router.refresh_topology()
+    timeout_seconds = _DOWNLOAD_TIMEOUT_SECONDS + _estimate_download_seconds(models[version])
+    try:
+        await asyncio.wait_for(download(router, models[version]), timeout_seconds)
+    except NotFoundError as error:
+        raise NotFoundError(
+            f"model version {version} is gone: its stores were lost, or deleted it to free space ({error})"
+        ) from error
+    except TimeoutError:
+        raise OutcomeUnknownError(
+            f"the stores did not deliver model version {version} within {timeout_seconds:.0f} s"
+        ) from None
+    return models[version]
+
+
+def _estimate_download_seconds(model: ModelVersion) -> float:
+    return sum(part.byte_count for part in model.slices) / _MIN_BYTES_PER_SECOND
 
 
 async def _wait_for_aggregation(router: Router, update_count: int) -> None:
@@ -104,8 +146,7 @@ async def download_newest_version(
                 model = await router.call_leader(GetModelVersion(), _LEDGER_TIMEOUT_SECONDS)
                 if model is None:
                     raise NotFoundError("no model version is published yet; is the aggregator running?")
-                byte_count = sum(part.byte_count for part in model.slices)
-                timeout.reschedule(start_time + timeout_seconds + byte_count / _MIN_BYTES_PER_SECOND)
+                timeout.reschedule(start_time + timeout_seconds + _estimate_download_seconds(model))
                 try:
                     return model, await download(router, model)
                 except NotFoundError:

@@ -193,6 +193,7 @@ def _plan_local_machines(
         options.registry_process_count or machine_model.choose_registry_process_count(),
         0 if is_key_shared else options.key_process_count or 1,
         machine_model.choose_store_count(model_byte_count, options.node_count),
+        machine_model.choose_aggregator_count(model_byte_count),
     )
     first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
     return machine_model.assign_consecutive_ports(machines, first_port)

@@ -218,7 +218,7 @@ class LedgerLeader:
     ) -> list[messages.ModelVersion]:
         await self._leadership.confirm_leadership()
         if request.is_retained and self._live.model is not None:
-            retained_versions = {0, self._live.model.version, *dict(self._live.retained_models)}
+            retained_versions = {self._live.model.version, *dict(self._live.retained_models)}
             return self._read_models(sorted(retained_versions), request.first_version)
         versions = range(
             request.first_version, 0 if self._live.model is None else self._live.model.version + 1

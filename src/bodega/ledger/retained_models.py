@@ -14,16 +14,16 @@ MAX_RETAINED_BYTES = 4 * 2**30
 def add_retained_model(retained: RetainedModels, model: ModelVersion) -> RetainedModels:
     """Add the newest version, and evict the one that leaves the smallest gap for its age.
 
-    So recent versions stay dense, and the gaps grow geometrically toward the start of the run.
+    So recent versions stay dense, and the gaps grow geometrically toward the first one, which stays.
     """
     byte_count = max(1, sum(part.byte_count for part in model.slices))
     max_count = min(max(MAX_RETAINED_BYTES // byte_count, MIN_RETAINED_COUNT), MAX_RETAINED_COUNT)
     retained = (*retained, (model.version, model.last_update_number))
     if len(retained) <= max_count:
         return retained
-    numbers = [0, *(number for _, number in retained)]
+    numbers = [number for _, number in retained]
     index = min(
-        range(len(retained) - 1),
-        key=lambda index: (numbers[index + 2] - numbers[index]) / (numbers[-1] - numbers[index]),
+        range(1, len(retained) - 1),
+        key=lambda index: (numbers[index + 1] - numbers[index - 1]) / (numbers[-1] - numbers[index - 1]),
     )
     return retained[:index] + retained[index + 1 :]

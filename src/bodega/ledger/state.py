@@ -341,7 +341,7 @@ class LedgerState:
             )
         self.live.model = model
         self._history.add_model(model)
-        if model.version and self.live.has_left_format_1:  # The operator has version 0 as a file.
+        if self.live.has_left_format_1:
             self.live.retained_models = add_retained_model(self.live.retained_models, model)
         return model
 

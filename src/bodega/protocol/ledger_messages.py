@@ -261,7 +261,7 @@ class ListModelVersions(LedgerRequest[list[ModelVersion]]):
     roles = NODES | OPERATORS
     first_version: Count
     max_count: Count = 4096
-    is_retained: bool = False  # List only version 0, the newest one and those that the stores keep.
+    is_retained: bool = False  # List only the newest version and those that the stores keep.
 
 
 class PublishModelVersion(LedgerRequest[ModelVersion]):

@@ -1,0 +1,49 @@
+"""The operator's view of the accepted updates."""
+
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ListUpdates
+
+_LEDGER_TIMEOUT_SECONDS = 10.0
+
+
+class UpdateReport(msgspec.Struct):
+    update_number: int
+    member: str
+    record_count: int
+    norm: float
+    base_version: int
+    share: float | None  # This and the next are None in a `sum` run.
+    clip_factor: float | None
+
+
+async def iter_update_reports(
+    cluster: ClusterDirectory, after_update_number: int, member_name: str | None
+) -> AsyncIterator[UpdateReport]:
+    names = {member.number: member.name for member in cluster.list_members()}
+    if member_name is not None and member_name not in names.values():
+        raise InputError(f"the cluster has no member named {member_name!r}")
+    async with cluster.connect_as_operator() as router:
+        while True:
+            request = ListUpdates(after_update_number, LIST_PAGE_UPDATES)
+            updates = await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+            for update in updates:
+                name, weight = names.get(update.member_number, f"#{update.member_number}"), update.weight
+                if member_name in (None, name):
+                    yield UpdateReport(
+                        update.update_number,
+                        name,
+                        update.record_count,
+                        update.norm,
+                        update.base_version,
+                        weight.share if weight else None,
+                        min(weight.clip_factor, weight.buffer_clip_factor) if weight else None,
+                    )
+            if len(updates) < LIST_PAGE_UPDATES:
+                return
+            after_update_number += len(updates)

@@ -1,0 +1,70 @@
+"""A `mean` run with a bad member, as its operator sees it, on real processes."""
+
+import asyncio
+import contextlib
+import json
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from bodega.protocol.slices import MIN_SLICE_BYTES
+from tests.cluster.commands import create_client, run_command
+
+
+def test_operator_finds_a_clipped_member_and_exports_an_earlier_version(start_new_cluster, tmp_path):
+    model = {
+        "weight": np.zeros(MIN_SLICE_BYTES // 4 + 9, np.float32),
+        "bn.running_var": np.ones(2, np.float32),
+    }
+    save_file(model, tmp_path / "initial.safetensors")
+    cluster = start_new_cluster(
+        model_path=tmp_path / "initial.safetensors", settings={"store": {"model_retention_seconds": 0.0}}
+    )
+
+    def export_model(*arguments):
+        run_command("model", "export", cluster.path, "--output", tmp_path / "out", *arguments)
+        return load_file(tmp_path / "out")
+
+    async def train_together(steps):
+        """Each member's delta is its step, and its variance falls to 0.01."""
+        async with contextlib.AsyncExitStack() as stack:
+            tasks = []
+            for name in steps:
+                client = await stack.enter_async_context(create_client(cluster, name, [name]))
+                tasks.append(task := await anext(client.iter_tasks()))
+                variance = (await task.load_model())["bn.running_var"]
+                assert [batch.texts async for batch in task.iter_batches()] == [[name]]
+            for task, step in zip(tasks, steps.values(), strict=True):
+                delta = {"weight": np.full_like(model["weight"], step), "bn.running_var": 0.01 - variance}
+                assert (await task.submit(delta)).accepted
+
+    asyncio.run(train_together({"bad": 1e30, "a": 1, "b": 2, "c": 3}))
+    first = export_model()
+    np.testing.assert_allclose(first["weight"], 1.5)
+    np.testing.assert_allclose(first["bn.running_var"], 0.01, rtol=1e-4)
+    asyncio.run(train_together({"alone": 2}))
+    np.testing.assert_allclose(export_model()["weight"], 3.5)
+
+    updates = json.loads(run_command("model", "updates", cluster.path, "--json").stdout)
+    assert [
+        (row["member"], row["record_count"], row["share"], row["clip_factor"] == 1) for row in updates
+    ] == [
+        ("bad", 1, 0.25, False),
+        *((name, 1, 0.25, True) for name in "abc"),
+        ("alone", 1, 1.0, True),
+    ]
+    assert updates[1]["norm"] == pytest.approx(model["weight"].size ** 0.5)
+    assert len(run_command("model", "updates", cluster.path, "--member", "b").stdout.splitlines()) == 2
+    assert "bad" in run_command("status", cluster.path).stdout.partition("clipped")[2]
+
+    versions = json.loads(run_command("model", "list", cluster.path, "--json").stdout)
+    assert [row["last_update_number"] for row in versions[-2:]] == [4, 5]
+    np.testing.assert_array_equal(
+        export_model("--version", versions[-2]["version"])["weight"], first["weight"]
+    )
+    assert not export_model("--version", 0)["weight"].any()
+    result = run_command(
+        "model", "export", cluster.path, "--output", tmp_path / "out", "--version", 99, expected_exit_code=2
+    )
+    assert f"the newest one before it is {versions[-1]['version']}" in result.stderr
