@@ -9,6 +9,7 @@ from bodega.protocol.manifest import Aggregation, TensorSpec
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.transport.router import Router
+from bodega.transport.store_calls import get_store_caller
 
 LIST_PAGE_UPDATES = 4096
 
@@ -49,7 +50,7 @@ async def list_updates(
     updates: list[AcceptedUpdate] = []
     while (page_size := min(LIST_PAGE_UPDATES, max_count - len(updates))) > 0:
         last_number = after_update_number + len(updates)
-        page = await router.call_leader(
+        page = await get_store_caller(router).call_ledger(
             ListUpdates(last_number, page_size, 0.0 if updates else wait_seconds, omit_deferred)
         )
         for expected_number, update in enumerate(page, last_number + 1):

@@ -32,6 +32,7 @@ from bodega.protocol.topology import ProcessRole
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
+from bodega.transport.store_calls import get_store_caller
 from bodega.transport.tensors import create_publication
 
 logger = logging.getLogger(__name__)
@@ -204,9 +205,12 @@ class Aggregator:
             update_count = max(version_bytes, MIN_SLICE_BYTES) / _PUBLICATION_COST_FRACTION / update_bytes
         last_number = last_updates[-1].update_number + min(math.ceil(update_count), self._version_capacity)
         self._expect_progress(wait_seconds)
-        await self._router.call_leader(
-            ListUpdates(last_number - 1, 1, min(wait_seconds, MAX_WAIT_SECONDS), ends_on_demand=True)
-        )
+        request = ListUpdates(last_number - 1, 1, min(wait_seconds, MAX_WAIT_SECONDS), ends_on_demand=True)
+        caller = get_store_caller(self._router)
+        try:
+            await caller.call_ledger(request, request.wait_seconds + _RETRY_SECONDS)
+        except OutcomeUnknownError:  # Find the new leader without a long poll, which would wait again.
+            await caller.call_ledger(GetModelVersion())
 
     def _expect_progress(self, seconds: float) -> None:
         self._progress_deadline = (

@@ -17,12 +17,11 @@ from bodega.protocol.ledger_messages import AcceptUpdate, Rejection, SubmitUpdat
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.transport.blobs import (
     RECEIPT_TIMEOUT_SECONDS,
-    STORE_TIMEOUT_SECONDS,
     rank_upload_stores,
     upload_blob,
 )
 from bodega.transport.router import Router
-from bodega.transport.store_selection import get_store_selector
+from bodega.transport.store_calls import get_store_caller
 
 _CONFLICT_DELAY_SECONDS = 0.1
 
@@ -59,22 +58,18 @@ async def _submit_through_store(
     router: Router, blob_name: str, request: AcceptUpdate, data: bytes
 ) -> tuple[Verdict | None, AcceptUpdate]:
     """Make one attempt. Return the verdict if there is one, and `request` with any receipts."""
-    selector, topology = get_store_selector(router), router.topology
-    store = selector.sort_stores(topology, rank_upload_stores(topology, blob_name, len(data)))[0]
+    caller = get_store_caller(router)
+    store = caller.sort_stores(rank_upload_stores(router.topology, blob_name, len(data)))[0]
     observe_call = router.runtime.observe_call
     # To a recorded history, this is an attempt of `request`.
     report_outcome = observe_call(request) if observe_call else lambda _: None
     unknown_outcome = OutcomeUnknownError(f"{store} gave no verdict")
     try:
-        timeout_seconds = selector.scale_timeout(STORE_TIMEOUT_SECONDS)
-        result = await router.start_call(store, SubmitUpdate(request, data), timeout_seconds)
+        result = await caller.start_call(store, SubmitUpdate(request, data))
     except BodegaError as error:
         report_outcome(unknown_outcome if isinstance(error, RetryableError) else error)
-        if isinstance(error, RetryableError):
-            selector.record_failure(store, error)
-        elif not isinstance(error, SessionExpiredError):
+        if not isinstance(error, RetryableError | SessionExpiredError):
             raise
         return None, request
-    selector.record_success(store)
     report_outcome(result.verdict or unknown_outcome)
     return result.verdict, msgspec.structs.replace(request, blob_receipts=result.blob_receipts)

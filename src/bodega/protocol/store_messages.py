@@ -56,6 +56,12 @@ class ReplicateBlobs(Request[list[BlobReceipt | str]]):
     blobs: Annotated[list[tuple[Count, UploadChunk]], msgspec.Meta(max_length=MAX_BATCH_BLOBS)]
 
 
+class PingStore(Request[None]):
+    """Answered at once, even while the disk is slow."""
+
+    roles = MEMBERS | NODES | OPERATORS
+
+
 class BlobChunk(msgspec.Struct):
     byte_count: int  # Of the whole blob.
     data: bytes

@@ -26,7 +26,6 @@ from bodega.protocol.errors import (
     RetryableError,
 )
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.store_messages import (
     BlobChunk,
     BlobKey,
@@ -39,14 +38,13 @@ from bodega.protocol.tensors import TensorBuffer
 from bodega.protocol.topology import BLOB_REPLICA_COUNT, ProcessRole, Topology
 from bodega.runtime.tasks import cancel_futures, run_blocking
 from bodega.transport.router import Router
-from bodega.transport.store_selection import get_store_selector
+from bodega.transport.store_calls import get_store_caller
 
 logger = logging.getLogger(__name__)
 
 # Stores repair only the blobs that the ledger names, so a receipt can outlive every copy. A caller
 # uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
 RECEIPT_TIMEOUT_SECONDS = 10.0
-STORE_TIMEOUT_SECONDS = 1.5  # Without progress. With a store's timeout for its peer, under 3 s.
 _MAX_WINDOW_CHUNKS = 8
 _MAX_CHUNK_LATENCY_SECONDS = 0.5
 _MAX_STORES_PER_ROUND = 4
@@ -141,7 +139,7 @@ def rank_upload_stores(topology: Topology, blob_name: str, byte_count: int) -> l
 class _Upload:
     def __init__(self, router: Router, blob_name: str, digest: bytes, data: BufferList) -> None:
         self._router = router
-        self._selector = get_store_selector(router)
+        self._caller = get_store_caller(router)
         self._blob_name = blob_name
         self._digest = digest
         self._data = data
@@ -154,20 +152,18 @@ class _Upload:
         backoff_seconds = _MIN_BACKOFF_SECONDS
         failed_stores: list[str] = []
         while True:
-            store = self._choose_store(failed_stores)
+            store = await self._choose_store(failed_stores)
             try:
                 if progress := await self._send_blob(store):
-                    self._selector.record_success(store)
                     return UploadedBlob(self._digest, len(self._data), progress.receipts)
                 failed_stores.clear()
             except RetryableError as error:
-                # The traceback would form a cycle that retains the blob until a garbage collection.
-                self._selector.record_failure(store, error.with_traceback(None))
+                error.with_traceback(None)  # It would form a cycle that retains the blob.
                 failed_stores.append(store)
                 if len(failed_stores) < min(_MAX_STORES_PER_ROUND, len(router.topology.active_stores)):
                     continue
                 failed_stores.clear()
-                router.last_error = error.with_traceback(None)
+                router.last_error = error
                 router.schedule_topology_refresh()
                 if loop.time() > warning_time:
                     warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
@@ -176,11 +172,11 @@ class _Upload:
                 await asyncio.sleep(delay_seconds * router.runtime.random.uniform(1.0, 1.5))
                 backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
-    def _choose_store(self, failed_stores: list[str]) -> str:
-        topology = self._router.topology
-        ranked_stores = rank_upload_stores(topology, self._blob_name, len(self._data))
-        stores = self._partial_holders + self._selector.sort_stores(topology, ranked_stores)
-        return next((store for store in stores if store not in failed_stores), stores[0])
+    async def _choose_store(self, failed_stores: list[str]) -> str:
+        if holders := [store for store in self._partial_holders if store not in failed_stores]:
+            return holders[0]
+        stores = rank_upload_stores(self._router.topology, self._blob_name, len(self._data))
+        return await self._caller.choose_store([store for store in stores if store not in failed_stores] or stores)
 
     async def _send_blob(self, store: str) -> UploadProgress | None:
         """Return None if the partial holders should be asked once more."""
@@ -189,12 +185,9 @@ class _Upload:
         async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
             data: Any = self._data.read_range(offset, MAX_BLOB_CHUNK_BYTES)
             request = UploadChunk(self._blob_name, self._digest, byte_count, offset, data)
-            return self._router.start_call(
-                store, request, self._selector.scale_timeout(STORE_TIMEOUT_SECONDS)
-            )
+            return self._caller.start_call(store, request)
 
         def record_progress(progress: UploadProgress) -> None:
-            self._selector.record_success(store)
             self._partial_holders = list(filter(None, (store, progress.replica)))
             self._may_restart = False
 
@@ -214,7 +207,7 @@ class ByteRange(NamedTuple):
 class BlobReader:
     def __init__(self, router: Router, excluded_store: str | None = None) -> None:
         self._router = router
-        self._selector = get_store_selector(router)
+        self._caller = get_store_caller(router)
         self._excluded_store = excluded_store
         self._window = ChunkWindow()
 
@@ -247,13 +240,15 @@ class BlobReader:
         topology = self._router.topology
         counts = collections.Counter(store for location in locations for store in location.holders)
         stores = [store for store, _ in counts.most_common()] + topology.get_process_names(ProcessRole.STORE)
-        for store in self._selector.sort_stores(topology, dict.fromkeys(stores)):
+        for store in self._caller.sort_stores(dict.fromkeys(stores)):
             locations = [location for location in locations if location.key not in blobs]
             keys = [location.key for location in locations if store in (location.holders or (store,))]
             if not keys or store == self._excluded_store:
                 continue
             with contextlib.suppress(RetryableError):
-                for key, data in zip(keys, await self._call_store(store, ReadBlobs(keys)), strict=True):
+                for key, data in zip(
+                    keys, await self._caller.start_call(store, ReadBlobs(keys)), strict=True
+                ):
                     if data is not None and hashlib.sha256(data).digest() == key[1]:
                         blobs[key] = data
         return blobs
@@ -301,7 +296,7 @@ class BlobReader:
                 byte_range.location, sources + random.sample(holders, len(holders))
             ):
                 try:
-                    chunk = await self._call_store(store, request)
+                    chunk = await self._caller.start_call(store, request)
                 except NotFoundError:
                     absent_stores.add(store)
                 except RetryableError:
@@ -321,25 +316,15 @@ class BlobReader:
         """Yield all stores: after a topology change, a blob may be outside those that should hold it."""
         topology = self._router.topology
         asked_stores = {self._excluded_store}
-        for store in self._selector.sort_stores(topology, likely_stores):
-            if store not in asked_stores and not self._selector.has_failed(store):
+        for store in self._caller.sort_stores(likely_stores):
+            if store not in asked_stores and not self._caller.has_failed(store):
                 asked_stores.add(store)
                 yield store
         stores = topology.get_blob_stores(location.name, location.holders)
         stores = [*likely_stores, *stores, *topology.get_process_names(ProcessRole.STORE)]
-        for store in self._selector.sort_stores(topology, dict.fromkeys(stores)):
+        for store in self._caller.sort_stores(dict.fromkeys(stores)):
             if store not in asked_stores:
                 yield store
-
-    async def _call_store(self, store: str, request: Request[ResponseT]) -> ResponseT:
-        timeout_seconds = self._selector.scale_timeout(STORE_TIMEOUT_SECONDS)
-        try:
-            response = await self._router.start_call(store, request, timeout_seconds)
-        except RetryableError as error:
-            self._selector.record_failure(store, error)
-            raise
-        self._selector.record_success(store)
-        return response
 
 
 async def copy_verified_blob(

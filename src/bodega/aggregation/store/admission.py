@@ -10,6 +10,7 @@ from bodega.protocol.ledger_messages import GetSessionOwner
 from bodega.transport.service import ServiceContext
 
 _OWNER_TIMEOUT_SECONDS = 1.0
+_CONTACT_RETRY_SECONDS = 0.05
 _BACKLOG_RETRY_SECONDS = 0.5
 _MIN_QUOTA_BYTES = 8 * 2**30
 _QUOTA_UPDATE_COUNT = 4
@@ -81,7 +82,9 @@ class Admission:
     def _check_ledger_contact(self) -> None:
         """The leader may be unable to confirm this store's receipts, so another store serves sooner."""
         if not self._collector.has_ledger_contact:
-            raise RequestRefusedError(f"{self._name} does not reach the ledger's leader")
+            raise RequestRefusedError(
+                f"{self._name} does not reach the ledger's leader", retry_after_seconds=_CONTACT_RETRY_SECONDS
+            )
 
     def _check_quotas(self, info: BlobInfo) -> None:
         member_quota_bytes = self._quota_bytes

@@ -21,6 +21,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, Mo
 from bodega.protocol.store_messages import BlobKey
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
+from bodega.transport.store_calls import get_store_caller
 
 logger = logging.getLogger(__name__)
 
@@ -84,7 +85,7 @@ class Collector:
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *self.session_owners]))
         versions, self.downloaded_versions = sorted(self.downloaded_versions), set()
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
-        retention = await self._router.call_leader(
+        retention = await get_store_caller(self._router).call_ledger(
             GetBlobRetention(
                 session_ids,
                 self._listed_session_id,

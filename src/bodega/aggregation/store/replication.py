@@ -24,10 +24,9 @@ from bodega.protocol.store_messages import (
 )
 from bodega.transport.blobs import send_chunks
 from bodega.transport.router import Router
-from bodega.transport.store_selection import get_store_selector
+from bodega.transport.store_calls import get_store_caller
 
-_PEER_TIMEOUT_SECONDS = 1.0
-_CHUNK_TIMEOUT_SECONDS = 2.5  # Longer, because the next peer starts from the first chunk.
+_PEER_TIMEOUT_SECONDS = 3.0  # Of a peer that is alive. It leaves time for another within the uploader's.
 _MAX_PEER_COUNT = 4
 _MAX_CHUNKS_IN_FLIGHT = 32
 _RESULT_RETENTION_SECONDS = 5.0
@@ -47,7 +46,7 @@ class Replicator:
     def __init__(self, name: str, router: Router, storage: BlobStorage, settings: StoreSettings) -> None:
         self._name = name
         self._router = router
-        self._selector = get_store_selector(router)
+        self._caller = get_store_caller(router)
         self._storage = storage
         self._settings = settings
         self._small_blobs: list[tuple[tuple[int, UploadChunk], asyncio.Future[Outcome]]] = []
@@ -97,13 +96,10 @@ class Replicator:
         for peer in self._iter_peers(self._name):
             request = ReplicateBlobs([blob for blob, _ in batch])
             try:
-                results = await self._router.start_call(
-                    peer, request, self._selector.scale_timeout(_PEER_TIMEOUT_SECONDS)
-                )
+                results = await self._caller.start_call(peer, request, _PEER_TIMEOUT_SECONDS)
             except BodegaError as error:
-                reason = self._record_failure(peer, error)
+                reason = str(error)
                 continue
-            self._selector.record_success(peer)
             for (_, outcome), result in zip(batch, results, strict=True):
                 if isinstance(result, str):
                     reason = result
@@ -125,9 +121,8 @@ class Replicator:
                     reason = str(error)
                     break
                 except BodegaError as error:
-                    reason = self._record_failure(replication.peer, error)
+                    reason = str(error)
                 else:
-                    self._selector.record_success(replication.peer)
                     replication.outcome.set_result(progress.receipts)
                     return
         finally:
@@ -141,11 +136,11 @@ class Replicator:
     async def _send_large_blob(self, info: BlobInfo, peer: str) -> UploadProgress:
         """Raise LookupError if the local copy is gone."""
 
-        def start_call(offset: int, data: bytes, timeout_seconds: float) -> asyncio.Future[UploadProgress]:
+        def start_call(offset: int, data: bytes) -> asyncio.Future[UploadProgress]:
             request = ReplicateChunk(
                 info.member_number, UploadChunk(*info.key, info.byte_count, offset, data)
             )
-            return self._router.start_call(peer, request, self._selector.scale_timeout(timeout_seconds))
+            return self._caller.start_call(peer, request)
 
         async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
             await self._storage.wait_for_bytes(info, min(offset + MAX_BLOB_CHUNK_BYTES, info.byte_count))
@@ -155,11 +150,11 @@ class Replicator:
             except BaseException:
                 self._chunk_slots.release()
                 raise
-            call = start_call(offset, data, _CHUNK_TIMEOUT_SECONDS)
+            call = start_call(offset, data)
             call.add_done_callback(lambda _: self._chunk_slots.release())
             return call
 
-        progress = await start_call(info.byte_count, b"", _PEER_TIMEOUT_SECONDS)
+        progress = await start_call(info.byte_count, b"")
         return await send_chunks(info.byte_count, progress, start_chunk)
 
     def _iter_peers(self, placement_key: str) -> Iterator[str]:
@@ -174,13 +169,9 @@ class Replicator:
         zone = topology.processes[self._name].zone
         peers.sort(key=lambda store: topology.processes[store].zone == zone)
         for _ in range(min(_MAX_PEER_COUNT, len(peers))):
-            peer = self._selector.sort_stores(topology, peers)[0]
+            peer = self._caller.sort_stores(peers)[0]
             peers.remove(peer)
             yield peer
-
-    def _record_failure(self, peer: str, error: BodegaError) -> str:
-        self._selector.record_failure(peer, error)
-        return str(error)
 
     def _get_outcome_without_peer(self, reason: str) -> Outcome:
         if self._router.topology.is_blob_quorum((self._name,)):

@@ -29,6 +29,7 @@ from bodega.protocol.store_messages import (
     BlobChunk,
     CheckBlob,
     FindBlobs,
+    PingStore,
     ReadBlobs,
     ReadChunk,
     ReplicateBlobs,
@@ -39,7 +40,7 @@ from bodega.protocol.store_messages import (
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
-_MAX_WAIT_SECONDS = 0.5  # For a replica or a verdict. It is well within the uploader's timeout.
+_MAX_WAIT_SECONDS = 0.5  # For a replica or a verdict.
 _BUSY_RETRY_SECONDS = 0.1
 _MAX_READS_PER_MEMBER = 64
 
@@ -77,6 +78,7 @@ class StoreService:
             SubmitUpdate: self._submit_update,
             ReplicateChunk: self._replicate_chunk,
             ReplicateBlobs: self._replicate_blobs,
+            PingStore: self._answer_ping,
             ReadChunk: self._read_chunk,
             ReadBlobs: self._read_blobs,
             FindBlobs: self._find_blobs,
@@ -280,6 +282,9 @@ class StoreService:
         if data is None:
             raise NotFoundError(f"{self._name} has lost its copy of {request.blob_name}")
         return BlobChunk(byte_count, data[start : start + request.max_byte_count])
+
+    async def _answer_ping(self, _peer: Peer, _request: PingStore) -> None:
+        pass
 
     async def _read_blobs(self, _peer: Peer, request: ReadBlobs) -> list[bytes | None]:
         self._check_loaded()

@@ -73,6 +73,7 @@ class ClusterShape(msgspec.Struct, frozen=True):
     lease_seconds: float = 4.0
     progress_timeout_seconds: float = 3600.0
     aggregation: Aggregation = Aggregation.SUM
+    zone_count: int = 1  # Servers are assigned to zones in turn.
     settings: dict[str, dict[str, Any]] = msgspec.field(default_factory=lambda: SMALL_SETTINGS)
 
 
@@ -94,6 +95,10 @@ class SimulatedCluster:
         self._applied_commands: dict[tuple[str, int], bytes] = {}
 
         *machines, aggregator = create_local_machines(shape.node_count, 1, 0)
+        machines = [
+            msgspec.structs.replace(machine, zone=f"zone-{index % shape.zone_count + 1}")
+            for index, machine in enumerate(machines)
+        ]
         self.nodes = [machine.name for machine in machines]
         for number in range(1, shape.aggregator_count + 1):
             machines.append(msgspec.structs.replace(aggregator, name=f"aggregator-{number}"))
