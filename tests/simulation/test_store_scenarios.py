@@ -12,7 +12,7 @@ from bodega.cluster.lost_updates import discard_updates, find_lost_updates
 from bodega.protocol import slices
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import DiscardUpdate, GetModelVersion, ListUpdates
-from bodega.protocol.store_messages import ReplicateBlobs, UploadChunk
+from bodega.protocol.store_messages import UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_update
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import ClusterShape
@@ -94,9 +94,8 @@ def test_receipts_from_one_zone_are_refused():
         chunk = UploadChunk(
             f"update.{member.session_id}.{request.update_id}", request.digest, len(data), 0, data
         )
-        router = cluster.servers["server-1-store"].server.context.router
         receipts = [
-            (await router.call_process(f"{node}-store", ReplicateBlobs([(1, chunk)])))[0]
+            (await member.router.call_process(f"{node}-store", chunk)).receipts[0]
             for node in list_zone_nodes(cluster, "zone-1")
         ]
         assert len(receipts) == 2

@@ -101,7 +101,7 @@ async def send_chunks(
     byte_count: int,
     progress: UploadProgress,
     start_chunk: Callable[[int], Awaitable[asyncio.Future[UploadProgress]]],
-    on_progress: Callable[[UploadProgress], None] = lambda _: None,
+    on_progress: Callable[[UploadProgress], None],
 ) -> UploadProgress:
     """Continue an upload to one store until it has receipts. The chunk at `byte_count` is empty."""
     calls: collections.deque[tuple[int, asyncio.Future[UploadProgress]]] = collections.deque()
@@ -176,7 +176,9 @@ class _Upload:
         if holders := [store for store in self._partial_holders if store not in failed_stores]:
             return holders[0]
         stores = rank_upload_stores(self._router.topology, self._blob_name, len(self._data))
-        return await self._caller.choose_store([store for store in stores if store not in failed_stores] or stores)
+        return await self._caller.choose_store(
+            [store for store in stores if store not in failed_stores] or stores
+        )
 
     async def _send_blob(self, store: str) -> UploadProgress | None:
         """Return None if the partial holders should be asked once more."""

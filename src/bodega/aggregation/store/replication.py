@@ -22,11 +22,13 @@ from bodega.protocol.store_messages import (
     UploadChunk,
     UploadProgress,
 )
+from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.blobs import send_chunks
 from bodega.transport.router import Router
 from bodega.transport.store_calls import get_store_caller
 
 _PEER_TIMEOUT_SECONDS = 3.0  # Of a peer that is alive. It leaves time for another within the uploader's.
+_MAX_LAG_CHUNKS = 8
 _MAX_PEER_COUNT = 4
 _MAX_CHUNKS_IN_FLIGHT = 32
 _RESULT_RETENTION_SECONDS = 5.0
@@ -40,6 +42,19 @@ Outcome = list[BlobReceipt] | RequestRefusedError
 class Replication:
     outcome: asyncio.Future[Outcome]
     peer: str = ""
+    peer_offset: int = 0
+    changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
+
+    def record_progress(self, progress: UploadProgress) -> None:
+        self.peer_offset = progress.next_offset
+        self.changed.notify_waiters()
+
+    async def wait_for_peer(self, offset: int, timeout_seconds: float) -> None:
+        """Hold the uploader back, so that little is sent again if it must continue at the peer."""
+        min_offset = offset - _MAX_LAG_CHUNKS * MAX_BLOB_CHUNK_BYTES
+        await self.changed.wait_until(
+            lambda: self.peer_offset >= min_offset or self.outcome.done(), timeout_seconds
+        )
 
 
 class Replicator:
@@ -116,7 +131,7 @@ class Replicator:
         try:
             for replication.peer in self._iter_peers(info.name):
                 try:
-                    progress = await self._send_large_blob(info, replication.peer)
+                    progress = await self._send_large_blob(info, replication)
                 except LookupError as error:
                     reason = str(error)
                     break
@@ -129,18 +144,19 @@ class Replicator:
             if not replication.outcome.done():
                 replication.peer = ""
                 replication.outcome.set_result(self._get_outcome_without_peer(reason))
+            replication.changed.notify_waiters()
             asyncio.get_running_loop().call_later(
                 _RESULT_RETENTION_SECONDS, self.remove_replication, info.key, replication
             )
 
-    async def _send_large_blob(self, info: BlobInfo, peer: str) -> UploadProgress:
+    async def _send_large_blob(self, info: BlobInfo, replication: Replication) -> UploadProgress:
         """Raise LookupError if the local copy is gone."""
 
         def start_call(offset: int, data: bytes) -> asyncio.Future[UploadProgress]:
             request = ReplicateChunk(
                 info.member_number, UploadChunk(*info.key, info.byte_count, offset, data)
             )
-            return self._caller.start_call(peer, request)
+            return self._caller.start_call(replication.peer, request)
 
         async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
             await self._storage.wait_for_bytes(info, min(offset + MAX_BLOB_CHUNK_BYTES, info.byte_count))
@@ -155,7 +171,7 @@ class Replicator:
             return call
 
         progress = await start_call(info.byte_count, b"")
-        return await send_chunks(info.byte_count, progress, start_chunk)
+        return await send_chunks(info.byte_count, progress, start_chunk, replication.record_progress)
 
     def _iter_peers(self, placement_key: str) -> Iterator[str]:
         topology = self._router.topology

@@ -157,6 +157,8 @@ class StoreService:
         replication = self._replicator.replicate_large_blob(info)
         if next_offset == info.byte_count and not chunk.data:
             await asyncio.wait([replication.outcome], timeout=_MAX_WAIT_SECONDS)
+        else:
+            await replication.wait_for_peer(next_offset, _MAX_WAIT_SECONDS)
         if replication.outcome.done():
             outcome = replication.outcome.result()
             if next_offset == info.byte_count or isinstance(outcome, RequestRefusedError):
