@@ -68,10 +68,9 @@ class Experiment:
                     continue
                 trained = await self.run_on_thread(problem.train_weights, weights, problem.rows[rows])
                 delta = {name: trained[name] - values for name, values in weights.items()}
-                if index == 0 and arguments.outlier != 1:
-                    delta = {
-                        name: values * values.dtype.type(arguments.outlier) for name, values in delta.items()
-                    }
+                for values in delta.values():
+                    if index == 0 and values.dtype.kind == "f":
+                        values *= arguments.outlier
                 await task.submit(delta)
 
     async def hold_idle_sessions(self, credentials):
