@@ -52,10 +52,13 @@ The multiplication alone, µs per element. AVX2 is on an idle Zen 3, the best of
 
 | IFMA variant (Zen 5 under load, fastest 2% of 6,000 alternating calls) | µs |
 |---|---|
-| **As chosen** | **3.23** |
+| **Baseline** | **3.23** |
 | Multiplying by 19 with shifts in 2 columns; in all 5 | 3.36; 3.53 |
 | Two interleaved vectors | 3.36 |
 | Scheduling for `znver5`; for `icelake-server` | 3.17; 3.16 |
+
+In a second series, folding each column's last doubling into its factor of 19 gained 1.7%, and is in. Computing 2xy by a multiplication
+instead of a square gained 1.3% more, but would cost AVX2 time or need two doubling formulas, and is not.
 
 We expected the multiplier's ports to be the limit, and shifts to relieve them. They made it slower: the count of all vector
 instructions is the limit. The 103,000 multiply-adds per element alone would take 2.4 µs. On paper, radix 2^52 (79 instructions per
@@ -63,6 +66,18 @@ multiplication against 84, but more multiply-adds) and 5-bit windows (fewer addi
 
 **A hardware thread is not a core.** With all 32 virtual CPUs busy, an evaluation took 5.7 to 6.3 CPU-µs with IFMA, and 41 instead of 27
 with AVX2 on Zen 3. One thread already fills the vector units, so its sibling adds almost nothing, and CPU seconds rise with load.
+
+## Fewer evaluations
+
+A member repeats its popular texts, and the tag cache removes repeats only within a window of about 16,000 records. With 750,000 records,
+a third of them Zipf-distributed, that left 0.895 evaluations per record, where 0.82 are distinct. A direct-mapped cache of recent keys
+gives 0.851 with 2^16 slots, **0.836 with 2^18** (13 MB) and 0.829 with 2^20, for 0.25 µs per record. With 10 million records it is 0.856 against 0.917.
+
+## Slow links
+
+Fast links need batches of 8,192 and ten in flight, which would occupy 1 Mbit/s for 21 s. So the size follows the duration of calls. At first only
+the size changed: on a loopback limited to 1 Mbit/s for both directions together, it fell to 128, and check elements wasted 17% of the link and quota. Now the number in
+flight falls with it, down to two of 512: 3% overhead, and 60,000 records in 34 s instead of 39. When the link dropped to 1 Mbit/s under ten full batches, none was sent twice.
 
 ## Proofs
 

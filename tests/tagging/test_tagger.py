@@ -9,7 +9,7 @@ import pytest
 
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, TagKeyMismatchError
 from bodega.protocol.manifest import Normalization, TagScheme
-from bodega.tagging import key_client, normalization, ristretto255
+from bodega.tagging import key_client, normalization, recent_keys, ristretto255
 from bodega.tagging.keys import compute_digests, generate_tag_key
 from bodega.tagging.oprf import load_suite, split_batch
 from bodega.tagging.tagger import Tagger
@@ -210,6 +210,21 @@ def test_few_batches_are_in_flight_while_they_are_small(tmp_path):
             await asyncio.gather(*(tagger.compute_record_keys(TEXTS) for _ in range(4)))
         assert 1 <= max(in_flight_counts) <= 2
 
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("slot_count", [1, 16, 2**18])
+def test_recent_keys_save_evaluations_and_change_no_result(tmp_path, monkeypatch, slot_count):
+    async def run_scenario():
+        cluster = KeyCluster(tmp_path, process_count=1)
+        async with cluster.run_service() as service, cluster.open_tagger() as tagger:
+            for texts in (TEXTS[:60] * 2, TEXTS, [], TEXTS[::-3]):
+                evaluation_count = service.get_metrics()["evaluations_total"]
+                record_keys = await tagger.compute_keys_from_hashes(tagger.hash_texts(texts))
+                assert record_keys == cluster.compute_expected_keys(texts)
+            assert (service.get_metrics()["evaluations_total"] == evaluation_count) == (slot_count == 2**18)
+
+    monkeypatch.setattr(recent_keys, "_SLOT_COUNT", slot_count)
     asyncio.run(run_scenario())
 
 

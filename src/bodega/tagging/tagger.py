@@ -9,15 +9,19 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Self
 
+import numpy as np
+
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, TagKeyMismatchError
 from bodega.protocol.manifest import TagScheme
+from bodega.protocol.tags import decode_tags
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.runtime.waiting import ChangeSignal
 from bodega.tagging.key_client import MAX_BATCH_SIZE, KeyClient
 from bodega.tagging.keys import check_tag_key, compute_digests, compute_local_record_keys, derive_tags
 from bodega.tagging.normalization import check_unicode_version, encode_test_record
 from bodega.tagging.oprf import RECORD_KEY_BYTES, BlindedBatch, load_suite
+from bodega.tagging.recent_keys import RecentKeys
 from bodega.transport.router import Router
 
 _DIGEST_BYTES = 32
@@ -37,6 +41,7 @@ class Tagger:
             check_tag_key(self._manifest, self._shared_key)
         self._key_client = KeyClient(router)
         self._executor = ThreadPoolExecutor(max(1, worker_count), "bodega-tagging")
+        self._recent_keys = RecentKeys()
         self._worker_count = worker_count
         self._running_batch_count = 0
         self._batch_ended = ChangeSignal()
@@ -56,7 +61,7 @@ class Tagger:
 
     async def compute_record_keys(self, texts: Sequence[bytes]) -> bytes:
         """Return 16 bytes per normalized text."""
-        return await self.compute_keys_from_hashes(await asyncio.to_thread(self.hash_texts, texts))
+        return await self._evaluate_hashes(await asyncio.to_thread(self.hash_texts, texts))
 
     def hash_texts(self, texts: Sequence[bytes]) -> bytes:
         """Return a collision-resistant hash of each normalized text: all that tagging needs. Blocks."""
@@ -70,6 +75,17 @@ class Tagger:
         Waits out an unreachable key service. Raises TagKeyMismatchError or QuotaExceededError if that
         is the answer of every key service process. Calls may run concurrently.
         """
+        if self._manifest.scheme == TagScheme.SHARED_KEY:
+            return hashes
+        digests = np.frombuffer(hashes, np.uint64).reshape(-1, _DIGEST_BYTES // 8)
+        record_keys, missing_indexes = self._recent_keys.look_up_keys(digests)
+        missing_digests = digests.take(missing_indexes, axis=0)
+        new_keys = decode_tags(await self._evaluate_hashes(missing_digests.tobytes()))
+        self._recent_keys.insert_keys(missing_digests, new_keys)
+        record_keys[missing_indexes] = new_keys
+        return record_keys.tobytes()
+
+    async def _evaluate_hashes(self, hashes: bytes) -> bytes:
         if self._manifest.scheme == TagScheme.SHARED_KEY:
             return hashes
         elements_per_record = 2 if self._manifest.scheme == TagScheme.X25519 else 1

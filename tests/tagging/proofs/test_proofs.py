@@ -190,8 +190,8 @@ PROOFS = {
 }
 
 MUTANTS = [
-    (prove_field_operations, IFMA, "in (4, 2, 1)", "in (2, 1)"),
-    (prove_field_operations, IFMA, "columns[index + 5] * _FOLD_FACTOR", "columns[index + 5] * 18"),
+    (prove_field_operations, IFMA, "while scales[k] > factor", "if scales[k] > factor"),
+    (prove_field_operations, IFMA, "_FOLD_FACTOR * scales[k + 5]", "_FOLD_FACTOR"),
     (prove_field_operations, IFMA, "limbs[index + 1] += excess", "limbs[index + 1] += excess >> 1"),
     (prove_field_operations, IFMA, "-(-b.high // prime_limb)", "b.high // prime_limb"),
     (prove_field_operations, IFMA, "return self.carry().operand", "return self"),

@@ -149,18 +149,18 @@ def _sum_terms(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) 
 
 def _sum_terms_52(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) -> list[Word]:
     """The low 52 bits of a product belong to column i + j. The high bits belong to the next column, with
-    a factor of 2 because the radix is 2^51. Horner's rule applies the factors: 4, then 2, then 1.
+    a factor of 2 because the radix is 2^51. Each column adds its halves by descending factor and doubles
+    between factors (Horner's rule). Its last factor joins the folding of columns 5 to 9.
     """
-    zero = a[0].backend.make_constant(0)
-    columns = [zero] * 10
-    for current_factor in (4, 2, 1):
-        columns = [column if column is zero else column + column for column in columns]
-        for i, j, factor in terms:
-            if 2 * factor == current_factor:
-                columns[i + j + 1] = columns[i + j + 1].add_high_product_52(a[i], b[j])
-            if factor == current_factor:
-                columns[i + j] = columns[i + j].add_low_product_52(a[i], b[j])
-    return [columns[index] + columns[index + 5] * _FOLD_FACTOR for index in range(5)]
+    halves = [(2 * factor, i + j + 1, Word.add_high_product_52, i, j) for i, j, factor in terms]
+    halves += [(factor, i + j, Word.add_low_product_52, i, j) for i, j, factor in terms]
+    columns = [a[0].backend.make_constant(0)] * 10
+    scales = [1] * 10  # The value of column k is columns[k] * scales[k].
+    for factor, k, add_half, i, j in sorted(halves, key=lambda half: -half[0]):
+        while scales[k] > factor:
+            columns[k], scales[k] = columns[k] + columns[k], scales[k] // 2
+        columns[k], scales[k] = add_half(columns[k], a[i], b[j]), factor
+    return [columns[k] * scales[k] + columns[k + 5] * (_FOLD_FACTOR * scales[k + 5]) for k in range(5)]
 
 
 def _sum_terms_32(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) -> list[Word]:
