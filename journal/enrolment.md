@@ -23,7 +23,7 @@ Two traps:
   groups, with the longer log. The DNS names of a later run's nodes therefore end in its run id.
 
 A token holds the authority's certificate and the tag public key themselves, not hashes. That avoids an unauthenticated first connection,
-and costs length: a token has about 2,000 characters.
+and costs length: a token has about 2,300 characters. Issuing 4,000 takes 4.4 s, and enrolling 0.6 to 0.7 s, on a shared machine.
 
 `bodega refresh` is explicit. A client that switched runs by itself would begin to train another model without its owner's knowledge.
 

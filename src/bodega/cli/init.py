@@ -41,10 +41,9 @@ from bodega.runtime.config_file import read_config_file
 @click.option(
     "--normalization",
     type=click.Choice([normalization.value for normalization in Normalization]),
-    default=ClusterOptions.normalization.value,
-    show_default=True,
     help="Which texts are one record: equal after NFC; also after unifying line endings and trimming both "
-    "ends; also after collapsing white space (best for prose, wrong for programs). Fixed for the run.",
+    "ends; also after collapsing white space (best for prose, wrong for programs). Fixed for the run.  "
+    "[default: that of --previous-run, else lines]",
 )
 @click.option(
     "--tag-key", "tag_key_path", type=PATH, metavar="FILE", help="Reuse the key from `bodega key export`."
@@ -87,9 +86,11 @@ from bodega.runtime.config_file import read_config_file
 def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) -> None:
     """Write a cluster's configuration and keys into an empty directory."""
     arguments = {name: value for name, value in arguments.items() if value is not None}
+    has_counts = arguments.keys() & {"node_count", "registry_process_count", "key_process_count"}
+    if has_counts and (machines_path or "previous_run_path" in arguments):
+        option = "--machines" if machines_path else "--previous-run"
+        raise InputError(f"{option} replaces --nodes, --registry-processes and --key-processes")
     if machines_path is not None:
-        if arguments.keys() & {"node_count", "registry_process_count", "key_process_count"}:
-            raise InputError("--machines replaces --nodes, --registry-processes and --key-processes")
         machines_file = read_config_file(machines_path, MachinesFile)
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
     cluster = initialize_cluster(directory, ClusterOptions(**arguments))

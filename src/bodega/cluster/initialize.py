@@ -8,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from bodega.client.model_files import map_file, write_model_file
 from bodega.cluster import machines as machine_model
-from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory, Member
 from bodega.cluster.initial_model import load_initial_model
 from bodega.cluster.machines import Machine
 from bodega.cluster.planning import (
@@ -23,12 +25,13 @@ from bodega.cluster.planning import (
     plan_topology,
 )
 from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.revocation import write_revocations_to_nodes
 from bodega.cluster.settings import validate_settings
-from bodega.cluster.tag_keys import TagKeyFile, generate_key_file, read_tag_manifest
+from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.node import layout
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import (
     Aggregation,
@@ -60,7 +63,7 @@ class ClusterOptions:
     registry_process_count: int | None = None  # Per node. Default: 2, or 1 with under 4 cores.
     key_process_count: int | None = None  # Per key node. Default: 1, which uses every core.
     tag_scheme: TagScheme | None = None  # Default: that of the given key or manifest, else ristretto255.
-    normalization: Normalization = Normalization.LINES
+    normalization: Normalization | None = None  # Default: that of the previous run, else lines.
     lease_seconds: float = 30.0
     progress_timeout_seconds: float = 3600.0
     model_path: Path | None = None  # Default: the fake trainer's model.
@@ -69,6 +72,7 @@ class ClusterOptions:
     machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
     tag_key_path: Path | None = None  # Reuse an earlier run's key.
     tag_manifest_path: Path | None = None  # A separate operator holds the key.
+    previous_run_path: Path | None = None  # Keep its members, authority, tag key and, by default, machines.
 
 
 def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOptions) -> ClusterDirectory:
@@ -76,7 +80,11 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     cluster = ClusterDirectory(directory)
     _check_empty(cluster.path)
     _validate_options(options)
-    tags, tag_key = _choose_tag_key(options)
+    previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
+    previous = previous_run.read_config() if previous_run else None
+    if previous is not None:
+        options = _inherit_machines(options, previous)
+    tags, tag_key = _choose_tag_key(options, previous_run)
     model_data, model_schema, model_metadata = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
     machines = (
@@ -103,11 +111,13 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         topology,
         model_schema,
         receipt_key=secrets.token_bytes(32),
-        fake_trainer_seed=secrets.token_bytes(32),
+        fake_trainer_seed=previous.plan.fake_trainer_seed if previous else secrets.token_bytes(32),
         shared_tag_key=tag_key if is_key_shared else b"",
         settings=options.settings,
     )
     authority = create_authority(manifest.run_id)
+    if previous is not None:  # A node of the previous run that still runs must not join this one's groups.
+        authority = msgspec.structs.replace(previous.authority, node_name_suffix=f".run-{manifest.run_id}")
     config = ClusterConfig(
         CONFIG_FORMAT_VERSION,
         plan,
@@ -117,7 +127,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         MAX_MEMBER_NUMBER,
     )
     validate_settings(plan_node_config(plan, machines[0], config.operator_tls, tag_key))
-    _write_cluster(cluster, config, tag_key, model_data)
+    _write_cluster(cluster, config, tag_key, model_data, previous_run.list_members() if previous_run else [])
+    if cluster.list_revoked_numbers():
+        write_revocations_to_nodes(cluster)
     return cluster
 
 
@@ -167,8 +179,21 @@ def _validate_options(options: ClusterOptions) -> None:
         raise InputError("give either a tag key or a tag manifest, not both")
 
 
-def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
-    normalization = Normalization(options.normalization)
+def _inherit_machines(options: ClusterOptions, previous: ClusterConfig) -> ClusterOptions:
+    """Members find the new run at the addresses in their credentials."""
+    if options.machines is not None:
+        return options
+    nodes = {process.node for process in previous.plan.topology.processes.values()}
+    machines = [machine for name, machine in previous.machines.items() if name in nodes]
+    return dataclasses.replace(options, machines=machines, settings=previous.plan.settings | options.settings)
+
+
+def _choose_tag_key(
+    options: ClusterOptions, previous_run: ClusterDirectory | None
+) -> tuple[TagManifest, bytes]:
+    previous_tags = previous_run.read_config().plan.manifest.tags if previous_run else None
+    default_normalization = previous_tags.normalization if previous_tags else Normalization.LINES
+    normalization = Normalization(options.normalization or default_normalization)
     if options.tag_manifest_path:
         tags, tag_key = read_tag_manifest(options.tag_manifest_path, normalization), b""
         if tags.scheme == TagScheme.SHARED_KEY:
@@ -176,12 +201,19 @@ def _choose_tag_key(options: ClusterOptions) -> tuple[TagManifest, bytes]:
     else:
         if options.tag_key_path:
             key = read_config_file(options.tag_key_path, TagKeyFile)
+        elif previous_run is not None:
+            try:
+                key = find_tag_key(previous_run)
+            except NotFoundError as error:
+                raise InputError(f"{error}; pass --tag-key or --tag-manifest") from error
         else:
             key = generate_key_file(TagScheme(options.tag_scheme or TagScheme.RISTRETTO255))
         tags, tag_key = create_tag_manifest(key.scheme, key.tag_key, normalization), key.tag_key
     if options.tag_scheme not in (None, tags.scheme):
-        path = options.tag_manifest_path or options.tag_key_path
+        path = options.tag_manifest_path or options.tag_key_path or options.previous_run_path
         raise InputError(f"{path} is for tag scheme {tags.scheme}, not tag_scheme={options.tag_scheme}")
+    if previous_tags and tags.public_key != previous_tags.public_key:
+        raise InputError(f"the members of {options.previous_run_path} have pinned another tag key")
     return tags, tag_key
 
 
@@ -200,7 +232,11 @@ def _plan_local_machines(
 
 
 def _write_cluster(
-    cluster: ClusterDirectory, config: ClusterConfig, tag_key: bytes, model_data: BufferList
+    cluster: ClusterDirectory,
+    config: ClusterConfig,
+    tag_key: bytes,
+    model_data: BufferList,
+    members: list[Member],
 ) -> None:
     did_exist = cluster.path.exists()
     nodes_directory = cluster.path / "nodes"
@@ -215,7 +251,7 @@ def _write_cluster(
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key)
         _bootstrap_replicas(cluster, config.plan.topology)
-        cluster.write_members([])
+        cluster.write_members(members)
         write_config_file(cluster.config_path, config)  # Last: it marks the directory as complete.
         Disk().sync_directory(cluster.path.parent)
     except BaseException:

@@ -1,0 +1,150 @@
+"""Enrolment with tokens, members' totals, and a second run with the same credentials files."""
+
+import asyncio
+import csv
+import json
+import textwrap
+
+import msgspec
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from bodega.client import enrollment
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.launcher import stop_cluster
+from bodega.protocol.enrollment_messages import DescribeRun
+from bodega.protocol.enrollment_token import decode_token, encode_token
+from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, TagKeyMismatchError
+from bodega.protocol.identity import Peer, Role, TlsIdentity
+from bodega.protocol.ledger_messages import OpenSession
+from bodega.protocol.process_messages import GetProcessStatus
+from bodega.transport import certificates, member_issuer
+from bodega.transport.router import Router
+from bodega.transport.tls import create_runtime
+from tests.cluster.commands import check_model, run_command, train_texts
+
+TEXTS = [f"record {number}" for number in range(150)]
+
+
+def invite_members(cluster, *names):
+    path = cluster.path.parent / f"tokens-{names[0]}.csv"
+    run_command("member", "invite", cluster.path, *names, "--output", path)
+    with path.open(newline="") as file:
+        return {row["name"]: row["token"] for row in csv.DictReader(file)}
+
+
+def call_process(cluster, tls, name, request):
+    async def call_once():
+        router = Router(create_runtime(tls), cluster.read_topology())
+        try:
+            return await router.call_process(name, request, 30.0)
+        finally:
+            await router.close()
+
+    return asyncio.run(call_once())
+
+
+def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1)
+    tokens = invite_members(cluster, 'Bibliothèque "A", Nord', "revoked", "late")
+    token, revoked_token, late_token = tokens.values()
+    path = tmp_path / "member.toml"
+    (tmp_path / "token.txt").write_text(textwrap.fill(token, 72), encoding="utf-8-sig")
+    run_command("enroll", tmp_path / "token.txt", "--output", path)
+    train_texts(cluster, "first", TEXTS, path)
+    result = run_command("enroll", token, "--output", tmp_path / "again.toml", expected_exit_code=2)
+    assert "already been used" in result.stderr
+
+    run_command("enroll", revoked_token, "--output", tmp_path / "revoked.toml")
+    run_command("member", "revoke", cluster.path, "revoked")
+    members = json.loads(run_command("member", "list", cluster.path, "--json").stdout)
+    assert [(member["state"], member["trained_record_count"]) for member in members] == [
+        ("disconnected", len(TEXTS)),
+        ("revoked", 0),
+        ("never connected", 0),
+    ]
+    with pytest.raises(AccessDeniedError, match="role applicant may not"):
+        call_process(cluster, decode_token(late_token).tls, "server-1-gateway", OpenSession(b""))
+    other_key_token = encode_token(msgspec.structs.replace(decode_token(late_token), tag_public_key=b"other"))
+    result = run_command("enroll", other_key_token, "--output", tmp_path / "late.toml", expected_exit_code=2)
+    assert "another tag public key" in result.stderr
+
+    run_command("down", cluster.path)
+    assert json.loads(run_command("member", "list", cluster.path, "--json").stdout)[0]["state"] == "unknown"
+    run_command("init", tmp_path / "second", "--previous-run", cluster.path, "--shards", 2)
+    second = ClusterDirectory(tmp_path / "second")
+    try:
+        run_command("up", second.path, "--detach")
+        with pytest.raises(TagKeyMismatchError, match="bodega refresh"):
+            train_texts(second, "unrefreshed", TEXTS, path)
+        run_command("refresh", "--credentials", path)
+        train_texts(second, "refreshed", TEXTS, path)
+        check_model(second, TEXTS)
+        result = run_command("refresh", "--credentials", tmp_path / "revoked.toml", expected_exit_code=2)
+        assert "revoked" in result.stderr
+        result = run_command("enroll", late_token, "--output", tmp_path / "late.toml", expected_exit_code=2)
+        assert "earlier run" in result.stderr
+        with pytest.raises(AccessDeniedError, match="is not server-1"):
+            call_process(cluster, cluster.read_config().operator_tls, "server-1-store", GetProcessStatus())
+    finally:
+        stop_cluster(second)
+
+
+def test_an_interrupted_enrolment_resumes_and_an_issuer_certifies_only_its_member(
+    start_new_cluster, tmp_path, monkeypatch
+):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    token = invite_members(cluster, "library")["library"]
+
+    def fail_to_write(path, credentials):
+        raise OSError("interrupted")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(enrollment, "create_config_file", fail_to_write)
+        run_command("enroll", token, "--output", tmp_path / "member.toml", expected_exit_code=1)
+    run_command("enroll", token, "--output", tmp_path / "member.toml")
+    assert not (tmp_path / "member.toml.key").exists()
+
+    token, member = decode_token(token), Peer(Role.MEMBER, "library", cluster.get_member("library").number)
+    issuer_key = member_issuer._derive_issuer_key(
+        member, cluster.read_config().plan.receipt_key, token.secret
+    )
+
+    def issue_identity(*subject_attributes):
+        key, issuer = ec.generate_private_key(ec.SECP256R1()), member_issuer._build_issuer_name(member)
+        builder = certificates.start_certificate(x509.Name(subject_attributes), issuer, key.public_key())
+        chain = certificates.sign_certificate(builder, issuer_key) + token.issuer_certificate
+        return TlsIdentity(token.tls.ca_certificate, chain, certificates.encode_private_key(key))
+
+    own, operator = certificates.build_subject(member), certificates.build_subject(Peer(Role.OPERATOR, "a"))
+    assert call_process(cluster, issue_identity(*own), "server-1-gateway", DescribeRun()).manifest.run_id
+    with pytest.raises(OutcomeUnknownError):  # Under TLS 1.3, a refused certificate is a lost connection.
+        call_process(cluster, issue_identity(*operator), "server-1-gateway", GetProcessStatus())
+    with pytest.raises(AccessDeniedError, match="role member may not"):
+        call_process(cluster, issue_identity(*own, *operator), "server-1-gateway", GetProcessStatus())
+
+
+def test_bad_invitations_and_tokens_change_nothing(create_cluster, tmp_path):
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key")
+    (tmp_path / "names.txt").write_bytes("\ufeffcafé\r\n\r\nb\r\ncafe\u0301\r\n".encode())
+    arguments = ["--names-file", tmp_path / "names.txt", "--output", tmp_path / "tokens.csv"]
+    assert (
+        "already exists"
+        in run_command("member", "invite", cluster.path, *arguments, expected_exit_code=2).stderr
+    )
+    assert cluster.list_members() == []
+    token = invite_members(cluster, "a\u202eb")["a\u202eb"]
+    assert "a<U+202E>b" in run_command("member", "list", cluster.path).stdout
+    for bad_token, message in [(token[:-8], "incomplete or damaged"), ("missing", "nor is a readable file")]:
+        assert (
+            message
+            in run_command("enroll", bad_token, "--output", tmp_path / "a", expected_exit_code=2).stderr
+        )
+
+
+def test_an_unusable_temporary_directory_is_named(create_cluster, tmp_path, monkeypatch):
+    token = invite_members(create_cluster(node_count=1, tag_scheme="shared-key"), "a")["a"]
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
+    result = run_command("enroll", token, "--output", tmp_path / "a.toml", expected_exit_code=2)
+    assert f"cannot write a temporary file in {tmp_path}/missing" in result.stderr
