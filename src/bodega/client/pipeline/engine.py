@@ -304,13 +304,15 @@ class Engine:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._read_tags())
-                tasks.create_task(self._registrar.run())
                 tasks.create_task(self._watcher.run())
                 tasks.create_task(self._run_sessions())
                 tasks.create_task(self.history.run())
                 if self._states:
                     tasks.create_task(self._states.run())
                 tasks.create_task(self._outage_monitor.run())
+                # Opening a session proves that the tags are this run's, and not those of an earlier one.
+                await self.changed.wait_until(lambda: self._session_count)
+                tasks.create_task(self._registrar.run())
         except Exception as error:
             self._error = self._error or list_leaf_errors(error)[0]
 
