@@ -85,7 +85,7 @@ class DirectRouter(MemberRouter):
             lambda: self._watch is not request or notices.ended_claim_ids or notices.freed_tags,
             request.wait_seconds,
         )
-        return notices
+        return RecordNotices(0, dict(notices.ended_claim_ids), dict(notices.freed_tags))
 
     async def _follow_process(self, name):
         terms = {}
