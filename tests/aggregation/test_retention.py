@@ -12,6 +12,7 @@ from bodega.protocol.store_messages import ReadChunk, ReplicateBlobs
 from bodega.transport.blobs import download_blob, upload_blob
 from bodega.transport.tensors import create_publication
 from tests.aggregation.store_cluster import (
+    LARGE_ELEMENT_COUNT,
     SESSION_ID,
     both_sizes,
     create_chunk,
@@ -220,3 +221,33 @@ def test_compaction_frees_segments_and_keeps_the_live_blobs(tmp_path):
             assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
 
     run_scenario(tmp_path, scenario, store_count=1, segment_bytes=16_384)
+
+
+def test_version_is_kept_on_every_store_while_a_member_downloads_it_unless_space_is_short(tmp_path):
+    async def scenario(cluster):
+        cluster.ledger.versions.append(model := await upload_model(cluster, 0))
+        [location] = model.weight_locations
+        await cluster.wait_for_holders(location.key, cluster.stores)
+        await cluster.member.call_process("store-0", ReadChunk(*location.key, 0))
+        await cluster.wait_for_collection()
+        cluster.ledger.versions.append(await upload_model(cluster, 1))
+        await cluster.wait_for_collection()
+        assert await cluster.find_holders(location.key) == cluster.stores
+        cluster.services["store-1"]._storage._disk.get_free_bytes = lambda directory: 0
+        await cluster.wait_for_holders(location.key, ["store-0", "store-2"])
+
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, model_retention_seconds=0.0)
+
+
+def test_third_copy_waits_but_a_holder_restores_its_copy_at_once(tmp_path):
+    async def scenario(cluster):
+        _, key = await cluster.submit_update("a")
+        holders = cluster.ledger.updates[0].holders
+        await cluster.stop_process(holders[0], wipe=True)
+        await cluster.start_store(holders[0])
+        await cluster.wait_for_collection()
+        await cluster.wait_for_holders(key, holders)
+        cluster.change_topology(retiring_stores=[holders[1]])
+        await cluster.wait_for_holders(key, cluster.stores)
+
+    run_scenario(tmp_path, scenario, third_copy_delay_seconds=3600.0)

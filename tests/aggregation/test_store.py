@@ -25,9 +25,10 @@ from bodega.protocol.errors import (
     SessionExpiredError,
 )
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_MODEL_BYTES
+from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.receipts import is_valid_blob_receipt
-from bodega.protocol.store_messages import ReadBlobs, ReadChunk
+from bodega.protocol.store_messages import ReadBlobs, ReadChunk, UploadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
@@ -288,3 +289,18 @@ def test_upload_with_a_stopped_store_releases_its_data_without_a_garbage_collect
         run_scenario(tmp_path, scenario)
     finally:
         gc.enable()
+
+
+def test_quota_follows_the_size_of_the_model(tmp_path):
+    async def scenario(cluster):
+        cluster.config.model_schema["weights"] = TensorSpec("I64", [MAX_MODEL_BYTES // 8])
+        disk = await restart_with_faulty_disk(cluster)
+        query = UploadChunk("update.1.a", bytes(32), MAX_MODEL_BYTES + 200, MAX_MODEL_BYTES + 200, b"")
+        assert (await cluster.member.call_process("store-0", query)).next_offset == 0
+        assert not cluster.get_metric("store-0", "is_refusing_updates")
+        disk.free_bytes = 3 * MAX_MODEL_BYTES // 2  # No room for the update and the next version.
+        await wait_until(lambda: cluster.get_metric("store-0", "is_refusing_updates"))
+        with pytest.raises(RequestRefusedError, match="low on disk space"):
+            await cluster.member.call_process("store-0", query)
+
+    run_scenario(tmp_path, scenario, store_count=1)

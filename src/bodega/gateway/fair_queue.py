@@ -15,6 +15,7 @@ from typing import Generic, TypeVar
 
 ItemT = TypeVar("ItemT")
 
+_PACER_INTERVAL_SECONDS = 0.001
 _ACTIVITY_SECONDS = 0.25  # Claims count as running for this long after one was passed on.
 
 
@@ -114,3 +115,41 @@ class PacedQueue(FairQueue[ItemT]):
     def _end_delay(self) -> None:
         self._timer = None
         self.start_items()
+
+
+class RoundRobinPacer:
+    """Lets its queues start one item per iteration of the event loop, and per millisecond, between them.
+
+    Passing on a chunk takes the gateway about a millisecond, and a claim waits for whole iterations. If
+    each finished chunk started another, every iteration would handle all chunks in flight.
+    """
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._is_free = True
+        self._waiters: dict[Callable[[], None], None] = {}
+
+    def try_acquire(self, retry: Callable[[], None]) -> bool:
+        """If the answer is False, `retry` is called later."""
+        if not self._is_free:
+            self._waiters[retry] = None
+            return False
+        self._is_free = False
+        self._loop.call_later(_PACER_INTERVAL_SECONDS, self._release)
+        return True
+
+    def _release(self) -> None:
+        self._is_free = True
+        while self._waiters and self._is_free:
+            retry = next(iter(self._waiters))
+            del self._waiters[retry]
+            retry()
+
+
+class DownloadQueue(FairQueue[ItemT]):
+    def __init__(self, start_item: Callable[[ItemT], None], pacer: RoundRobinPacer) -> None:
+        super().__init__(start_item)
+        self._pacer = pacer
+
+    def _reserve_capacity(self, cost: int) -> bool:
+        return super()._reserve_capacity(cost) and self._pacer.try_acquire(self.start_items)

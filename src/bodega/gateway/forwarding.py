@@ -10,7 +10,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from bodega.gateway.fair_queue import FairQueue, PacedQueue
+from bodega.gateway.fair_queue import DownloadQueue, FairQueue, PacedQueue, RoundRobinPacer
 from bodega.gateway.leaders import LeaderTable
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -60,7 +60,7 @@ _CLAIM_TYPES = frozenset({"ClaimTags", "AcceptUpdate"})
 _BULK_TYPES = frozenset({"RegisterTags", "LookUpTags"})
 # Renewals wait for the ledger's next tick anyway, so they are sent in batches.
 _SEND_DELAYS = {"RenewSession": 0.025}
-_REPLY_COSTS = {"ReadChunk": MAX_BLOB_CHUNK_BYTES // TAG_BYTES}
+_MAX_UNPACED_READ_BYTES = 2**16
 
 
 class _Envelope(msgspec.Struct, gc=False):
@@ -70,6 +70,11 @@ class _Envelope(msgspec.Struct, gc=False):
     shard: Count | None = None
     session_id: Count = 0
     wait_seconds: WaitSeconds = 0.0
+    max_byte_count: Count = MAX_BLOB_CHUNK_BYTES
+
+    @property
+    def reply_byte_count(self) -> int:
+        return min(self.max_byte_count, MAX_BLOB_CHUNK_BYTES) if self.type == "ReadChunk" else 0
 
 
 _decode_envelope = msgspec.msgpack.Decoder(_Envelope).decode
@@ -86,6 +91,7 @@ class _Destination:
         self.is_group = is_group
         self.claims: FairQueue[_Call] = FairQueue(forwarder.start_call)
         self.bulk: PacedQueue[_Call] = PacedQueue(forwarder.start_call)
+        self.downloads: DownloadQueue[_Call] = DownloadQueue(forwarder.start_call, forwarder.download_pacer)
         self.started_calls: _CallSet = {}  # Out of the queues: sent, or waiting for a leader.
 
 
@@ -143,6 +149,7 @@ class _Call:
 class Forwarder:
     def __init__(self, router: Router, leaders: LeaderTable, local_types: frozenset[str]) -> None:
         """Requests whose type is in `local_types` are left to the gateway's own handlers."""
+        self.download_pacer = RoundRobinPacer()
         self._router = router
         self._leaders = leaders
         self._local_types = local_types
@@ -186,7 +193,7 @@ class Forwarder:
             call.send_delay_seconds = _SEND_DELAYS.get(envelope.type, 0.0)
             self.start_call(call)
         else:
-            call.cost = _REQUEST_COST + len(body) // TAG_BYTES + _REPLY_COSTS.get(envelope.type, 0)
+            call.cost = _REQUEST_COST + (len(body) + envelope.reply_byte_count) // TAG_BYTES
             call.queue.add_item(connection.peer.member_number, call.cost, call)
         return True
 
@@ -264,14 +271,18 @@ class Forwarder:
         destination.claims.max_running_cost = (
             _STORE_RUNNING_COST if is_store else max(_MIN_RUNNING_COST, share * _PROCESS_CLAIM_COST)
         )
+        destination.downloads.max_running_cost = _STORE_RUNNING_COST
         destination.bulk.max_running_cost = _MIN_RUNNING_COST
         destination.bulk.cost_per_second = share * _PROCESS_BULK_COST_PER_SECOND
 
     def _choose_queue(self, destination: _Destination, envelope: _Envelope) -> FairQueue[_Call] | None:
         if envelope.type in _BULK_TYPES:
             return destination.bulk
+        if envelope.type == "PingStore":  # The calls to a dead store fill its queues.
+            return None
         if not destination.is_group:
-            return destination.claims
+            is_download = envelope.reply_byte_count > _MAX_UNPACED_READ_BYTES
+            return destination.downloads if is_download else destination.claims
         if envelope.type not in _CLAIM_TYPES:
             return None
         # A claim whose session the shard has not heard of waits there for the ledger's feed. It is no

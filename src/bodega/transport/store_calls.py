@@ -68,7 +68,9 @@ class StoreCaller:
         self, store: str, request: Request[ResponseT], timeout_seconds: float = CALL_TIMEOUT_SECONDS
     ) -> asyncio.Future[ResponseT]:
         call = self._router.start_call(store, request, timeout_seconds)
-        self._timers[call] = self._loop.call_later(_PING_DELAY_SECONDS, self._check_call, store, call)
+        self._timers[call] = self._loop.call_later(
+            _PING_DELAY_SECONDS, self._check_call, store, call, _PING_DELAY_SECONDS
+        )
         call.add_done_callback(functools.partial(self._finish_call, store))
         return call
 
@@ -97,12 +99,16 @@ class StoreCaller:
             call.add_done_callback(functools.partial(self._finish_ping, store, self._loop.time()))
         return self._pings[store]
 
-    def _check_call(self, store: str, call: asyncio.Future[Any]) -> None:
+    def _check_call(self, store: str, call: asyncio.Future[Any], delay_seconds: float) -> None:
+        """The delay doubles, so that members who wait in a long queue add little load."""
+
         def handle_ping(is_alive: asyncio.Future[bool]) -> None:
             if call.done():
                 return
             if is_alive.result():
-                self._timers[call] = self._loop.call_later(_PING_DELAY_SECONDS, self._check_call, store, call)
+                self._timers[call] = self._loop.call_later(
+                    delay_seconds, self._check_call, store, call, 2 * delay_seconds
+                )
             else:
                 call.set_exception(OutcomeUnknownError(f"{store} does not answer"))
 

@@ -64,7 +64,7 @@ async def _copy_model(
     """`write_bytes` gets the offset in the file, the bytes and the size of the file."""
     reader = BlobReader(router)
     locations = version.weight_locations
-    if len(locations) == 1:
+    if not version.slices:  # Format 1 does not record the size.
         await reader.copy_blob(locations[0], lambda at, chunk: write_bytes(at, chunk.data, chunk.byte_count))
         return
     ranges = [ByteRange(at, 0, part.byte_count) for at, part in zip(locations, version.slices, strict=True)]
