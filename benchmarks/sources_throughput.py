@@ -26,8 +26,8 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from backports import zstd
 
+from bodega.client.sources.compression import zstd
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.manifest import Normalization, TagManifest, TagScheme

@@ -13,9 +13,9 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
-from backports import zstd
 
 from bodega.client.sources import columnar, json_lines, json_values
+from bodega.client.sources.compression import zstd
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import BLOCK_BYTES
 from bodega.client.sources.sequence_source import Texts
