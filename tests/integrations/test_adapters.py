@@ -1,0 +1,99 @@
+"""A run pins its base model and adapter settings, and its result loads in PEFT."""
+
+# ruff: noqa: E402
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "transformers", "peft")
+
+import peft
+import torch
+import transformers
+
+import bodega
+from bodega.cluster.initial_model import load_initial_model
+from bodega.integrations.pytorch import (
+    TaskDataset,
+    iter_steps,
+    load_weights,
+    save_initial_model,
+    submit_weights,
+)
+from tests.cluster.commands import run_command
+
+TOKENS = torch.arange(8).unsqueeze(0)
+
+
+def create_base_model(seed=0):
+    torch.manual_seed(seed)
+    config = transformers.GPT2Config(
+        vocab_size=8, n_embd=8, n_layer=2, n_head=1, bos_token_id=0, eos_token_id=0
+    )
+    return transformers.GPT2LMHeadModel(config)
+
+
+def create_model(seed=0, **settings):
+    defaults = {"r": 2, "lora_alpha": 4, "fan_in_fan_out": True, "task_type": "CAUSAL_LM"}
+    return peft.get_peft_model(create_base_model(seed), peft.LoraConfig(**defaults | settings))
+
+
+@pytest.fixture
+def start_run(tmp_path, start_new_cluster):
+    def start_run(model):
+        save_initial_model(model, tmp_path / "initial.safetensors")
+        cluster = start_new_cluster(shard_count=1, model_path=tmp_path / "initial.safetensors")
+        cluster.add_member("member", tmp_path / "member.toml")
+        return cluster, bodega.Client(
+            tmp_path / "member.toml", bodega.Texts(list("abcd")), tmp_path / "state"
+        )
+
+    return start_run
+
+
+def test_other_frozen_weights_and_adapter_settings_are_refused(start_run):
+    _, client = start_run(create_model())
+    with client:
+        task = next(client.iter_tasks())
+        for model, message in [
+            (create_model(seed=1), "frozen weights have fingerprint"),
+            (create_model(lora_alpha=8), "lora_alpha=8, but the run has 4"),
+            (create_model(use_rslora=True), "use_rslora=True"),
+        ]:
+            with pytest.raises(bodega.InputError, match=message):
+                load_weights(task, model)
+        load_weights(task, create_model(lora_dropout=0.5))
+
+
+@pytest.mark.parametrize("settings", [{}, {"use_dora": True, "modules_to_save": ["ln_f"]}], ids=str)
+@pytest.mark.filterwarnings("error:Found missing adapter keys")
+def test_trained_adapter_loads_in_peft(start_run, tmp_path, settings):
+    model = create_model(**settings).eval()
+    initial_logits = model(TOKENS).logits
+    cluster, client = start_run(model)
+    with client:
+        for task in client.iter_tasks(2):
+            load_weights(task, model)
+            optimizer = torch.optim.AdamW(model.parameters(), lr=0.1)
+            for (tokens,) in iter_steps(TaskDataset(task, lambda _: TOKENS[0]), optimizer, batch_size=1):
+                model(tokens, labels=tokens).loss.backward()
+                optimizer.step()
+            submit_weights(task, model)
+    assert not torch.allclose(model(TOKENS).logits, initial_logits, atol=0.01)
+
+    for directory in (downloaded := tmp_path / "downloaded", exported := tmp_path / "exported"):
+        directory.mkdir()
+    bodega.download_model(tmp_path / "member.toml", downloaded)
+    run_command("model", "export", cluster.path, "--output", exported / "adapter_model.safetensors")
+    for directory in (downloaded, exported):
+        assert {path.name for path in directory.iterdir()} == {
+            "adapter_config.json",
+            "adapter_model.safetensors",
+        }
+        loaded = peft.PeftModel.from_pretrained(create_base_model(), directory).eval()
+        torch.testing.assert_close(loaded(TOKENS).logits, model(TOKENS).logits)
+
+    next_model = load_initial_model(
+        bodega.download_model(client.credentials, tmp_path / "next.safetensors").path
+    )
+    assert next_model[1:] == load_initial_model(tmp_path / "initial.safetensors")[1:]
