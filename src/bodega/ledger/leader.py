@@ -79,12 +79,15 @@ class LedgerLeader:
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
         loop = asyncio.get_running_loop()
+        elapsed_ms = 0  # Since the last tick in the log.
         try:
             while True:
                 await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
-                elapsed_ms = self._clock.take_elapsed_ms(loop.time())
-                if self._live.sessions or self._lease_requests or self._feed_cursors:
-                    await self._commit_tick(elapsed_ms)
+                elapsed_ms += self._clock.take_elapsed_ms(loop.time())
+                if self._lease_requests or self._state.is_tick_due(elapsed_ms):
+                    if self._live.sessions or self._lease_requests or self._feed_cursors:
+                        await self._commit_tick(elapsed_ms)
+                    elapsed_ms = 0
         finally:
             self._is_leading = False
             self._answer_lease_requests(

@@ -58,6 +58,7 @@ from bodega.protocol.topology import ControlState, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
 _MAX_CLOCK_DRIFT = 0.005  # How much faster than a client's clock the leader's may run.
+_MAX_TICK_LEASE_FRACTION = 1 / 32  # An election loses the time since the last tick, which lengthens leases.
 _MAX_LOST_LEASE_COUNT = 256
 _MAX_BATCH_EVENTS = 4096
 _MAX_BATCH_RANGE_BYTES = 2**19
@@ -107,6 +108,12 @@ class LedgerState:
             case RevokeCommand():
                 self._revoke_member(command.member_number)
                 return None
+
+    def is_tick_due(self, elapsed_ms: int) -> bool:
+        """Whether a tick without lease requests is worth a log entry, because a lease may end."""
+        if elapsed_ms >= _MAX_TICK_LEASE_FRACTION * self._lease_ms:
+            return True
+        return bool(self.live.sessions) and self._earliest_deadline_ms < self.live.time_ms + elapsed_ms
 
     def has_expired(self, session_id: int) -> bool:
         return session_id <= self.live.position and session_id not in self.live.sessions
