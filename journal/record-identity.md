@@ -10,7 +10,8 @@ It is fixed per run, because members that disagree see no duplicates. The test r
 applies the wrong one, or a 0.1.0 client that ignores the field, fails the key check. `exact` keeps its test record and cache file name.
 
 - White space is Unicode's White_Space property, written out. Python's `isspace` adds U+001C to U+001F, and JavaScript's `trim` adds
-  U+FEFF and lacks U+0085; the test record has all three cases. `whitespace` uses `str.split` unless the text has one of those four.
+  U+FEFF and lacks U+0085; the test record has all three cases.
+  `whitespace` first used `str.split`, at 3.6 us per 500 bytes; one `replace` per code point, then halving runs, takes 1.2 us.
 - Only CRLF and CR are line endings. No editor converts U+2028 or U+0085 when it saves.
 - `batch.texts` stays NFC under every normalization. Returning raw text was the alternative, but 0.1.0 documents NFC, programs
   compare against it, and `batch.rows` has the raw text.

@@ -25,7 +25,7 @@ def test_each_normalization_gives_its_form(text, expected_lines, expected_whites
     assert normalize_text(text, Normalization.WHITESPACE) == expected_whitespace
 
 
-def test_str_split_differs_from_the_protocol_only_in_the_information_separators():
+def test_white_space_is_that_of_python_without_the_information_separators():
     python_white_space = set(filter(str.isspace, map(chr, range(sys.maxunicode + 1))))
     assert python_white_space == {*WHITE_SPACE, *"\x1c\x1d\x1e\x1f"}
     assert len(WHITE_SPACE) == 25

@@ -1,6 +1,5 @@
 """Which texts are the same record. One Unicode table serves every Python version (docs/protocol.md)."""
 
-import re
 from collections.abc import Iterable
 
 import unicodedata2
@@ -16,7 +15,6 @@ WHITE_SPACE = (
     f"{_ASCII_WHITE_SPACE}\x85\xa0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a"
     "\u2028\u2029\u202f\u205f\u3000"
 )
-_WHITE_SPACE_RUN = re.compile(f"[{WHITE_SPACE}]+")
 
 # Its tag is pinned in the manifest. U+10EFD is a combining mark since Unicode 15, so older tables do
 # not compose the "a" with U+0301. The rest tests a singleton, reordering and Hangul composition.
@@ -33,9 +31,12 @@ def normalize_text(text: str, normalization: Normalization = Normalization.EXACT
     if normalization == Normalization.LINES:
         text = text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
         return text.strip(WHITE_SPACE)
-    if "\x1c" in text or "\x1d" in text or "\x1e" in text or "\x1f" in text:
-        return _WHITE_SPACE_RUN.sub(" ", text).strip(" ")
-    return " ".join(text.split())  # Several times faster than the regular expression.
+    # Several times faster than a regular expression or `str.split`. Each pass of the loop halves every run.
+    for character in _ASCII_WHITE_SPACE[1:] if text.isascii() else WHITE_SPACE[1:]:
+        text = text.replace(character, " ")
+    while "  " in text:
+        text = text.replace("  ", " ")
+    return text.strip(" ")
 
 
 def normalize_texts(texts: Iterable[str], normalization: Normalization = Normalization.EXACT) -> list[str]:

@@ -46,7 +46,8 @@ def iter_chunks(
         draws = (compute_checksums(block.texts) % settings.chunk_boundary_modulus).astype(np.int64)
         boundaries = np.append(np.flatnonzero(draws < weights), len(block)) + 1
         weight_ends = np.append(0, np.cumsum(weights))
-        spool_ends = np.append(0, np.cumsum(_get_lengths(block.spooled_payloads)))
+        is_spooled = any(block.spooled_payloads)  # A block is spooled whole or not at all.
+        spool_ends = np.append(0, np.cumsum(block.entries["length"] * is_spooled, dtype=np.int64))
         start = 0
         while start < len(block):
             weight_origin, spool_origin = weight_ends[start] - weight, spool_ends[start] - spooled_bytes
