@@ -4,6 +4,8 @@
     python benchmarks/store_throughput.py --update-bytes 67108864 --rate 0 --concurrency 2
 
 Each load process holds one session, claims tags in advance and spends one of them per update.
+For separate machines, pass --write-model's file to `bodega init --machines ... --shards 1`, start the
+nodes, and run this with --cluster. CPU time and memory are then not reported.
 """
 
 import argparse
@@ -24,6 +26,7 @@ import uvloop
 from bodega.client.model_files import write_model_file
 from bodega.client.session import Session
 from bodega.cluster import launcher
+from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import download_newest_model
 from bodega.protocol.config import Credentials
@@ -111,7 +114,6 @@ def get_percentiles_ms(seconds):
 
 
 async def measure_cluster(arguments, cluster, pids):
-    await launcher.wait_until_serving(cluster, 600)
     paths = [cluster.path / f"load-{index}.toml" for index in range(arguments.processes)]
     for path in paths:
         cluster.add_member(path.stem, path)
@@ -121,7 +123,7 @@ async def measure_cluster(arguments, cluster, pids):
         pass
     versions = [(0, 0.0)]
     watcher = asyncio.create_task(watch_versions(router, versions))
-    start_time = time.monotonic() + 4
+    start_time = time.monotonic() + 6
     loop = asyncio.get_running_loop()
     with concurrent.futures.ProcessPoolExecutor(len(paths), multiprocessing.get_context("spawn")) as pool:
         loads = [loop.run_in_executor(pool, run_load_process, arguments, path, start_time) for path in paths]
@@ -176,7 +178,15 @@ def main():
     parser.add_argument("--concurrency", type=int, default=128, help="updates in flight per process")
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--store-settings", type=json.loads, default={}, help="JSON overrides")
+    parser.add_argument("--write-model", type=Path, metavar="FILE", help="only write the initial model")
+    parser.add_argument("--cluster", type=Path, metavar="DIR", help="a running cluster without updates")
     arguments = parser.parse_args()
+    if arguments.write_model:
+        write_model_file(arguments.write_model, view_file(create_tensors(arguments, 0)))
+        return
+    if arguments.cluster:
+        print(json.dumps(uvloop.run(measure_cluster(arguments, ClusterDirectory(arguments.cluster), {}))))
+        return
     with tempfile.TemporaryDirectory() as directory:
         model_path = Path(directory, "model.safetensors")
         write_model_file(model_path, view_file(create_tensors(arguments, 0)))
