@@ -18,12 +18,9 @@
  *   PLAIN_MAJORITY   it counts itself toward the majority that it polls
  *   NO_FENCE         responses from before a restart are counted (needs N=5)
  *   TRUST_RECOVERING answers of recovering peers count like any other (needs N=5)
- *   LATE_MARK        the mark advances after the response (needs MARKS, like the next three)
+ *   LATE_MARK        the mark advances after the response (needs MARKS, like the next two)
  *   UNCHECKED_MARK   any mark is a proof, whatever the disk holds
  *   NO_LINEAGE       a proof needs no confirmation
- *   TRUST_OUTDATED   confirmations of recovering peers count like any other (needs N=5, RESTARTS=4, MOVES_ONLY)
- *
- * MOVES_ONLY keeps the search small: every restart is a move of replica 1 or 2.
  */
 
 #ifndef N
@@ -138,8 +135,6 @@ inline finish_recovery() {
 #define OUTDATED_COUNT (UNTRUSTED_COUNT < MAJORITY - 2 -> UNTRUSTED_COUNT : MAJORITY - 2)
 #if defined(NO_LINEAGE)
 #define IS_CONFIRMED true
-#elif defined(TRUST_OUTDATED)
-#define IS_CONFIRMED (COUNT(confirmed[me]) > N - 1 - MAJORITY)
 #else
 #define IS_CONFIRMED (COUNT(confirmed[me]) - OUTDATED_COUNT > N - 1 - MAJORITY)
 #endif
@@ -189,11 +184,6 @@ end:
     :: d_step { me != 0 && HAS(changed, me) -> changed = changed & ~BIT(me); start_epoch() }
     /* Restart. Replicas other than 0 are symmetric, so they restart in order of their number. */
     :: atomic {
-#ifdef MOVES_ONLY
-        restart_count < RESTARTS && (me == 1 || me == 2) && me <= restart_count + 1 ->
-        restart_count++;
-        d_step { lost = lost | BIT(me); move_replica(); check_mark() };
-#else
         restart_count < RESTARTS && me <= restart_count + 1 ->
         restart_count++;
         if
@@ -209,7 +199,6 @@ end:
         :: true
         fi;
         d_step { check_mark() };
-#endif
 #endif
         recovering = recovering | BIT(me);
         changed = changed | BIT(me);

@@ -33,6 +33,9 @@ _HEADER = struct.Struct("<8sQIQ")
 _SUFFIX = ".segment"
 _SPARE_SUFFIX = ".spare"
 _BUFFER_BYTES = 1 << 20
+# A small frame that grows the file is followed by this many zeros. The next ones overwrite them, so their
+# syncs need not write the inode.
+_GROWTH_BYTES = 1 << 16
 
 
 class LogMetadata(msgspec.Struct, frozen=True):
@@ -73,6 +76,7 @@ class SegmentStore:
         self._next_number = self._segment = self.metadata.first_segment
         self._descriptor: int | None = None
         self._offset = 0
+        self._written_end = 0  # Of the frames and zeros in the current segment.
         self._spare_paths: deque[Path] = deque()
         # Direct I/O writes whole blocks from aligned memory, so each write repeats the last partial block.
         self._aligned_buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES))
@@ -145,6 +149,7 @@ class SegmentStore:
         ):
             self.close()
             self._segment, self._offset, self._partial_block = self._next_number, 0, b""
+            self._written_end = 0
         body = self._encoder.encode(batch)
         checksum = xxhash.xxh3_64_intdigest(body, self._next_number)
         prefix = self._partial_block + _HEADER.pack(
@@ -152,6 +157,11 @@ class SegmentStore:
         )
         end = len(prefix) + len(body)
         padding_count = -end % DIRECT_BLOCK_BYTES
+        start = self._offset - self._offset % DIRECT_BLOCK_BYTES
+        if start + end > self._written_end:
+            if 4 * len(body) < _GROWTH_BYTES < self._settings.segment_bytes:
+                padding_count += _GROWTH_BYTES
+            self._written_end = start + end + padding_count
         size = end + padding_count
         blocks = self._aligned_buffer[:size] if size <= _BUFFER_BYTES else memoryview(mmap.mmap(-1, size))
         blocks[: len(prefix)] = prefix

@@ -20,6 +20,11 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     # because the alternative is a snapshot of the whole index; see journal/index-at-size.md.
     follower_retention_ticks: int = 3000
 
+    # Followers that a majority does not need get their entries in batches this far apart, or once a commit
+    # has taken `hedge_seconds`. With 0 every follower gets them at once; see journal/raft-cost.md.
+    max_deferral_ticks: int = 5
+    hedge_seconds: float = 0.005
+
     max_append_bytes: int = 1 * MIB
     max_in_flight_bytes: int = 8 * MIB
     # Proposals are refused while this many bytes are uncommitted or unapplied.

@@ -162,7 +162,7 @@ class RaftCore(ReplicaState):
             self._write_ticks += 1
         self.log.evict_loaded_range()
         if self.leader is not None:
-            if self.leader.handle_tick(tick_count % self.settings.heartbeat_ticks == 0):
+            if self.leader.handle_tick(tick_count):
                 return False
             if self.leader.has_active_majority(self.log.membership):  # Thesis, section 6.2.
                 self.leader.reconcile_group()

@@ -1,4 +1,9 @@
-"""What a leader does during one term: replication, commitment, read confirmation and handover."""
+"""What a leader does during one term: replication, commitment, read confirmation and handover.
+
+An entry costs about as much as a batch of hundreds: a message each way, a thread's wake-up and a sync per
+replica. So in a healthy group the leader sends at once only to the followers that a majority needs. The
+others are *deferred*: they get a batch every `max_deferral_ticks`, or as soon as a commit is late.
+"""
 
 from collections import deque
 from collections.abc import Callable
@@ -17,6 +22,7 @@ from bodega.raft.messages import (
 
 # A follower is caught up if it holds what was committed this many ticks ago.
 _CATCH_UP_TICKS = 4
+_MAX_DEFERRED_BYTES = 512 * 1024
 
 
 @dataclass(slots=True)
@@ -60,6 +66,8 @@ class Leader:
         self.confirmed_read_sequence = 0
         self.transfer_target: str | None = None
         self.followers: dict[str, Progress] = {}
+        self.deferred_peers: list[str] = []  # The other followers and the leader are a majority.
+        self._due_index = self._due_read_sequence = 0  # Nothing up to these is deferred any longer.
         self._transfer_ticks = 0
         self._is_timeout_sent = False
         self._recent_commit_indexes = deque([self.first_index], maxlen=_CATCH_UP_TICKS)
@@ -131,9 +139,28 @@ class Leader:
         )
         return values[(len(values) - 1) // 2]
 
+    def is_deferral_delaying(self) -> bool:
+        """Tell whether an uncommitted entry or an unconfirmed read is kept from a deferred follower."""
+        return bool(self.deferred_peers) and (
+            max(self._state.commit_index, self._due_index) < self._log.last_index
+            or max(self.confirmed_read_sequence, self._due_read_sequence) < self.read_sequence
+        )
+
+    def end_deferral(self) -> None:
+        """Make `send_requests` send all entries and reads so far to the deferred followers too."""
+        self._due_index, self._due_read_sequence = self._log.last_index, self.read_sequence
+
     def send_requests(self) -> None:
         log, settings = self._log, self._settings
         for peer, progress in self.followers.items():
+            if (
+                peer in self.deferred_peers
+                and not progress.is_heartbeat_due
+                and progress.next_index > self._due_index
+                and progress.sent_read_sequence >= self._due_read_sequence
+                and log.count_bytes(progress.next_index - 1, log.last_index) < _MAX_DEFERRED_BYTES
+            ):
+                continue
             if progress.next_index <= log.base.index:
                 progress.next_index, progress.is_probing = log.base.index + 1, True
             while (
@@ -172,33 +199,49 @@ class Leader:
         progress.next_index += len(entries)
         progress.sent_read_sequence = self.read_sequence
 
-    def handle_tick(self, is_heartbeat_due: bool) -> bool:
+    def handle_tick(self, tick_count: int) -> bool:
         """Return whether the group is idle: every follower is in sync, and there is nothing to reconcile."""
-        is_idle = True
-        for progress in self.followers.values():
+        settings, is_reconciled = self._settings, self._is_reconciled()
+        is_idle = is_reconciled
+        for peer, progress in self.followers.items():
             progress.silent_ticks += 1
-            if self._is_in_sync(progress):
+            if self._is_in_sync(progress, peer in self.deferred_peers):
                 is_ready = progress.readiness is Readiness.READY
             else:
                 is_idle = False
-                progress.is_heartbeat_due |= is_heartbeat_due
+                progress.is_heartbeat_due |= tick_count % settings.heartbeat_ticks == 0
                 is_ready = progress.readiness is Readiness.READY and self._is_caught_up(progress)
             progress.ready_ticks = progress.ready_ticks + 1 if is_ready else 0
         self._recent_commit_indexes.append(max(self._state.commit_index, self.first_index))
-        return is_idle and self._is_reconciled()
+        if not is_reconciled or not settings.max_deferral_ticks:
+            self.deferred_peers = []
+        elif tick_count % settings.max_deferral_ticks == 0:
+            if any(self.followers[peer].next_index <= self._log.last_index for peer in self.deferred_peers):
+                self.end_deferral()
+                is_idle = False
+            self._choose_deferred_peers()
+        elif not is_idle:
+            self._choose_deferred_peers()
+        return is_idle
+
+    def _choose_deferred_peers(self) -> None:
+        """The first successors are not deferred, so that they have the log to win an election."""
+        ready_peers = [peer for peer in self._state.desired_voters[1:] if self.followers[peer].ready_ticks]
+        self.deferred_peers = ready_peers[self._log.membership.majority_count - 1 :]
 
     def handle_heartbeat(self, peer: str, heartbeat: Heartbeat) -> None:
         """It shows that the follower is alive, and counts toward no quorum."""
         if (progress := self.followers.get(peer)) is not None:
             progress.silent_ticks, progress.readiness = 0, heartbeat[2]
 
-    def _is_in_sync(self, progress: Progress) -> bool:
-        """A follower that has acknowledged everything needs only its process's `Heartbeat`."""
-        return (
-            progress.counted_index == self._log.last_index
-            and progress.counted_read_sequence == self.read_sequence
-            and progress.silent_ticks <= self._state.max_heartbeat_gap_ticks
-        )
+    def _is_in_sync(self, progress: Progress, is_deferred: bool) -> bool:
+        """A follower that has acknowledged all that it is due needs only its process's `Heartbeat`."""
+        if is_deferred:
+            due_values = progress.next_index - 1, progress.sent_read_sequence
+        else:
+            due_values = self._log.last_index, self.read_sequence
+        is_heard = progress.silent_ticks <= self._state.max_heartbeat_gap_ticks
+        return is_heard and (progress.counted_index, progress.counted_read_sequence) == due_values
 
     def _is_reconciled(self) -> bool:
         state, membership = self._state, self._log.membership
@@ -275,6 +318,7 @@ class Leader:
             self.transfer_target = max(ranks, key=ranks.__getitem__)
             self._transfer_ticks = 0
             self._is_timeout_sent = False
+            self.deferred_peers = []
 
     def _reconcile_membership(self, desired_voters: tuple[str, ...]) -> None:
         """Take one step: set the learners, promote one, remove one voter, or hand over leadership."""

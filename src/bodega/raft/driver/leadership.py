@@ -31,6 +31,8 @@ class TermLeadership:
         self._loop = asyncio.get_running_loop()
         self._proposals: deque[tuple[int, asyncio.Future[Any]]] = deque()
         self._reads: deque[tuple[int, int, asyncio.Future[None]]] = deque()  # Sequence, index, future.
+        # The timer that ends the deferral, unless this index is committed and this sequence confirmed first.
+        self._hedge: tuple[asyncio.TimerHandle, int, int] | None = None
 
     @property
     def next_index(self) -> int:
@@ -88,7 +90,26 @@ class TermLeadership:
             if not future.done():
                 future.set_result(None)
 
+    def update_hedge_timer(self) -> None:
+        core, leader = self._core, self.leader
+        if self._hedge is not None:
+            timer, index, sequence = self._hedge
+            if core.commit_index < index or leader.confirmed_read_sequence < sequence:
+                return
+            timer.cancel()
+            self._hedge = None
+        if leader.is_deferral_delaying():
+            timer = self._loop.call_later(core.settings.hedge_seconds, self._send_hedge)
+            self._hedge = timer, core.log.last_index, leader.read_sequence
+
+    def _send_hedge(self) -> None:
+        self._hedge = None
+        self.leader.end_deferral()
+        self._request_flush()
+
     def end_term(self) -> None:
+        if self._hedge is not None:
+            self._hedge[0].cancel()
         for index, future in self._proposals:
             message = f"term {self.leader.term} of group {self._group} ended before {index=} was applied"
             _fail_future(future, OutcomeUnknownError(message, leader=self._core.leader_name))

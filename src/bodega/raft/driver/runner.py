@@ -98,6 +98,7 @@ class StateMachineRunner:
             self._end_run(error)
         if (leadership := self._leadership) is not None:
             leadership.resolve_reads()
+            leadership.update_hedge_timer()
             if self._leader_task is None and core.applied_index >= leadership.leader.first_index:
                 self._leader_task = self._start_task(self._lead_term(leadership))
                 self._leader_task.add_done_callback(self._finish_leading)
