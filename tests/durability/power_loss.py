@@ -31,7 +31,8 @@ class PowerLossSweep:
 
     def acknowledge_state(self, value):
         self.acknowledged = value
-        self.cut_power()
+        for _ in range(4):  # These copies have the most to lose.
+            self.cut_power()
 
     def kill_process(self):
         """Go on in a copy, in which what was unsynced is still unsynced."""

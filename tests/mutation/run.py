@@ -24,8 +24,10 @@ from tests.mutation.mutants import ROOT, SWITCH, install_mutants
 
 TEST_PATHS = [
     *(f"tests/{name}" for name in ("raft", "ledger", "shard", "index", "aggregation", "durability")),
-    "tests/simulation/test_consensus_scenarios.py",
-    "tests/simulation/test_deterministic.py",
+    *(
+        f"tests/simulation/test_{name}.py"
+        for name in ("consensus_scenarios", "deterministic", "restore", "store_scenarios")
+    ),
 ]
 # These plant bugs of their own, or run no code of the product in the test's process.
 EXCLUDED_TESTS = (
@@ -161,13 +163,24 @@ def main():
     parser.add_argument("patterns", nargs="*", help="run the mutants whose names contain one of these")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--tests", nargs="+", default=TEST_PATHS)
-    parser.add_argument("--seconds-per-mutant", type=float, default=30.0)
+    parser.add_argument("--seconds-per-mutant", type=float, default=15.0)
     parser.add_argument("--include-harmless", action="store_true")
     options = parser.parse_args()
     sys.path.insert(0, str(ROOT.parent))
     install_mutants()
     run = MutationRun(options)
-    arguments = ["-q", "-s", "--tb=no", "-p", "no:cacheprovider", "-k", EXCLUDED_TESTS, *options.tests]
+    arguments = [
+        "-q",
+        "-s",
+        "--tb=no",
+        "-p",
+        "no:cacheprovider",
+        "-p",
+        "no:faulthandler",
+        "-k",
+        EXCLUDED_TESTS,
+        *options.tests,
+    ]
     return int(pytest.main(arguments, plugins=[run]) != pytest.ExitCode.OK or run.unexplained_count > 0)
 
 
