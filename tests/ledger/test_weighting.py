@@ -161,6 +161,29 @@ def test_tiny_first_update_does_not_clip_the_others(ledger):
     assert [weight.clip_factor for weight in ledger.list_weights()] == [1, 1, 1]
 
 
+def test_slow_member_delays_only_the_first_and_the_unusual_updates_of_a_fast_one(ledger):
+    ledger.start_tasks([2])
+    for norm, is_deferred in ((1.0, True), (2.0, False), (1.0, False), (100.0, True)):
+        assert ledger.submit_update(1, norm=norm).is_deferred == is_deferred
+        ledger.advance_time(10)
+
+
+def test_slow_members_get_a_part_of_the_weight_like_their_part_of_the_records(ledger):
+    """Half of the members need three times as long for a task."""
+    versions = dict.fromkeys(range(1, 17), 0)
+    ledger.start_tasks(versions)
+    for step in range(60):
+        for member in versions:
+            if member % 2 or (step + member) % 3 == 0:
+                ledger.submit_update(member, base_version=versions[member])
+                ledger.publish_model()
+                versions[member] = ledger.live.model.version
+                ledger.start_tasks([member])
+    updates = ledger.state.updates.read_updates(range(1, ledger.live.update_count + 1))
+    slow_share = sum(update.weight.share for update in updates if update.member_number % 2 == 0)
+    assert 0.12 < slow_share / sum(update.weight.share for update in updates) <= 0.25
+
+
 def test_members_that_have_left_stop_setting_the_median(ledger):
     for version in range(12):
         ledger.submit_update(min(version + 1, 2), norm=1.0 if version else 1e-3, base_version=version)

@@ -11,7 +11,7 @@ import msgspec
 
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import DeferredUpdate, LiveState
-from bodega.ledger.weighting import Sample
+from bodega.ledger.weighting import CLIP_RATIO, Sample
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.weights import UpdateWeight
 
@@ -47,6 +47,12 @@ class UpdateRecorder:
     def add_weighted_update(self, entry: UpdateEntry, buffer_norm: float) -> None:
         live, update = self._live, entry.update
         sample = Sample(update.record_count, update.norm, buffer_norm)
+        previous = live.weighting.samples.get(update.member_number)
+        is_usual = (
+            previous is not None
+            and sample.norm <= CLIP_RATIO * previous.norm
+            and sample.buffer_norm <= CLIP_RATIO * previous.buffer_norm
+        )
         base = self._find_last_update(update.base_version)
         update.weight = live.weighting.add_update(
             update_number=update.update_number,
@@ -58,7 +64,7 @@ class UpdateRecorder:
             base_weight=base.weight if base else None,
         )
         live.count_update(update)
-        live.deferred_updates.append(DeferredUpdate(entry, update.weight, sample, live.time_ms))
+        live.deferred_updates.append(DeferredUpdate(entry, update.weight, sample, live.time_ms, is_usual))
         self.finalize_updates()
 
     def finalize_updates(self) -> None:
@@ -82,6 +88,8 @@ class UpdateRecorder:
 
     def _must_defer(self, deferred: DeferredUpdate, weight: UpdateWeight) -> bool:
         live = self._live
+        if deferred.is_usual:  # Otherwise one slow member would delay every update of a fast one.
+            return False
         if not live.weighting.expects_more_samples() or len(live.deferred_updates) > _MAX_DEFERRED_COUNT:
             return False
         is_recent = live.time_ms - deferred.time_ms < _MAX_DEFERRAL_MS
