@@ -1,4 +1,4 @@
-"""Kills aggregators and stores in the middle of versions on a real local cluster, and checks the exact sum."""
+"""Kills aggregators and stores of a real local cluster in the middle of versions, and checks the sum."""
 
 import argparse
 import asyncio
