@@ -12,7 +12,7 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 	tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
 	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
 
-.PHONY: benchmark demo test test-extras test-lowest lint environment
+.PHONY: benchmark demo mutation test test-extras test-lowest lint environment
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -22,6 +22,9 @@ benchmark: $(INSTALLED)
 
 test: lint
 	$(BIN)/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal
+
+mutation: $(INSTALLED)
+	$(BIN)/python -m tests.mutation.run $(MUTANTS)
 
 # PyTorch, Hugging Face, Flower and the Node.js client. Flower pins other versions of our dependencies.
 test-extras: $(EXTRAS_INSTALLED) $(NODE_INSTALLED)

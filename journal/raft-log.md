@@ -54,7 +54,7 @@ So we are far above the disk's floor, and the gap is waking threads and running 
 Not built: syncing on the event loop (a stalled disk would stop heartbeats), one log for all groups of a process (fewer syncs, but shared
 compaction and shared corruption), and kernel asynchronous I/O (it would bypass the `Disk` interface that the simulator replaces).
 
-The interval applies only when callers overlap, so a lone client waits for nothing, and a batch of 256 KiB starts at once.
+The interval has since been removed; see [raft-cost.md](raft-cost.md). It applied only when callers overlap, so a lone client waits for nothing, and a batch of 256 KiB starts at once.
 
 The final defaults, mostly on a much busier machine (load average up to 53, disk shared):
 

@@ -81,5 +81,36 @@ moved aside. If damaged and empty replicas are a majority and no remaining log r
 | Empty disk, 4 GiB snapshot under 1,000 entries/s | 18.6 s (one run) |
 | Steady state | Two integers per message |
 
-The real cost is availability: with three voters, one dead and another restarted, the group waits, where plain Raft would
+Without a proof, the real cost is availability: with three voters, one dead and another restarted, the group waits, where plain Raft would
 continue. A new cluster also needs all of its replicas for its first start, since a fresh disk looks like an old one.
+
+## The high-water mark
+
+That cost was paid too often. With one server dead, a graceful restart of another stopped 5 of 10 shards until the dead one
+returned, and so did one exception in a replica. Neither loses a byte. But memory that outlives the process is in no backup and is
+gone after a reboot, so a mark in `/dev/shm` can say how far the replica had got.
+
+| Question | Answer |
+|---|---|
+| What identifies the disk? | Nothing. The first idea was the directory's inode and the log's frame number. But a restored copy that runs on gets the same frame numbers with other content. By Log Matching, the position (term, index) says what matters, so a copy that reaches the mark is as good as the original. |
+| Which term? | The one in memory, not the durable one. A replica that has just recovered from its peers holds a term that it has not written yet; with the durable term in the mark, a second restart could vote in that term again. The mark's term is adopted at the restart, so no vote needs storing. |
+| Is the mark enough? | **No.** A replica runs on machine 1, is replaced by an empty disk on machine 2, acknowledges entries there, and then comes back on machine 1, which never rebooted. Mark and disk agree, and both are old. The model finds this in 10,000 states (`NO_LINEAGE`). |
+| What closes that? | A start without a proof polls a majority, so those peers can record its nonce as the replica's *lineage*. A proof needs enough confirmations of the mark's lineage to intersect that majority. With three voters that is the one live peer, which a quorum needs anyway, so it costs no availability. It also covers a run that could not open its mark. |
+
+Two versions of the lineage were rejected on paper. A chain of the last nonces lets a refused replica restart once more and be confirmed
+by its own refused poll. A new lineage at every restart leaves behind each peer that was down at the time. So a confirmed replica keeps its
+lineage, and a peer keeps two values: the latest nonce, and the lineage if it confirmed it.
+
+| `spec/restart.pml` with `MARKS` | Result |
+|---|---|
+| 3 voters; 2, 3 and 4 restarts, each perhaps a reboot, an old disk or a move | Holds: 20,406, 618,063 and 12,048,929 states (43 s) |
+| 5 voters; 2 restarts | Holds: 9,242,721 states (42 s) |
+| The mark advances after the reply; the disk is not compared with it; no lineage | Each **fails** |
+| 5 voters; 4 moves | Not finished at 103 million states and 12 GB |
+
+The last row is the case in which two replicas are both back on earlier machines and confirm each other. The rule for it (recovering
+peers' confirmations count only beyond the rest of a minority) rests on the argument in `recovery.py`, a fixed scenario and the core's
+simulator, which moves replicas at random. It is not model-checked. The model also assumes that no poll of a machine arrives after those of its replacement.
+
+A mark could also be a target: a wiped replica that copies up to its mark from one peer has lost nothing. That was not built, so a damaged or
+empty disk still waits for a dead peer.
