@@ -101,6 +101,20 @@ def test_one_trainer_among_idle_sessions_gets_full_steps(ledger):
     assert not any(weight.is_clipped for weight in ledger.list_weights())
 
 
+def test_share_rises_three_tasks_after_the_others_have_finished(ledger):
+    ledger.start_tasks([1, 2, 3, 4])
+    for member in (1, 2, 3, 4):
+        ledger.submit_update(member)
+    shares = []
+    for _ in range(5):
+        ledger.publish_model()
+        ledger.start_tasks([4])
+        shares.append(ledger.submit_update(4, base_version=ledger.live.model.version).share)
+    assert shares == [0.25, 0.25, 0.25, 1, 1]
+    ledger.apply_command(commands.CloseCommand(4, 4))
+    assert list(ledger.live.weighting.concurrent_counts) == [1, 2, 3]
+
+
 def test_tasks_that_stop_early_count_with_what_they_train(ledger):
     ledger.start_tasks([1, 2, 3, 4], 4096)
     assert [ledger.submit_update(member, 10).share for member in (1, 2, 3, 4)] == [0.25] * 4

@@ -258,7 +258,7 @@ class LedgerState:
         self.member_session_counts[session.member_number] -= 1
         self._update_id_bounds.pop(session_id, None)
         self._broadcast_event(SessionExpired(session_id))
-        live.weighting.end_task(session_id)
+        live.weighting.end_session(session_id)
         self.updates.finalize_updates()
         if live.has_left_format_1:
             totals = live.get_totals(session.member_number)

@@ -23,6 +23,7 @@ MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the o
 _TYPICAL_STALENESS_RATIO = 1.3
 _MIN_STALENESS_FRACTION = 0.25
 _STALENESS_WINDOW = 16  # Updates.
+_REMEMBERED_TASK_COUNT = 3
 _MAX_SAMPLE_COUNT = 31
 _SAMPLE_LIFETIME_ROUNDS = 8  # Members that have left stop setting the median.
 _MAX_PEAK_COUNT = 4096
@@ -62,6 +63,9 @@ class Weighting(msgspec.Struct):
     # Update numbers ascend and reported counts descend, so the first peak after an update is the largest.
     peaks: list[Peak] = []
     samples: dict[int, Sample] = {}  # Each recent member's last update, by member number, oldest first.
+    # By session id: the records that were in training beside each of its last tasks. A share rises only
+    # after them, or the last members to finish a run would pull the model toward their own data.
+    concurrent_counts: dict[int, tuple[float, ...]] = {}
     round_index: int = 0
     round_progress: float = 0.0
     record_count: int = 0
@@ -77,6 +81,10 @@ class Weighting(msgspec.Struct):
         task = self.tasks.get(session_id)
         if task is not None and update_id in (None, task.update_id):
             self.reported_count -= self.tasks.pop(session_id).reported_count
+
+    def end_session(self, session_id: int) -> None:
+        self.end_task(session_id)
+        self.concurrent_counts.pop(session_id, None)
 
     def add_update(
         self,
@@ -105,6 +113,9 @@ class Weighting(msgspec.Struct):
         peak = self.peaks[peak_index]
         concurrent_count = self._estimate_records(peak.reported_count - own_count, peak.task_count - 1)
         self.end_task(session_id, update_id)
+        counts = (*self.concurrent_counts.get(session_id, ()), concurrent_count)
+        self.concurrent_counts[session_id] = counts[-_REMEMBERED_TASK_COUNT:]
+        concurrent_count = max(counts)
 
         nominal_count = record_count + concurrent_count
         stale_count, lateness = self._measure_staleness(base_weight, concurrent_count)
