@@ -49,7 +49,7 @@ async def wait_until_idle(index):
     """Wait for maintenance to finish, and return the final manifest."""
     while True:
         manifest = await index.flush_memtable()
-        index.release_files(manifest)
+        index.delete_retired_files(manifest)
         metrics = index.get_metrics()
         if not (metrics["pending_merge_count"] or metrics["unloaded_filter_count"] or index.needs_checkpoint):
             await index.flush_memtable()  # Pays for closing the deleted files.
@@ -66,7 +66,7 @@ async def measure_writes(index, tag_count, checkpoint_tag_count):
         generation_seconds += time.thread_time() - generation_start
         index.add_tags(tags, int(compute_values(first)))
         if index.memtable_tag_count >= checkpoint_tag_count:
-            index.release_files(await index.flush_memtable())
+            index.delete_retired_files(await index.flush_memtable())
     await wait_until_idle(index)
     return (time.process_time() - start - generation_seconds) / tag_count * 1e9
 

@@ -28,7 +28,7 @@ from bodega.runtime.disk import Disk
 
 
 async def save_checkpoint(index, flush):
-    index.release_files(await flush)
+    index.delete_retired_files(await flush)
 
 
 async def measure_latency(directory, tags_per_second, duration_seconds):

@@ -72,7 +72,7 @@ class RocksDbIndex:
             "unloaded_filter_count": 0,
         }
 
-    def release_files(self, manifest):
+    def delete_retired_files(self, manifest):
         """RocksDB deletes its own files."""
 
     async def enable_lookups(self):

@@ -47,7 +47,7 @@ def forget_done_tags(checkpoint):
 
 
 def miscount_released_tags(checkpoint):
-    checkpoint.progress.released_tag_count += 1
+    checkpoint.progress.freed_tag_count += 1
 
 
 def test_planted_damage_is_named(start_new_cluster):

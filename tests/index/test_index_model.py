@@ -46,7 +46,7 @@ def test_random_operations_and_restarts_match_a_dict(tmp_path, distribution, kin
                         if action < 4:
                             manifest = msgspec.msgpack.decode(encoded, type=IndexManifest)
                             saved_model = flushed_model
-                            index.release_files(manifest)
+                            index.delete_retired_files(manifest)
                     elif action == 5:
                         index.disable_lookups()
                         await index.enable_lookups()

@@ -70,7 +70,7 @@ def test_lookup_reflects_additions_flushes_and_merges_during_its_disk_read(tmp_p
         await index.flush_memtable()
         async with maintain_index(index):
             await wait_until(lambda: index.needs_checkpoint)
-        index.release_files(await index.flush_memtable())
+        index.delete_retired_files(await index.flush_memtable())
         await index.flush_memtable()  # Drops the index's references to the deleted runs.
         index.add_tags(TAGS[600:700], 5)
         may_continue.set()
@@ -146,10 +146,10 @@ def test_merged_files_stay_until_a_later_manifest_is_saved(tmp_path):
         old_manifest = await write_runs(index, 3)
         async with maintain_index(index):
             await wait_until(lambda: index.needs_checkpoint)
-        index.release_files(old_manifest)
+        index.delete_retired_files(old_manifest)
         new_manifest = await index.flush_memtable()
         assert list_files(tmp_path) == old_manifest.file_names + new_manifest.file_names
-        index.release_files(new_manifest)
+        index.delete_retired_files(new_manifest)
         assert list_files(tmp_path) == new_manifest.file_names
         assert not index.needs_checkpoint
         await index.close()

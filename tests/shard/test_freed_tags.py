@@ -10,7 +10,7 @@ from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
 from bodega.protocol.shard_messages import ListFreedTags
 from bodega.protocol.tags import compute_fingerprints, decode_tags
 from bodega.runtime.checked_file import write_checked_file
-from bodega.shard.storage import RELEASES_FILE_NAME, RELEASES_FORMAT_VERSION
+from bodega.shard.storage import EXPIRIES_FILE_NAME, EXPIRIES_FORMAT_VERSION
 from tests.shard.shard_harness import create_tags, run_scenario
 
 OTHER_MEMBER = 2
@@ -90,16 +90,16 @@ def test_list_and_positions_survive_a_change_of_leader(tmp_path, source):
 def test_replay_after_a_crash_before_the_checkpoint_repeats_nothing(tmp_path):
     async def scenario(harness):
         await free_shared_tags(harness, range(5))
-        await harness.replicas[1]._storage._save_releases()
+        await harness.replicas[1]._storage._save_expiries()
         await harness.replicas[1].close()
         harness.replicas[1] = await harness.open_replica("second")
-        assert [release.stop_position for release in harness.replicas[1]._storage.release_log.releases] == [5]
+        assert [expiry.stop_position for expiry in harness.replicas[1]._storage.expiry_log.expiries] == [5]
 
     run_scenario(tmp_path, scenario)
 
 
 @pytest.mark.parametrize("settings", [{"max_retained_freed_tags": 3}, {"freed_tag_retention_seconds": 0.0}])
-def test_old_releases_are_dropped(tmp_path, settings):
+def test_old_expiries_are_dropped(tmp_path, settings):
     async def scenario(harness):
         await free_shared_tags(harness, range(5))
         assert await list_freed_tags(harness) == (encode_fingerprints(range(5)), 5)
@@ -110,11 +110,11 @@ def test_old_releases_are_dropped(tmp_path, settings):
     run_scenario(tmp_path, scenario, **settings)
 
 
-def test_damaged_or_newer_releases_file_is_refused(tmp_path):
+def test_damaged_or_newer_expiries_file_is_refused(tmp_path):
     async def scenario(harness):
         (tmp_path / "third").mkdir()
-        path = tmp_path / "third" / RELEASES_FILE_NAME
-        write_checked_file(harness.disk, path, [], RELEASES_FORMAT_VERSION + 1)
+        path = tmp_path / "third" / EXPIRIES_FILE_NAME
+        write_checked_file(harness.disk, path, [], EXPIRIES_FORMAT_VERSION + 1)
         with pytest.raises(FormatVersionError):
             await harness.open_replica("third")
         path.write_bytes(path.read_bytes()[:-1])

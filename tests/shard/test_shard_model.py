@@ -17,7 +17,7 @@ class ShardModel:
         self.claims = {}  # Tag number -> (session id, offset).
         self.done = {}  # Tag number -> update number.
         self.granted_counts = {}
-        self.released_count = 0
+        self.freed_count = 0
 
     def claim_tags(self, session_id, numbers):
         states, offsets = [], []
@@ -78,7 +78,7 @@ async def run_step(harness, model, generator):
         del model.granted_counts[session_id]
         for number in model.list_held_tags(session_id):
             del model.claims[number]
-            model.released_count += 1
+            model.freed_count += 1
     elif action == "elect":
         await harness.change_leader()
     elif action == "save":
@@ -106,7 +106,7 @@ def test_answers_match_the_model(tmp_path, seed):
             metrics = replica.get_metrics()
             assert metrics["done_tag_count"] == len(model.done)
             assert metrics["open_claim_tag_count"] == len(model.claims)
-            assert metrics["released_tags_total"] == model.released_count
+            assert metrics["released_tags_total"] == model.freed_count
         counts, has_more = [], True
         while has_more:
             page = await harness.send_request(CountDoneTags(0, len(counts) + 1, 16))

@@ -116,7 +116,7 @@ class RunStore:
         directory = self._directory
         return IndexManifest(FORMAT_VERSION, directory.kind, directory.seed, self._generation, descriptors)
 
-    def release_files(self, manifest: IndexManifest) -> None:
+    def delete_retired_files(self, manifest: IndexManifest) -> None:
         for run, generation in list(self.retired_runs.items()):
             if generation < manifest.generation:
                 run.path.unlink(missing_ok=True)

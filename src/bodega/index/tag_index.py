@@ -190,14 +190,14 @@ class TagIndex:
             if chunks := await self._store.workers.run_function(sort_chunks):
                 self._store.replace_runs([], [await self._store.write_run(chunks)])
 
-    def release_files(self, manifest: IndexManifest) -> None:
+    def delete_retired_files(self, manifest: IndexManifest) -> None:
         """Delete the files that only manifests older than the durably saved `manifest` name."""
-        self._store.release_files(manifest)
+        self._store.delete_retired_files(manifest)
 
     def link_files(self, manifest: IndexManifest, directory: Path) -> None:
         """Link or copy the runs of `manifest` into `directory`, without syncing it. Safe in any thread.
 
-        No newer manifest may have been passed to `release_files`.
+        No newer manifest may have been passed to `delete_retired_files`.
         """
         directory.mkdir(parents=True, exist_ok=True)
         for name in manifest.file_names:

@@ -19,7 +19,7 @@ from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TagArray
 
 # Any other value is that of a claimed tag: its claim's id, shifted, plus its position in the claim.
-RELEASED_VALUE = 0
+UNCLAIMED_VALUE = 0
 DONE_VALUE = 1
 POSITION_BITS = (MAX_CLAIM_TAGS - 1).bit_length()
 
@@ -49,7 +49,7 @@ def claim_tags(
 ) -> tuple[Any, Any, WordArray, int]:
     """Append the unclaimed tags to `table`; return states, offsets, contested claim ids and their count.
 
-    `known_values` holds each tag's value outside `table`, or RELEASED_VALUE.
+    `known_values` holds each tag's value outside `table`, or UNCLAIMED_VALUE.
     `own_claims` holds the ids of the asking session's claims in ascending order, ending with the new
     one, and then their first offsets.
     """
@@ -94,9 +94,9 @@ def _claim_tags(
         index, hashed = indexes[position], hashes[position]
         slot = find_slot(slots, row_tags, tags[index, 0], tags[index, 1], hashed)
         content, value = slots[slot], known_values[index]
-        if content != 0 and value == RELEASED_VALUE:
+        if content != 0 and value == UNCLAIMED_VALUE:
             value = row_values[(content & ROW_MASK) - np.uint64(1)]
-        if value == RELEASED_VALUE:
+        if value == UNCLAIMED_VALUE:
             row = np.uint64(first_row + new_count)
             slots[slot] = hashed << HALF_BITS | (row + np.uint64(1))
             row_tags[row, 0] = tags[index, 0]

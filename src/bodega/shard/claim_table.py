@@ -1,7 +1,7 @@
 """The leader's view of every tag that is claimed, or done but not yet in a run of the index.
 
-It includes uncommitted grants. A claim's tags are consecutive rows, so accepting or releasing them is a
-fill of that range. Rows that are released or have reached a run stay until the next rebuild.
+It includes uncommitted grants. A claim's tags are consecutive rows, so accepting or freeing them is a
+fill of that range. Rows that are freed or have reached a run stay until the next rebuild.
 
 A rebuild both compacts and resizes. It installs an empty RowTable, and then moves the live rows there in
 short steps. Meanwhile lookups probe both tables, and a claim's rows are in exactly one of them.
@@ -21,7 +21,7 @@ from bodega.index.tag_index import TagIndex
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.runtime.waiting import ChangeSignal
-from bodega.shard.claim_kernels import DONE_VALUE, POSITION_BITS, RELEASED_VALUE, claim_tags
+from bodega.shard.claim_kernels import DONE_VALUE, POSITION_BITS, UNCLAIMED_VALUE, claim_tags
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Claim, EventEffects, ShardState
 
@@ -202,7 +202,7 @@ class ClaimTable:
             try:
                 propose_grant(table.tags[start : table.row_count].data)
             except BaseException:
-                table.values[start : table.row_count] = RELEASED_VALUE
+                table.values[start : table.row_count] = UNCLAIMED_VALUE
                 raise
             self._add_claim(tail, claim_id, _Rows(table, start, new_tag_count, tail.granted_count))
             tail.granted_count += new_tag_count
@@ -216,7 +216,7 @@ class ClaimTable:
         for session_id, session in effects.expired_sessions.items():
             for claim in session.claims:
                 values = self._remove_claim(claim)[-claim.tag_count :]
-                values[np.frombuffer(claim.open_mask, np.bool_) if claim.open_mask else ...] = RELEASED_VALUE
+                values[np.frombuffer(claim.open_mask, np.bool_) if claim.open_mask else ...] = UNCLAIMED_VALUE
             self._tails.pop(session_id, None)
 
     def _is_mostly_obsolete(self) -> bool:
@@ -257,7 +257,7 @@ class ClaimTable:
             values = rows.values
             rows.start = table.append_rows(previous.tags[rows.start : rows.start + rows.count], values)
             rows.table = table
-            values.fill(RELEASED_VALUE)
+            values.fill(UNCLAIMED_VALUE)
             table.index_rows(rows.start, table.row_count)
             self._unmoved_row_count -= rows.count
             yield rows.count

@@ -29,35 +29,35 @@ _PAGE_TAG_COUNT = 16_384
 _get_stop_position = attrgetter("stop_position")
 
 
-class Release(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Expiry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The open tags of one expired session."""
 
     stop_position: int
     member_number: int
     tags: bytes
-    clock_seconds: float  # Of the ReleaseLog that added it.
+    clock_seconds: float  # Of the ExpiryLog that added it.
 
     @property
     def start_position(self) -> int:
         return self.stop_position - len(self.tags) // TAG_BYTES
 
 
-class ReleaseLog:
+class ExpiryLog:
     """Every replica keeps one. It only orders clients' work, so replicas may retain different amounts."""
 
-    def __init__(self, settings: ShardSettings, releases: list[Release]) -> None:
-        self.releases = releases
+    def __init__(self, settings: ShardSettings, expiries: list[Expiry]) -> None:
+        self.expiries = expiries
         self._settings = settings
-        self._clock_seconds = releases[-1].clock_seconds if releases else 0.0
+        self._clock_seconds = expiries[-1].clock_seconds if expiries else 0.0
         self._clock_step_time = asyncio.get_running_loop().time()
 
     @property
     def start_position(self) -> int:
-        return self.releases[0].start_position if self.releases else 0
+        return self.expiries[0].start_position if self.expiries else 0
 
     @property
     def stop_position(self) -> int:
-        return self.releases[-1].stop_position if self.releases else 0
+        return self.expiries[-1].stop_position if self.expiries else 0
 
     def record_events(self, expired_sessions: list[Session], stop_position: int) -> None:
         """Call after each batch of ledger events. A session that the log already has is skipped."""
@@ -70,24 +70,24 @@ class ReleaseLog:
             position += session.open_tag_count
             if session.open_tag_count and position > max(self.stop_position, min_position):
                 tags = b"".join(map(_select_open_tags, session.claims))
-                self.releases.append(Release(position, session.member_number, tags, self._clock_seconds))
+                self.expiries.append(Expiry(position, session.member_number, tags, self._clock_seconds))
         min_clock_seconds = self._clock_seconds - self._settings.freed_tag_retention_seconds
-        old_count = bisect.bisect_left(self.releases, min_clock_seconds, key=attrgetter("clock_seconds"))
-        excess_count = bisect.bisect_right(self.releases, min_position, key=_get_stop_position)
-        del self.releases[: max(old_count, excess_count)]
+        old_count = bisect.bisect_left(self.expiries, min_clock_seconds, key=attrgetter("clock_seconds"))
+        excess_count = bisect.bisect_right(self.expiries, min_position, key=_get_stop_position)
+        del self.expiries[: max(old_count, excess_count)]
 
     def read_tags(self, position: int, max_count: int) -> tuple[TagArray, np.typing.NDArray[np.uint64], int]:
         """Return the tags from `position`, the holder value of each one's session, and the next position."""
         parts, holder_values, counts = [], [], []
-        index = bisect.bisect_right(self.releases, position, key=_get_stop_position)
-        while max_count and index < len(self.releases):
-            release = self.releases[index]
-            start = max(0, position - release.start_position)
-            part = release.tags[start * TAG_BYTES : (start + max_count) * TAG_BYTES]
+        index = bisect.bisect_right(self.expiries, position, key=_get_stop_position)
+        while max_count and index < len(self.expiries):
+            expiry = self.expiries[index]
+            start = max(0, position - expiry.start_position)
+            part = expiry.tags[start * TAG_BYTES : (start + max_count) * TAG_BYTES]
             parts.append(part)
-            holder_values.append(get_holder_value(release.member_number))
+            holder_values.append(get_holder_value(expiry.member_number))
             counts.append(len(part) // TAG_BYTES)
-            position = release.start_position + start + counts[-1]
+            position = expiry.start_position + start + counts[-1]
             max_count -= counts[-1]
             index += 1
         return decode_tags(b"".join(parts)), np.repeat(np.array(holder_values, np.uint64), counts), position
@@ -106,7 +106,7 @@ class FreedTagFeed:
 
     def __init__(
         self,
-        log: ReleaseLog,
+        log: ExpiryLog,
         holders: TagIndex,
         claim_table: ClaimTable,
         leadership: Leadership,

@@ -91,7 +91,7 @@ class ShardLeader:
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
         self.outcomes = ClaimOutcomes(self._state)
         self.freed_tags = FreedTagFeed(
-            storage.release_log, storage.holders, self.claim_table, leadership, settings
+            storage.expiry_log, storage.holders, self.claim_table, leadership, settings
         )
         self.sharing_hints = SharingHints(shard)
         # Registrations that are not applied yet. Otherwise two that race would both be answered UNIQUE.

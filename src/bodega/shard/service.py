@@ -105,7 +105,7 @@ class ShardService:
             self._leader.outcomes.find_ended_claims(claim_ids) if self._leader else ([], [])
         )
         return ShardNews(
-            storage.state.progress.ledger_position, storage.release_log.stop_position, expired_ids, done_ids
+            storage.state.progress.ledger_position, storage.expiry_log.stop_position, expired_ids, done_ids
         )
 
     def read_sharing_hints(self, position: int) -> tuple[bytes, int]:
@@ -117,8 +117,8 @@ class ShardService:
     def apply_command(self, index: int, command: bytes) -> None:
         effects = self._storage.state.apply_command(index, decode_command(command))
         if effects is not None:
-            self._storage.release_log.record_events(
-                list(effects.expired_sessions.values()), self._storage.state.progress.released_tag_count
+            self._storage.expiry_log.record_events(
+                list(effects.expired_sessions.values()), self._storage.state.progress.freed_tag_count
             )
             if self._leader is not None:
                 self._leader.apply_effects(effects)
@@ -185,7 +185,7 @@ class ShardService:
                 async def lookup_states(tags: bytes) -> bytes:
                     return (await leader.lookup_tags(LookUpTags(self._shard, tags))).states
 
-                entries = self._storage.release_log.releases
+                entries = self._storage.expiry_log.expiries
                 return await count_takeovers([(e.member_number, e.tags) for e in entries], lookup_states)
         raise InputError(f"a shard does not handle {type(request).__name__}")
 
@@ -194,7 +194,7 @@ class ShardService:
         state = storage.state
         return {
             "done_tag_count": state.progress.done_tag_count,
-            "released_tags_total": state.progress.released_tag_count,
+            "released_tags_total": state.progress.freed_tag_count,
             "registered_tag_count": state.progress.registered_tag_count,
             "ledger_position": state.progress.ledger_position,
             "has_read_ledger": int(self._feed.has_caught_up),

@@ -67,7 +67,7 @@ class Progress(msgspec.Struct):
     applied_index: int = 0
     ledger_position: int = 0
     done_tag_count: int = 0
-    released_tag_count: int = 0
+    freed_tag_count: int = msgspec.field(default=0, name="released_tag_count")  # Its name in checkpoints.
     registered_tag_count: int = 0  # Distinct ones.
     mark: HistoryMark = START_MARK  # Of the last batch of ledger events.
     # Accepted offsets that were never granted here. Only a restore or `force-recovery` can lose a grant.
@@ -153,7 +153,7 @@ class ShardState:
         for claim in session.claims:
             del self.claim_owners[claim.claim_id]
         self.open_tag_count -= session.open_tag_count
-        self.progress.released_tag_count += session.open_tag_count
+        self.progress.freed_tag_count += session.open_tag_count
 
     def _accept_update(self, event: UpdateAccepted, effects: EventEffects) -> None:
         session = self._get_session(event.session_id)

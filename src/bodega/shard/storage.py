@@ -1,4 +1,4 @@
-"""A shard's files: the runs of its two indexes, one checkpoint that names them, and recent releases."""
+"""A shard's files: the runs of its two indexes, one checkpoint that names them, and recent expiries."""
 
 import asyncio
 import contextlib
@@ -25,14 +25,14 @@ from bodega.runtime.checked_file import (
 )
 from bodega.runtime.disk import Disk, link_or_copy_file
 from bodega.runtime.tasks import run_blocking
-from bodega.shard.freed_tags import Release, ReleaseLog
+from bodega.shard.freed_tags import Expiry, ExpiryLog
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Progress, Session, ShardState
 
 CHECKPOINT_FILE_NAME = "checkpoint"
 FORMAT_VERSION = 1
-RELEASES_FILE_NAME = "releases"  # Absent until a release is saved. It may be ahead of the checkpoint.
-RELEASES_FORMAT_VERSION = 1
+EXPIRIES_FILE_NAME = "releases"  # Absent until an expiry is saved. It may be ahead of the checkpoint.
+EXPIRIES_FORMAT_VERSION = 1
 
 _PART_BYTES = 2**19
 _MAX_PART_ITEM_COUNT = 256
@@ -56,7 +56,7 @@ class ShardStorage:
         checkpoint: Checkpoint,
         done: TagIndex,
         holders: TagIndex,
-        releases: list[Release],
+        expiries: list[Expiry],
     ) -> None:
         self._directory = directory
         self._disk = disk
@@ -64,8 +64,8 @@ class ShardStorage:
         self.done = done
         self.holders = holders
         self.state = ShardState(done, holders, checkpoint.progress, checkpoint.sessions)
-        self.release_log = ReleaseLog(settings, releases)
-        self._saved_release_positions = (self.release_log.start_position, self.release_log.stop_position)
+        self.expiry_log = ExpiryLog(settings, expiries)
+        self._saved_expiry_positions = (self.expiry_log.start_position, self.expiry_log.stop_position)
         self._record_checkpoint(checkpoint, self.state.open_tag_count)
         self._memtable_bytes = 0
         self._write: asyncio.Future[None] | None = None
@@ -75,12 +75,12 @@ class ShardStorage:
         cls, directory: Path, disk: Disk, settings: ShardSettings, index_settings: IndexSettings, seed: int
     ) -> Self:
         checkpoint = await run_blocking(_load_checkpoint, directory, disk)
-        releases = await run_blocking(_load_releases, directory)
+        expiries = await run_blocking(_load_expiries, directory)
         done = await TagIndex.open(directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed)
         holders = await TagIndex.open(
             directory, IndexKind.HOLDERS, checkpoint.holders, disk, index_settings, seed
         )
-        return cls(directory, disk, settings, checkpoint, done, holders, releases)
+        return cls(directory, disk, settings, checkpoint, done, holders, expiries)
 
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes(self._directory)
@@ -106,18 +106,18 @@ class ShardStorage:
         ):
             done_manifest, holders_manifest = await done_flush, await holders_flush
         checkpoint = Checkpoint(progress, sessions, done_manifest, holders_manifest)
-        await self._save_releases()
+        await self._save_expiries()
         await self._write_file(CHECKPOINT_FILE_NAME, _iter_checkpoint_items(checkpoint), FORMAT_VERSION)
         self._record_checkpoint(checkpoint, open_tag_count)
-        self.done.release_files(done_manifest)
-        self.holders.release_files(holders_manifest)
+        self.done.delete_retired_files(done_manifest)
+        self.holders.delete_retired_files(holders_manifest)
         return progress.applied_index
 
     async def export_snapshot(self, directory: Path) -> int:
         """Verify every file first: damage that no read has found yet would spread to the receiver."""
         if self._saved_manifests[0] is None:
             await self.save_checkpoint()
-        for name in (CHECKPOINT_FILE_NAME, RELEASES_FILE_NAME):
+        for name in (CHECKPOINT_FILE_NAME, EXPIRIES_FILE_NAME):
             if name == CHECKPOINT_FILE_NAME or (self._directory / name).exists():
                 await run_blocking(link_or_copy_file, self._directory / name, directory / name)
         for index, manifest in zip((self.done, self.holders), self._saved_manifests, strict=True):
@@ -125,7 +125,7 @@ class ShardStorage:
                 await run_blocking(index.link_files, manifest, directory)
                 await index.verify_files(manifest)
         await asyncio.to_thread(verify_checked_file, directory / CHECKPOINT_FILE_NAME)
-        await asyncio.to_thread(_load_releases, directory)
+        await asyncio.to_thread(_load_expiries, directory)
         return self._saved_index
 
     async def compute_state_digest(self) -> tuple[int, bytes]:
@@ -157,13 +157,13 @@ class ShardStorage:
         await self.done.close()
         await self.holders.close()
 
-    async def _save_releases(self) -> None:
-        log = self.release_log
-        if (positions := (log.start_position, log.stop_position)) != self._saved_release_positions:
-            header = _CONTAINER_HEADER.pack(_ARRAY_TYPE, len(log.releases))
-            items = itertools.chain([header], map(msgspec.msgpack.encode, log.releases.copy()))
-            await self._write_file(RELEASES_FILE_NAME, items, RELEASES_FORMAT_VERSION)
-            self._saved_release_positions = positions
+    async def _save_expiries(self) -> None:
+        log = self.expiry_log
+        if (positions := (log.start_position, log.stop_position)) != self._saved_expiry_positions:
+            header = _CONTAINER_HEADER.pack(_ARRAY_TYPE, len(log.expiries))
+            items = itertools.chain([header], map(msgspec.msgpack.encode, log.expiries.copy()))
+            await self._write_file(EXPIRIES_FILE_NAME, items, EXPIRIES_FORMAT_VERSION)
+            self._saved_expiry_positions = positions
 
     async def _write_file(self, name: str, items: Iterator[bytes], format_version: int) -> None:
         """`items` encodes the value piece by piece. One call would hold the GIL for tens of milliseconds."""
@@ -216,9 +216,9 @@ def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:
     return read_checked_file(path, Checkpoint, FORMAT_VERSION)
 
 
-def _load_releases(directory: Path) -> list[Release]:
+def _load_expiries(directory: Path) -> list[Expiry]:
     try:
-        return read_checked_file(directory / RELEASES_FILE_NAME, list[Release], RELEASES_FORMAT_VERSION)
+        return read_checked_file(directory / EXPIRIES_FILE_NAME, list[Expiry], EXPIRIES_FORMAT_VERSION)
     except FileNotFoundError:
         return []
 

@@ -256,7 +256,7 @@ class Claimer:
     async def _probe_after_stalls(self, tasks: asyncio.TaskGroup) -> None:
         """Find the shards that answer with a call that grants nothing.
 
-        Trying each with a claim would take a timeout per unreachable shard, and would hoard one claim
+        Trying each with a claim would take a timeout per unreachable shard, and would hold one claim
         per shard when an outage ends.
         """
         while True:
