@@ -60,6 +60,8 @@ The multiplication alone, µs per element. AVX2 is on an idle Zen 3, the best of
 In a second series, folding each column's last doubling into its factor of 19 gained 1.7%, and is in. Computing 2xy by a multiplication
 instead of a square gained 1.3% more, but would cost AVX2 time or need two doubling formulas, and is not.
 
+On Zen 5 under load, alternating with the first version, the median evaluation gained 3% with IFMA, 16% with AVX2 and 24% with SSE2.
+
 We expected the multiplier's ports to be the limit, and shifts to relieve them. They made it slower: the count of all vector
 instructions is the limit. The 103,000 multiply-adds per element alone would take 2.4 µs. On paper, radix 2^52 (79 instructions per
 multiplication against 84, but more multiply-adds) and 5-bit windows (fewer additions, twice the lookups) gain nothing, so we built neither.
