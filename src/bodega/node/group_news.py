@@ -21,10 +21,10 @@ async def watch_groups(
 
     def collect_news() -> bool:
         news.terms, news.shards = {}, {}
-        for group, status in host.get_status().items():
+        for group, term in host.get_led_terms().items():
             service = cast(GroupService | None, host.get_state_machine(group))
-            if status.role == "leader" and service is not None and service.is_leading:
-                news.terms[group] = status.term
+            if service is not None and service.is_leading:
+                news.terms[group] = term
                 if group != LEDGER_GROUP:
                     shard = parse_shard_group(group)
                     news.shards[shard] = cast(ShardService, service).collect_news(claims.get(shard, []))

@@ -171,6 +171,14 @@ class ReplicaHost:
         replica = self._get_replica(group)
         return None if replica is None else replica.core.leader_name
 
+    def get_led_terms(self) -> dict[str, int]:
+        """Return the term of each group that this process leads. It is much cheaper than `get_status`."""
+        return {
+            group: replica.core.term
+            for group, supervisor in self._supervisors.items()
+            if (replica := supervisor.replica) is not None and replica.core.leader is not None
+        }
+
     def get_status(self) -> dict[str, ReplicaStatus]:
         return {group: supervisor.get_status() for group, supervisor in self._supervisors.items()}
 
