@@ -33,3 +33,21 @@ one, and refetched it without counting. A record of full length with a wrong che
 
 Not covered: a Raft log segment of a running replica is verified only when it is read, and the bytes of an update that
 awaits aggregation are verified by the store's scrub, not by the audit.
+
+## Naming a slow node
+
+`status` said healthy with one node at 20 IOPS or 20% packet loss. Each process now times a small sync and reads TCP's counters every 4 s, and
+`status` compares nodes, so that a host whose nodes are all equally slow names none. On four machines, a disk capped at 20 IOPS was named in 7 of 7
+calls, at 0.40 s per sync.
+
+The first version read the machine's counters in `/proc/net/snmp`, and missed the loss in 7 of 7 calls: loopback traffic diluted 20% to 3%. With `TCP_INFO`
+of the connections to other servers it was named in 7 of 7, at 19 to 23%. One call also named a peer at 12%, which retransmits because its
+acknowledgements are lost. So a node must now also be within a third of the worst one; that rule has not been run on machines.
+
+"Not serving" while claims worked had two causes: a leader that answered `status` late counted as missing, and so did the model if the ledger's summary
+took over 0.7 s. A leader now also counts if a majority of its replicas name it.
+
+## "Duplicates avoided"
+
+It counted answers of "done", so `overlap` and a resumed member raised it. A shard cannot tell a duplicate from a repeated question without remembering who
+asked, which is a set per tag. The figure was removed.

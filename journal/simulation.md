@@ -116,3 +116,7 @@ raises that to 5 ms. A fifth of the seeds have 6 to 40 clients.
 The whole fault phase was exempt from P4, and at 30 s it was too short to break a limit of 30 s anyway. A quarter of the seeds now have 75 s of
 faults, in which a third of the clients vanish and one node may stay down. Outages are judged from the injected faults. Judging by whether groups have
 leaders would exempt exactly the bugs that P4 should find.
+
+A run of 400 such seeds ran out of file descriptors. About one seed in three left its whole cluster in memory. The cause was in production
+code: `PendingClaim` was hidden from the garbage collector, and a claim that failed at a change of leader formed a cycle through its
+traceback, which also held the leader of that term.

@@ -25,7 +25,9 @@ class DoneLookup(msgspec.Struct, gc=False):
     flushed_chunk_count: int
 
 
-class PendingClaim(msgspec.Struct, gc=False):
+class PendingClaim(msgspec.Struct):
+    """Tracked by the garbage collector: the traceback of a failed `reply` refers back to it."""
+
     member_number: int
     request: ClaimTags
     lookup: DoneLookup | None
