@@ -38,36 +38,17 @@ from bodega.protocol.tensors import TensorBuffer
 from bodega.protocol.topology import BLOB_REPLICA_COUNT, ProcessRole, Topology
 from bodega.runtime.tasks import cancel_futures, run_blocking
 from bodega.transport.router import Router
-from bodega.transport.store_calls import get_store_caller
+from bodega.transport.store_calls import ChunkWindow, get_store_caller
 
 logger = logging.getLogger(__name__)
 
 # Stores repair only the blobs that the ledger names, so a receipt can outlive every copy. A caller
 # uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
 RECEIPT_TIMEOUT_SECONDS = 10.0
-_MAX_WINDOW_CHUNKS = 8
-_MAX_CHUNK_LATENCY_SECONDS = 0.5
 _MAX_STORES_PER_ROUND = 4
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.5
 _WARNING_INTERVAL_SECONDS = 20.0
-
-
-class ChunkWindow:
-    """How many chunks to keep in flight. It stays at one on a slow link, where more would only queue."""
-
-    def __init__(self) -> None:
-        self.chunk_count = 1
-
-    def track_call(self, call: asyncio.Future[Any]) -> None:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + _MAX_CHUNK_LATENCY_SECONDS
-
-        def resize_window(_: object) -> None:
-            step = 1 if loop.time() < deadline else -1
-            self.chunk_count = max(1, min(self.chunk_count + step, _MAX_WINDOW_CHUNKS))
-
-        call.add_done_callback(resize_window)
 
 
 async def compute_digest(data: BlobData) -> bytes:
@@ -102,10 +83,11 @@ async def send_chunks(
     progress: UploadProgress,
     start_chunk: Callable[[int], Awaitable[asyncio.Future[UploadProgress]]],
     on_progress: Callable[[UploadProgress], None],
+    window: ChunkWindow | None = None,
 ) -> UploadProgress:
     """Continue an upload to one store until it has receipts. The chunk at `byte_count` is empty."""
     calls: collections.deque[tuple[int, asyncio.Future[UploadProgress]]] = collections.deque()
-    window = ChunkWindow()
+    window = window or ChunkWindow()
     offset = 0
     try:
         while not progress.receipts:
@@ -197,7 +179,9 @@ class _Upload:
         if not progress.next_offset and not self._may_restart:
             self._may_restart = True  # The holders may have failed only because this side was offline.
             return None
-        return await send_chunks(byte_count, progress, start_chunk, record_progress)
+        return await send_chunks(
+            byte_count, progress, start_chunk, record_progress, self._caller.upload_window
+        )
 
 
 class ByteRange(NamedTuple):

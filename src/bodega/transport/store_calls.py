@@ -23,10 +23,30 @@ _TIMEOUTS_PER_DOUBLING = 3
 _MAX_PING_TIMEOUT_SECONDS = 4.0
 _AVOIDANCE_SECONDS = 10.0
 _MAX_PINGED_STORES = 4
+_MAX_WINDOW_CHUNKS = 8
+_MAX_CHUNK_LATENCY_SECONDS = 0.5
+
+
+class ChunkWindow:
+    """How many chunks to keep in flight. It stays at one on a slow link, where more would only queue."""
+
+    def __init__(self) -> None:
+        self.chunk_count = 1
+
+    def track_call(self, call: asyncio.Future[Any]) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + _MAX_CHUNK_LATENCY_SECONDS
+
+        def resize_window(_: object) -> None:
+            step = 1 if loop.time() < deadline else -1
+            self.chunk_count = max(1, min(self.chunk_count + step, _MAX_WINDOW_CHUNKS))
+
+        call.add_done_callback(resize_window)
 
 
 class StoreCaller:
     def __init__(self, router: Router) -> None:
+        self.upload_window = ChunkWindow()  # Growing one from a single chunk takes three round trips.
         self._router = router
         self._loop = asyncio.get_running_loop()
         self._failure_times: dict[str, float] = {}
