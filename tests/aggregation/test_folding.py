@@ -51,11 +51,11 @@ def test_result_does_not_depend_on_where_versions_end(dtype, version_length):
 
 
 def test_momentum_starts_in_the_second_round_and_a_member_alone_has_none():
-    weights = create_rounds([0.5, 0.5], 3)
-    first, second, third = (fold_deltas(np.zeros(1), [1] * count, weights[:count]) for count in (2, 4, 6))
+    weights = create_rounds([0.25] * 4, 3)
+    first, second, third = (fold_deltas(np.zeros(1), [1] * count, weights[:count]) for count in (4, 8, 12))
     assert 1 == first < second - first < third - second
     weights += create_rounds([1.0], 2, first_round=3)
-    assert fold_deltas(np.zeros(1), [1] * 6 + [5, 7], weights) == pytest.approx(third + 12)
+    assert fold_deltas(np.zeros(1), [1] * 12 + [5, 7], weights) == pytest.approx(third + 12)
 
 
 def test_clip_factor_scales_deltas_and_buffer_values():

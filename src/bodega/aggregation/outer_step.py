@@ -10,6 +10,7 @@ import math
 from bodega.protocol.weights import UpdateWeight
 
 MAX_MOMENTUM = 0.7
+_MAX_MOMENTUM_SHARE = 0.4
 
 
 def get_momentum(weight: UpdateWeight) -> float:
@@ -17,10 +18,12 @@ def get_momentum(weight: UpdateWeight) -> float:
 
     The first round has none: if one task nearly converges, that round reaches the optimum. Momentum
     multiplies the step by up to 1 / (1 - beta), which must not exceed the square root of the member count,
-    by which averaging has reduced the noise. So a member alone has none either. Rounding lets most
+    by which averaging has reduced the noise. With one or two members it only adds noise. Rounding lets most
     consecutive updates share one beta.
     """
-    return min(MAX_MOMENTUM, round(1 - math.sqrt(weight.nominal_share), 1)) if weight.round_index else 0.0
+    if weight.round_index == 0 or weight.nominal_share > _MAX_MOMENTUM_SHARE:
+        return 0.0
+    return min(MAX_MOMENTUM, round(1 - math.sqrt(weight.nominal_share), 1))
 
 
 def compute_buffer_fraction(weight: UpdateWeight) -> float:
