@@ -1,5 +1,6 @@
 """A cached kernel is used only if it is intact and was compiled from the current sources."""
 
+import fcntl
 import importlib
 import sys
 
@@ -65,4 +66,14 @@ def test_damaged_cache_file_is_replaced(package_directory, damage_data):
     (path,) = package_directory.glob("__pycache__/*.kernel")
     path.write_bytes(damage_data(path.read_bytes()))
     assert import_and_call_kernel() == (21, False)
+    assert import_and_call_kernel() == (21, True)
+
+
+def test_process_that_waited_for_the_lock_loads_what_the_holder_compiled(package_directory, monkeypatch):
+    import_and_call_kernel()
+    (path,) = package_directory.glob("__pycache__/*.kernel")
+    with path.with_suffix(".lock").open() as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)  # The compilation has unlocked it.
+    saved_path = path.rename(path.with_suffix(".saved"))
+    monkeypatch.setattr(fcntl, "flock", lambda *_: saved_path.rename(path))
     assert import_and_call_kernel() == (21, True)

@@ -10,7 +10,6 @@ from bodega.cluster.status import fetch_status
 from bodega.cluster.upgrade import add_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.protocol.errors import InputError, OutcomeUnknownError
-from bodega.protocol.topology import ProcessRole
 
 logger = logging.getLogger(__name__)
 
@@ -39,8 +38,6 @@ def start_cluster(
     """Start every local process, or those of `nodes`, that is not running. Return their pids by name."""
     processes = cluster.list_local_processes()
     stopped = [process for process in processes if cluster.get_local_process(process).read_pid() is None]
-    if all(process in stopped for process in processes if process.role == ProcessRole.REGISTRY):
-        supervisor.compile_kernels()  # Otherwise a running registry has already filled the cache.
     return {
         process.name: cluster.get_local_process(process).spawn(environment, cpus)
         for process in stopped

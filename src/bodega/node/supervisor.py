@@ -21,7 +21,6 @@ from bodega.node.pid_file import lock_pid_file, read_running_pid
 from bodega.node.process_config import read_process_config
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
-from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 
 logger = logging.getLogger(__name__)
@@ -146,19 +145,6 @@ def poll_exit_code(pid: int) -> int | None:
     return os.waitstatus_to_exitcode(wait_status) if reaped_pid else None
 
 
-def compile_kernels() -> None:
-    """Fill Numba's cache once, so that the registry processes do not all compile at the same time."""
-    statement = "from bodega.shard.warmup import compile_kernels; compile_kernels()"
-    result = subprocess.run([*_PYTHON_COMMAND, "-c", statement], capture_output=True, text=True, check=False)
-    if "no locator available" in result.stderr:
-        raise InputError(
-            "Numba can write its kernel cache neither to site-packages nor to the user's cache directory; "
-            "set NUMBA_CACHE_DIR to a writable directory"
-        )
-    if result.returncode:
-        raise BodegaError(f"cannot compile the index kernels: {result.stderr[-_LOG_TAIL_BYTES:]}")
-
-
 def terminate_pids(pids: Iterable[int | None], timeout_seconds: float = _STOP_TIMEOUT_SECONDS) -> None:
     """End the processes, paused ones too, with SIGKILL after `timeout_seconds`; wait until they are gone."""
     processes = []
@@ -205,7 +191,6 @@ class Supervisor:
 
     def __init__(self, node_directories: Iterable[Path]) -> None:
         self._terminated = asyncio.Event()
-        self._needs_kernels = False
         self._children: list[_Child] = []
         for directory in map(Path.resolve, node_directories):
             config = read_process_config(directory)
@@ -213,7 +198,6 @@ class Supervisor:
             for process in config.topology.processes.values():
                 if process.node == config.name:
                     self._children.append(_Child(LocalProcess(directory, process.name)))
-                    self._needs_kernels |= process.role == ProcessRole.REGISTRY
 
     async def run(self) -> None:
         """Stop every process before returning. Raise InputError if a first start fails on bad input."""
@@ -222,8 +206,6 @@ class Supervisor:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signal_number, self._terminated.set)
         try:
-            if self._needs_kernels:
-                await asyncio.to_thread(compile_kernels)
             while not self._terminated.is_set():
                 self._check_children()
                 await asyncio.sleep(POLL_SECONDS)

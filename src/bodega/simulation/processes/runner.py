@@ -11,7 +11,6 @@ import msgspec
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import wait_until_serving
 from bodega.cluster.status import ClusterStatus, fetch_status
-from bodega.node.supervisor import compile_kernels
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.processes.client_main import ClientJob
 from bodega.simulation.processes.clients import ClientProcess
@@ -71,7 +70,6 @@ class ScheduleRunner:
 
     async def run(self) -> None:
         """Afterwards no client runs and every server does. The caller must call `kill_processes`."""
-        await asyncio.to_thread(compile_kernels)
         self.servers.restore_all_nodes()
         await wait_until_serving(self.cluster)
         self.servers.record_ready_nodes(await fetch_status(self.cluster))
