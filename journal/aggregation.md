@@ -1,5 +1,8 @@
 # Aggregation
 
+The `mean` rule below diverged and was replaced ([aggregation-rule.md](aggregation-rule.md)). Takeover and the rate of publication
+changed with slices ([aggregation-slices.md](aggregation-slices.md)). The rest still holds.
+
 ## Exactly once without state
 
 A version is computed from the published version before it and the updates after that version's
