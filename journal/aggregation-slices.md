@@ -40,14 +40,14 @@ A kernel would also put a compilation before a run's first version. F16 is the o
 
 ## When to publish
 
-Versions came every 0.25 s whether or not anybody wanted them. Now the aggregator waits until the first of:
+A large model was published on a timer, whether or not anybody waited for it. Now the aggregator waits until the first of:
 
 - a `GetModelVersion` waits for an accepted update (an export, or a member that needs its own update);
 - in a `mean` run, a tenth of a round has gathered; for a large model also four times the version's bytes;
-- 1 s has passed, and three times as long as writing the last version took.
+- 0.25 s has passed, and three times as long as writing the last version took.
 
-In the main job with 3 million records, 571 updates made 13 versions, and the aggregator used 0.03 CPU-s per million records.
-The price: a caller that polls without waiting sees an update after up to 1 s instead of 0.25 s.
+I tried 1 s. In the main job with 3 million records, 571 updates then made 13 versions, and the aggregator used 0.03 of the servers'
+9.0 CPU-s per million records. Saving three times that is not worth making small updates visible later, so the interval stayed at 0.25 s.
 
 The ledger logged ten ticks a second while any session was open. It now logs one only if it starts or renews a lease, may end one, or
 1/32 of a lease has passed. With one idle session, the registries' CPU time above that of an empty cluster fell from 37 to 10 ms per second.

@@ -10,9 +10,10 @@ export function computeDigest(data) {
 }
 
 /** Return the newest model as `{ version, data }`, where `data` is a safetensors file. */
-export function downloadNewestModel(router) {
+export function downloadNewestModel(router, minUpdateNumber) {
   return router.retryCall(async () => {
-    const model = await router.callGateway({ type: "GetModelVersion", wait_seconds: 0 });
+    const request = { type: "GetModelVersion", min_update_number: minUpdateNumber, wait_seconds: minUpdateNumber && 30 };
+    const model = await router.callGateway(request);
     if (model === null) throw new CallError({ code: "not_found", message: "no model version is published" });
     const slices = [];
     for (const [digest, , holders] of model.slices ?? [[model.digest, 0, []]]) {

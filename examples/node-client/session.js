@@ -15,15 +15,19 @@ export class Session {
   #progress = 0;
   /** The `performance.now()` value up to which the lease is certain. */
   #leaseDeadline = 0;
+  #isMean;
+  /** The next task must start from a model version that contains this update. */
+  awaitedUpdateNumber = 0;
 
   static async open(router, manifest) {
     const request = { type: "OpenSession", test_tag: Buffer.from(manifest.tags.test_tag, "base64") };
     const response = await router.callGateway(request);
-    return new Session(router, response.session_id, response.lease_seconds);
+    return new Session(router, response.session_id, response.lease_seconds, manifest.aggregation === "mean");
   }
 
-  constructor(router, id, leaseSeconds) {
+  constructor(router, id, leaseSeconds, isMean) {
     this.#router = router;
+    this.#isMean = isMean;
     this.#id = id;
     // A failed renewal only leaves #leaseDeadline unchanged; checkLease then repeats it and throws its error.
     const renewInBackground = () => this.#renewLease().catch(() => {});
@@ -65,9 +69,15 @@ export class Session {
     });
   }
 
+  /** Return the id of the task's update. In a `mean` run, the ledger weights updates by the running tasks. */
+  async startTask(recordCount) {
+    const request = { type: "ReportTask", session_id: this.#id, update_id: randomUUID(), record_count: recordCount };
+    if (this.#isMean) await this.#router.callGateway(request);
+    return request.update_id;
+  }
+
   /** Submit `data` as the update of all won records of `claim`, and wait until their tags are done. */
-  async submitUpdate({ shard, offsets, receipt }, baseVersion, data) {
-    const updateId = randomUUID();
+  async submitUpdate(updateId, { shard, offsets, receipt }, baseVersion, data) {
     const ranges = Uint32Array.from([...offsets.toSorted()].flatMap((offset) => [offset, offset + 1]));
     const verdict = await this.#router.retryCall(
       async (attempt) => {
@@ -85,6 +95,7 @@ export class Session {
       ["conflict"],
     );
     if (!verdict.accepted) throw new CallError({ code: verdict.rejection, message: `update ${updateId} was rejected` });
+    if (verdict.share > 0.1 && !verdict.is_deferred) this.awaitedUpdateNumber = verdict.update_number;
     const request = { type: "WaitUntilSaved", ledger_position: verdict.ledger_position, wait_seconds: WAIT_SECONDS };
     while ((await this.#callShard(shard, request)).ledger_position < verdict.ledger_position);
   }

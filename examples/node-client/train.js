@@ -39,10 +39,11 @@ async function trainInSession(router, session, pendingByShard, counts) {
         const batch = records.slice(start, start + RECORDS_PER_UPDATE);
         const claim = await session.claimRecords(shard, batch);
         if (claim.won.length > 0) {
-          const model = await downloadNewestModel(router);
+          const updateId = await session.startTask(claim.won.length);
+          const model = await downloadNewestModel(router, session.awaitedUpdateNumber);
           await session.checkLease();
           const texts = claim.won.map(({ text }) => text);
-          await session.submitUpdate(claim, model.version, computeUpdate(model.data, texts));
+          await session.submitUpdate(updateId, claim, model.version, computeUpdate(model.data, texts));
           counts.trained_record_count += texts.length;
         }
         for (const record of batch) pending.delete(record);

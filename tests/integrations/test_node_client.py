@@ -179,3 +179,13 @@ def test_node_client_normalizes_like_the_python_client(normalization):
     command = ["node", "--input-type=module", "--eval", script]
     output = subprocess.check_output(command, cwd=CLIENT_PATH, input=json.dumps(texts).encode())
     assert json.loads(output) == normalize_texts(texts, normalization)
+
+
+def test_node_client_alone_in_a_mean_run_gets_full_steps(tmp_path, start_new_cluster):
+    model_path = tmp_path / "initial.safetensors"
+    safetensors.numpy.save_file({"counts": np.zeros(COUNTER_COUNT, np.int64)}, model_path)
+    cluster = start_new_cluster(model_path=model_path, aggregation=Aggregation.MEAN)
+    texts = create_texts(range(2500))
+    with start_node_client(cluster, "node", format_lines(texts)) as process:
+        assert process.wait(120) == 0, process.stderr.read()
+    np.testing.assert_array_equal(asyncio.run(fetch_model(cluster))["counts"], count_characters(texts))
