@@ -32,3 +32,20 @@ records per second, and after a timeout of 0.5 s it pauses for 30 s. Its cost in
 
 Shared records also wait up to 1 s after the first registration. Otherwise the first shard to answer would have its shared records claimed
 before the other shards' unique ones were known. Waiting for all registration would keep a mirror without unique records idle for a minute.
+
+## Hints replace the refresh
+
+Beyond memory the refresh was the largest cost of a unique record: its own registration is a hit in `holders`, so a disk read. But the shard knows the first holder at the moment
+when a second one registers. It now keeps 8 bytes for 3 s, each gateway reads them with its next poll, and sorts them to the members that it serves. The client searches a shard's
+unique queue once the hints name 2% of it, and saves the result with its record states. A member that is offline misses its hints.
+
+| At a lifetime ratio of 1, three seeds | Distinct records trained |
+|---|---|
+| Plain order | 68.5% |
+| Refresh | 70.5% |
+| Hints | 69.9% |
+| Hints, and registrations see those that are proposed but not applied | 70.5% |
+
+The first version lost a third of the gain because members that join together race: both were told "unique", and nobody was told otherwise. The last row also has the bound on
+claims in flight (journal/registry-cost.md). I rejected keeping hints on the shard until the member's next claim there: a slow member visits a shard every six hours, so in a
+sustained storm the leaders would hold gigabytes.
