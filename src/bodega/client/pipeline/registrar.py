@@ -17,6 +17,7 @@ from bodega.transport.router import Router
 # its records, but does not lower their rate.
 _PARTIAL_REQUESTS_PER_SECOND = 4.0
 _PARTIAL_REQUEST_BURST_PER_SHARD = 2
+_TAGS_PER_STALL_TIMEOUT = 4096  # A large request waits for its disk reads, which is no outage.
 
 
 class Registrar:
@@ -51,7 +52,8 @@ class Registrar:
                         self._is_idle[shard] = False
                         entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
                         self._token_count = max(0, self._token_count - 1)
-                        call = self.calls.add_call(shard, entries, settings.stall_seconds)
+                        stall_seconds = settings.stall_seconds * (1 + len(entries) // _TAGS_PER_STALL_TIMEOUT)
+                        call = self.calls.add_call(shard, entries, stall_seconds)
                         tasks.create_task(self._register_entries(call))
         finally:
             self.calls.remove_all_calls()
