@@ -72,7 +72,8 @@ def test_log_that_a_restart_has_read_survives(sweep, operation_count):
         append_entry(store, log)
     sweep.kill_process()
     with open_replica(sweep.disk, sweep.root) as (_, store, log):
-        sweep.acknowledge_state(log.last_index)
+        for _ in range(3):
+            sweep.acknowledge_state(log.last_index)
         for _ in range(3):
             append_entry(store, log)
             sweep.acknowledge_state(log.last_index)

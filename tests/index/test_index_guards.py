@@ -10,7 +10,8 @@ import pytest
 
 from bodega.index import direct_reader
 from bodega.index.run_file import _OpenFile
-from bodega.index.tag_index import IndexKind, IndexSettings
+from bodega.index.run_store import RunStore
+from bodega.index.tag_index import IndexKind
 from bodega.protocol.errors import CorruptionError, InputError
 from tests.index.index_harness import open_index, overwrite_bytes
 from tests.index.test_damaged_runs import TAGS, write_run
@@ -28,11 +29,12 @@ def test_short_read_is_corruption(tmp_path):
         _OpenFile(tmp_path / "run", os.O_RDONLY).read_into(np.zeros(11, np.uint8), 0)
 
 
-def test_filter_line_that_is_damaged_after_opening_fails_the_lookup(tmp_path):
+def test_damaged_line_of_a_filter_that_is_not_loaded_fails_the_lookup(tmp_path, monkeypatch):
+    monkeypatch.setattr(RunStore, "load_filters", lambda *_: asyncio.sleep(0))
     manifest, path = write_run(tmp_path)
 
     async def run_scenario():
-        index = await open_index(tmp_path, IndexKind.DONE, manifest, IndexSettings(filter_step_bytes=64))
+        index = await open_index(tmp_path, IndexKind.DONE, manifest)
         overwrite_bytes(path, 0, bytes(path.stat().st_size))
         with pytest.raises(CorruptionError):
             await index.lookup_values(TAGS)

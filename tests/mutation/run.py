@@ -88,7 +88,8 @@ class MutationRun:
         selected_tests = collections.defaultdict(list)
         for number, tests in reaching_tests.items():
             total_seconds = 0.0
-            for seconds, index in sorted(tests):
+            # Nearly every test reaches a sync, and few but the power-loss sweeps can miss one.
+            for seconds, index in sorted(tests, key=lambda t: ("durability" not in items[t[1]].nodeid, t)):
                 if total_seconds < self._options.seconds_per_mutant:
                     selected_tests[number].append((seconds, items[index]))
                 total_seconds += seconds

@@ -401,3 +401,18 @@ async def test_replica_that_is_low_on_space_leads_only_if_all_are(tmp_path):
         await cluster.check_convergence()
         cluster.disks["a"].free_bytes = 1
         await cluster.wait_for_leader("a")
+
+
+@run_async
+async def test_failed_read_of_the_log_is_repeated_only_after_a_shortage(tmp_path):
+    codes = [errno.EMFILE, errno.EIO]
+
+    def fail_read():
+        if codes:
+            raise OSError(codes.pop(0), "injected read error")
+
+    async with HostCluster(tmp_path, "a") as cluster:
+        await cluster.check_convergence()
+        with pytest.raises(OSError, match="injected") as failure:
+            await cluster.hosts["a"]._get_replica(GROUP)._run_with_retries(fail_read)
+        assert failure.value.errno == errno.EIO

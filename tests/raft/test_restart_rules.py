@@ -8,10 +8,13 @@ from bodega.raft.messages import (
     AppendRequest,
     AppendResponse,
     Damage,
+    Entry,
     FetchRequest,
     LogBase,
+    Membership,
     PollRequest,
     PollResponse,
+    Readiness,
     TimeoutNow,
     VoteResponse,
 )
@@ -427,3 +430,33 @@ def test_leader_that_restarts_is_replaced_without_an_election_timeout():
     group.exchange_messages()
     group.run_rounds("abc", 1)
     assert (group["a"].term, group["c"].leader_name) == (3, "a")
+
+
+def test_recovery_polls_the_voters_of_its_own_log_if_no_answer_is_newer():
+    group = start_led_group()
+    request = create_append(2, (2, 2))
+    request.entries = [Entry(2, None, Membership(tuple("abcd")))]
+    group.deliver_message("former leader", "b", request)
+    group.take_messages()
+    group.start_replica("b", is_reboot=True)
+    group.exchange_messages("abc", lambda message: isinstance(message, PollRequest | PollResponse))
+    assert group["b"].recovery.get_status() == (Phase.POLLING, ("d",))
+
+
+def test_sole_voter_needs_the_answer_of_every_desired_voter():
+    group = ScriptedGroup("a", spares="bc")
+    core = group.start_replica("a", is_reboot=True, desired_voters="abc")
+    group.exchange_messages("ab")
+    assert core.recovery.get_status() == (Phase.POLLING, ("c",))
+
+
+def test_new_epoch_takes_back_no_commit_and_no_read():
+    group = start_led_group()
+    leader, index = group["a"].leader, group.propose_command("a")
+    sequence = group.request_read("a")
+    group.exchange_messages("ab")
+    group.request_read("a")
+    leader.discard_acknowledgements()
+    response = AppendResponse(2, group["a"].fence.epoch, group["c"].fence.token, Readiness.READY, 0, 2, 2)
+    group.deliver_message("c", "a", response)
+    assert (group["a"].commit_index, leader.confirmed_read_sequence) == (index, sequence)

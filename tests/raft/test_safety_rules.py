@@ -369,6 +369,13 @@ def test_learner_is_promoted_only_once_it_has_caught_up():
     assert group["a"].log.membership == Membership(tuple("abcd"))
 
 
+def test_live_voter_stays_until_its_replacement_is_a_voter():
+    group = start_led_group(spares="d")
+    group["a"].desired_voters = tuple("abd")
+    group.run_rounds("abc", 5)
+    assert group["a"].log.membership == Membership(tuple("abc"), ("d",))
+
+
 def test_replica_outside_the_membership_neither_campaigns_nor_elects():
     group = start_led_group(spares="d")
     group.start_campaign("d")

@@ -33,6 +33,8 @@ def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> 
     """Open the given runs, and only then delete all other runs of this kind. Blocks."""
     directory.path.mkdir(parents=True, exist_ok=True)
     runs = [Run(directory, descriptor) for descriptor in descriptors]
+    # A killed process may not have synced the checkpoint that makes the other runs obsolete.
+    directory.disk.sync_directory(directory.path)
     for path in sorted(
         set(directory.path.glob(f"{directory.kind.value}-*.run")) - {run.path for run in runs}
     ):

@@ -71,6 +71,8 @@ class SegmentStore:
             if self._list_segments():
                 raise CorruptionError(f"{directory} has segments but no {METADATA_NAME} file")
             self.write_metadata(LogMetadata(secrets.token_bytes(8)))
+        # A killed process may have replaced the metadata without a sync. Nothing may act on it before one.
+        disk.sync_directory(directory)
         self.metadata = read_checked_file(directory / METADATA_NAME, LogMetadata, FORMAT_VERSION)
         self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
         self._next_number = self._segment = self.metadata.first_segment
@@ -113,7 +115,6 @@ class SegmentStore:
             while (offset := data.find(self.metadata.marker, offset + 1)) >= 0:
                 if (frame := self._parse_frame(data, offset)) is not None and frame[0] >= self._next_number:
                     raise CorruptionError(f"frame {self._next_number} of {path} does not match its checksum")
-        self._disk.sync_directory(self._directory)
         return log, term
 
     def _replay_batch(self, log: Log, batch: WriteBatch) -> None:
