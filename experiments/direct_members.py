@@ -9,6 +9,7 @@ each frame. There is no fair queue and no failover, so the result is a lower bou
 
 import asyncio
 import collections
+import contextlib
 import json
 import sys
 
@@ -101,8 +102,9 @@ class DirectRouter(MemberRouter):
             positions = np.frombuffer(self._watch.freed_positions, "<u8").tolist()
             for shard, news in poll.result().shards.items():
                 if positions and news.freed_position > positions[shard]:
-                    freed = await self.start_call(name, ListFreedTags(shard, positions[shard]), 30.0)
-                    self._notices.freed_tags[shard] = freed
+                    with contextlib.suppress(RetryableError):
+                        freed = await self.start_call(name, ListFreedTags(shard, positions[shard]), 30.0)
+                        self._notices.freed_tags[shard] = freed
                 if claim_ids := news.expired_claim_ids + news.done_claim_ids:
                     self._notices.ended_claim_ids[shard] = claim_ids
             self._changed.notify_waiters()
