@@ -12,13 +12,21 @@ import time
 import msgspec
 import numpy as np
 
-from bodega.bench.crowd_clients import RECORDS_PER_SECOND, CrowdConfig, CrowdLog, CrowdMember, CrowdWorker
+from bodega.bench.crowd_clients import (
+    RECORDS_PER_SECOND,
+    CrowdConfig,
+    CrowdLog,
+    CrowdMember,
+    CrowdWorker,
+    draw_record_ids,
+)
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import get_session_count
 from bodega.bench.steady import compare_totals
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workers import Worker, start_workers
-from bodega.protocol.ledger_messages import ListUpdates
+from bodega.bench.workload import compute_preloaded_ids
+from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates
 from bodega.protocol.topology import ProcessRole
 
 logger = logging.getLogger(__name__)
@@ -38,7 +46,9 @@ async def run_crowd(options: BenchOptions) -> dict[str, object]:
         registry_process_count=min(_REGISTRY_PROCESS_COUNT, max(1, len(os.sched_getaffinity(0)) // 6)),
     )
     async with start_testbed(options) as testbed:
-        configs = _plan_workers(testbed, options)
+        cpu_count = len(options.choose_client_cpus() or os.sched_getaffinity(0))
+        worker_count = min(cpu_count, -(-get_session_count(options) // _CLIENTS_PER_WORKER))
+        configs = plan_workers(testbed, options, worker_count)
         async with start_workers(CrowdWorker, configs, options.choose_client_cpus()) as workers:
             idle_figures = await _measure_window(testbed, workers, min(5.0, options.duration_seconds))
             registration_seconds = await _register_clients(workers, configs[0], options)
@@ -49,7 +59,7 @@ async def run_crowd(options: BenchOptions) -> dict[str, object]:
             end_time = time.monotonic()
             logger.info("stopping the clients and checking the answers")
             logs = await asyncio.gather(*(worker.call_method(CrowdWorker.stop_clients) for worker in workers))
-        violations = await _find_violations(testbed, logs)
+        violations = await find_violations(testbed, logs, configs[0])
     start_times = np.concatenate([log.claim_start_times for log in logs])
     latencies = np.concatenate([log.claim_latencies for log in logs])
     latencies = latencies[(start_time <= start_times) & (start_times < end_time)]
@@ -68,7 +78,7 @@ async def run_crowd(options: BenchOptions) -> dict[str, object]:
     }
 
 
-def _plan_workers(testbed: Testbed, options: BenchOptions) -> list[CrowdConfig]:
+def plan_workers(testbed: Testbed, options: BenchOptions, worker_count: int) -> list[CrowdConfig]:
     """Each client that is killed is replaced by a new one."""
     client_count, unit_seconds = get_session_count(options), options.duration_seconds
     join_seconds = _JOIN_FRACTION * unit_seconds
@@ -84,8 +94,6 @@ def _plan_workers(testbed: Testbed, options: BenchOptions) -> list[CrowdConfig]:
     for number, kill_seconds in zip(victims, kill_times.tolist(), strict=False):
         members[number].kill_seconds = kill_seconds
     record_count = round(RECORDS_PER_SECOND * _CORPUS_FRACTION * unit_seconds)
-    cpu_count = len(options.choose_client_cpus() or os.sched_getaffinity(0))
-    worker_count = min(cpu_count, -(-client_count // _CLIENTS_PER_WORKER))
     return [
         CrowdConfig(
             members[index::worker_count],
@@ -135,19 +143,44 @@ async def _measure_window(testbed: Testbed, workers: list[Worker], seconds: floa
     }
 
 
-async def _find_violations(testbed: Testbed, logs: list[CrowdLog]) -> dict[str, int]:
-    """The ledger names the accepted updates, and the clients what they trained for each."""
-    update_ids: list[str] = []
-    while updates := await testbed.router.call_leader(ListUpdates(len(update_ids))):
-        update_ids += [update.update_id for update in updates]
+async def find_violations(
+    testbed: Testbed,
+    logs: list[CrowdLog],
+    config: CrowdConfig,
+    preloaded_done_count: int = 0,
+    other_totals: tuple[int, int] = (0, 0),
+) -> dict[str, int]:
+    """The ledger names the accepted updates, and the clients what they trained for each.
+
+    `other_totals` are the count and id sum of the records that members outside the crowd had accepted.
+    """
+    updates: list[AcceptedUpdate] = []
+    while page := await testbed.router.call_leader(ListUpdates(len(updates))):
+        updates += page
     submitted = {update_id: data for log in logs for update_id, data in log.record_ids.items()}
-    record_ids = np.frombuffer(b"".join(submitted.get(update_id, b"") for update_id in update_ids), np.uint64)
+    record_ids = np.frombuffer(
+        b"".join(submitted.get(update.update_id, b"") for update in updates), np.uint64
+    )
     confirmed_ids = {update_id for log in logs for update_id in log.accepted_update_ids}
+    other_count, other_id_sum = other_totals
+    record_count, shard_count = len(record_ids) + other_count, len(testbed.shard_groups)
+    rows = np.array([0, preloaded_done_count // shard_count])
+    first_done_id, end_done_id = compute_preloaded_ids(rows, 0, shard_count)
+    sorted_ids = np.sort(np.append(record_ids, np.uint64(2**64 - 1)))  # A sentinel for `searchsorted`.
+    skipped_count = 0
+    for number in (number for log in logs for number in log.finished_numbers):
+        ids = draw_record_ids(number, config, shard_count)
+        ids = np.sort(ids[(ids < first_done_id) | (ids >= end_done_id)])
+        skipped_count += int(np.count_nonzero(sorted_ids[sorted_ids.searchsorted(ids)] != ids))
     mismatches = {
-        "trained_twice": len(record_ids) - len(np.unique(record_ids)),
-        "accepted_update_missing": len(confirmed_ids.difference(update_ids)),
-        "update_never_submitted": len(set(update_ids).difference(submitted)),
+        "trained_twice": int(np.count_nonzero(sorted_ids[1:] == sorted_ids[:-1])),
+        "done_record_trained": int(
+            np.count_nonzero((record_ids >= first_done_id) & (record_ids < end_done_id))
+        ),
+        "record_skipped": skipped_count,
+        "accepted_update_missing": len(confirmed_ids.difference(update.update_id for update in updates)),
+        "record_never_submitted": abs(sum(update.record_count for update in updates) - record_count),
         "healthy_session_expired": sum(log.lost_lease_count for log in logs),
-        **await compare_totals(testbed, len(record_ids), int(record_ids.sum())),
+        **await compare_totals(testbed, record_count, (int(record_ids.sum()) + other_id_sum) % 2**64),
     }
     return {kind: count for kind, count in mismatches.items() if count}

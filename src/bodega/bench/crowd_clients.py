@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.bench.workload import IdArray, compute_tags
+from bodega.bench.workload import IdArray, compute_preloaded_ids, compute_tags
 from bodega.client.async_client import AsyncClient
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
 from bodega.client.settings import ClientSettings
@@ -44,17 +44,22 @@ class CrowdConfig(msgspec.Struct):
     update_size: int
     seed: int
     settings: ClientSettings
+    preloaded_pool_size: int = 0  # Records are also drawn uniformly from this many preloaded ones.
+    preloaded_fraction: float = 0.0
 
 
 class CrowdProgress(msgspec.Struct):
     registered_count: int
     trained_count: int  # Including the records of tasks that are not submitted yet.
+    skipped_count: int
+    finished_client_count: int
     cpu_seconds: float
 
 
 class CrowdLog(msgspec.Struct):
     record_ids: dict[str, bytes] = {}  # Of each update that was submitted, by its id.
     accepted_update_ids: list[str] = []
+    finished_numbers: list[int] = []  # Of the clients that reached the end of their corpus.
     lost_lease_count: int = 0  # Of clients that were not killed.
     claim_start_times: list[float] = []
     claim_latencies: list[float] = []
@@ -69,17 +74,25 @@ class _Records:
         pass
 
 
+def draw_record_ids(number: int, config: CrowdConfig, shard_count: int) -> IdArray:
+    """Return the corpus of client `number`. Shared records have log-uniform popularity (Zipf's law)."""
+    generator = np.random.default_rng([config.seed, number])
+    shared_count = int(config.record_count * config.shared_fraction)
+    shared_ids = (config.shared_pool_size ** generator.random(shared_count)).astype(np.uint64)
+    preloaded_count = int(config.record_count * config.preloaded_fraction)
+    pool_size = config.preloaded_pool_size // shard_count * shard_count
+    indexes = generator.choice(pool_size, preloaded_count, replace=False, shuffle=False)
+    preloaded_ids = compute_preloaded_ids(np.zeros(1, np.int64), 0, shard_count) + indexes.astype(np.uint64)
+    unique_count = config.record_count - shared_count - preloaded_count
+    unique_ids = np.arange(unique_count, dtype=np.uint64) + np.uint64((number + 1) << 40)
+    return generator.permutation(np.concatenate([shared_ids, preloaded_ids, unique_ids]))
+
+
 class _Corpus:
-    """A record's text is its id. Shared ones have log-uniform popularity, which is Zipf's law."""
+    """A record's text is its id."""
 
     def __init__(self, number: int, config: CrowdConfig, shard_count: int) -> None:
-        generator = np.random.default_rng([config.seed, number])
-        shared_count = int(config.record_count * config.shared_fraction)
-        shared_ids = (config.shared_pool_size ** generator.random(shared_count)).astype(np.uint64)
-        unique_ids = np.arange(config.record_count - shared_count, dtype=np.uint64) + np.uint64(
-            (number + 1) << 40
-        )
-        self._record_ids: IdArray = generator.permutation(np.concatenate([shared_ids, unique_ids]))
+        self._record_ids = draw_record_ids(number, config, shard_count)
         self._shard_count = shard_count
 
     async def iter_tags(self) -> AsyncIterator[TagArray]:
@@ -180,9 +193,12 @@ class CrowdWorker:
         for task in self._tasks:
             if task.done():
                 task.result()
+        statistics = [client.client.get_statistics() for client in self._clients]
         return CrowdProgress(
-            sum(client.client.get_statistics().registered_record_count for client in self._clients),
+            sum(part.registered_record_count for part in statistics),
             sum(client.trained_count for client in self._clients),
+            sum(part.skipped_record_count for part in statistics),
+            len(self._log.finished_numbers),
             time.process_time(),
         )
 
@@ -211,3 +227,5 @@ class CrowdWorker:
             running.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await running
+            if not self._is_stopping:
+                self._log.finished_numbers.append(member.number)

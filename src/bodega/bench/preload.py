@@ -77,7 +77,7 @@ async def write_preloaded_shards(
     """
     row_count = options.preload_count // shard_count
     logger.info("preloading %d tags", row_count * len(directories))
-    max_tag_count = psutil.virtual_memory().available // 2 // _MEMORY_BYTES_PER_TAG
+    max_tag_count = psutil.virtual_memory().available * 3 // 4 // _MEMORY_BYTES_PER_TAG
     done_runs = _split_rows(range(row_count), max_tag_count)
     holder_runs = _split_rows(range(registered_count // shard_count), max_tag_count)
     writer_slots = asyncio.Semaphore(

@@ -47,6 +47,10 @@ class Testbed:
         self._config = cluster.read_config()
         self._member_count = 0
 
+    def skip_members(self, member_count: int) -> None:
+        """Leave the next member numbers to the load of other machines."""
+        self._member_count += member_count
+
     def create_members(self, member_count: int) -> list[Credentials]:
         members = []
         for number in range(self._member_count + 1, self._member_count + member_count + 1):

@@ -1,12 +1,13 @@
 """Loads a cluster that runs on other machines, from several load machines at once.
 
-Each load machine runs `run` with a copy of the cluster directory, its own --machine-index and the same
---start-time. `summarize` adds up their result files and compares them with the shards and the model.
-Meanwhile one more machine may run `scenario`: the racers, victims or joiners of a `bodega bench` scenario,
-whose bystanders are the sessions of `run`. Pass its result file to `summarize` too.
-While the operator injects faults, one more machine runs `probe`, which reports stalls and leader moves.
-For lookups that read the disk, run `preload` on each registry machine before its first start, and pass the
-same --preload to `run`.
+Every load machine has a copy of the cluster directory, the same --start-time and its own --machine-index.
+
+preload    On each registry machine, before its first start. Pass the same counts to the other commands.
+steady     Sessions that claim as fast as they can, or at --rates. `summarize` checks their result files.
+crowd      Production clients with churn, until their corpora are finished. `check` checks their result files.
+join       Beside `crowd`: one production client with a large corpus, a third of which is done.
+scenario   Beside either load: the racers, victims or joiners of a `bodega bench` scenario.
+probe      Beside `steady`, while the operator injects faults: reports stalls and leader moves.
 """
 
 import argparse
@@ -23,7 +24,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from bodega.bench import crowd
 from bodega.bench.answers import check_answers
+from bodega.bench.crowd_clients import CrowdConfig, CrowdLog, CrowdMember, CrowdWorker
 from bodega.bench.failover import start_stall_probe, wait_until_balanced
 from bodega.bench.hot_tags import measure_hot_tags
 from bodega.bench.join_storm import measure_join_storm
@@ -47,24 +50,34 @@ from bodega.protocol.topology import format_shard_group
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import cancel_tasks
 
 SCENARIOS = {"hot-tags": measure_hot_tags, "stranded": measure_stranded, "join-storm": measure_join_storm}
 SETTLE_SECONDS = 15.0  # After the last phase, and by default between two phases.
 MIN_STALL_SECONDS = 1.0
 BALANCE_POLL_SECONDS = 0.5
-QUIET_SECONDS = (10.0, 25.0)  # After the start time. The scenario begins at the end.
+WINDOW_SECONDS = 10  # Of the timelines.
+# The first member number of each command leaves room for those of the others.
+OTHER_MEMBER_OFFSET, JOINER_MEMBER_OFFSET = 10_000, 20_000
+QUIET_SECONDS = 15.0  # Before a scenario begins.
+
+
+class CrowdResult(msgspec.Struct):
+    config: CrowdConfig  # Without its members.
+    logs: list[CrowdLog]  # Their times are seconds after the start time.
+    trained_counts: list[int] = []  # At the end of each window.
 
 
 class RemotePopulation:
     """Stands in for the bystanders that other machines run, and notes when each phase took place."""
 
-    def __init__(self, start_time):
-        self._start_time = start_time
-        self._intervals = {"quiet": [start_time + seconds for seconds in QUIET_SECONDS]}
+    def __init__(self, scenario_time):
+        self._scenario_time = scenario_time
+        self._intervals = {"quiet": [scenario_time - QUIET_SECONDS, scenario_time]}
 
     async def start_load(self):
-        logging.info("%.1f s before the load", self._start_time - time.time())
-        await sleep_until(self._intervals["quiet"][1])
+        logging.info("%.1f s before the scenario", self._scenario_time - time.time())
+        await sleep_until(self._scenario_time)
 
     @contextlib.contextmanager
     def measure_interval(self, name):
@@ -86,7 +99,7 @@ async def sleep_until(wall_clock_time):
 
 
 async def measure_server_cpu(testbed, start_time, end_time):
-    """Return the cores used by the ledger's leader and by each role, as mean and maximum."""
+    """Return the cores used by the ledger's leader and by each role, as sum and maximum."""
     polls = []
     for sample_time in (start_time, end_time):
         await sleep_until(sample_time)
@@ -100,12 +113,13 @@ async def measure_server_cpu(testbed, start_time, end_time):
     roles = {}
     for name, value in cores.items():
         roles.setdefault(testbed.router.topology.processes[name].role.value, []).append(value)
-    reads = [testbed.sum_shard_metrics(poll)["done_index_disk_read_count"] for poll in polls]
-    read_count = reads[1] - reads[0]
+    metrics = testbed.sum_shard_metrics(last) - testbed.sum_shard_metrics(first)
+    read_count = metrics["done_index_disk_read_count"] + metrics["holders_index_disk_read_count"]
     ledger_leader = last.find_leader("ledger")
     return {
-        **{role: [round(float(np.mean(values)), 2), max(values)] for role, values in roles.items()},
+        **{role: [round(float(np.sum(values)), 2), max(values)] for role, values in roles.items()},
         "ledger_leader": ledger_leader and cores.get(ledger_leader.process_name),
+        "unreachable_process_count": len(last.errors),
         "disk_reads_per_second": round(read_count / (end_time - start_time)),
         "election_count": sum(
             max((replica.status.term for replica in poll.get_replicas(group)), default=0) * sign
@@ -125,7 +139,7 @@ async def run_probe(testbed, arguments):
             if (seconds := await wait_until_balanced(testbed)) > MIN_STALL_SECONDS:
                 print(f"unbalanced from {start_seconds:.1f} to {start_seconds + seconds:.1f}", flush=True)
 
-    testbed.create_members(DEFAULT_SESSION_COUNT)  # Their numbers are those of the load.
+    testbed.skip_members(OTHER_MEMBER_OFFSET)
     await sleep_until(arguments.start_time - SETTLE_SECONDS)
     async with start_stall_probe(testbed) as probe:
         await sleep_until(arguments.start_time)
@@ -155,8 +169,9 @@ async def run_reconnection_phase(workers, claims_per_second, duration_seconds):
         end_time = time.time() + duration_seconds
         await worker.call_method(BackgroundLoad.start_phase, claims_per_second / len(workers))
         await asyncio.sleep(duration_seconds / 5)
+        drop_time = time.monotonic()
         await worker.call_method(BackgroundLoad.reconnect_sessions)
-        logging.info("reconnected %.1f s before the end of the phase", end_time - time.time())
+        logging.info("reconnected in %.1f s", time.monotonic() - drop_time)
         await sleep_until(end_time)
         return await worker.call_method(BackgroundLoad.stop_phase)
 
@@ -180,14 +195,14 @@ async def preload_node(arguments):
     await write_preloaded_shards(directories, options, shard_count, arguments.registered)
 
 
-async def run_load(testbed, arguments):
+async def run_steady(testbed, arguments):
     options = BenchOptions(update_size=arguments.update_size, preload_count=arguments.preload)
-    members = testbed.create_members(arguments.sessions)
     worker_count = arguments.machine_count * arguments.workers
     bounds = [arguments.sessions * index // worker_count for index in range(worker_count + 1)]
     first_worker = arguments.machine_index * arguments.workers
+    testbed.skip_members(bounds[first_worker])
     configs = [
-        LoadConfig(options, members[bounds[index] : bounds[index + 1]], bounds[index])
+        LoadConfig(options, testbed.create_members(bounds[index + 1] - bounds[index]), bounds[index])
         for index in range(first_worker, first_worker + arguments.workers)
     ]
     phases, is_first_machine = [], arguments.machine_index == 0
@@ -244,6 +259,19 @@ async def run_load(testbed, arguments):
     arguments.output.write_text(json.dumps(figures))
 
 
+def print_latencies(start_seconds, latencies_ms, trained_counts=()):
+    rates = np.diff([0, *trained_counts]) / WINDOW_SECONDS
+    windows = (start_seconds // WINDOW_SECONDS).astype(int)
+    for window in np.unique(windows):
+        samples = latencies_ms[windows == window]
+        p50, p99, maximum = np.percentile(samples, [50, 99, 100])
+        print(
+            f"{window * WINDOW_SECONDS:4} s: {len(samples) / WINDOW_SECONDS:6.0f} claims/s, "
+            f"p50 {p50:.0f}, p99 {p99:.0f}, max {maximum:.0f} ms",
+            f"{rates[window]:.0f} trained/s" if 0 <= window < len(rates) else "",
+        )
+
+
 def summarize_results(paths):
     results = [json.loads(path.read_text()) for path in paths]
     intervals = {}
@@ -264,6 +292,8 @@ def summarize_results(paths):
             samples = latencies[(start_time <= due_times) & (due_times < end_time)]
             if len(samples):
                 figures[f"{name}_p50_p99_max_ms"] = np.percentile(samples, [50, 99, 100]).round(1).tolist()
+        if latencies.max(initial=0) > 1000 * MIN_STALL_SECONDS:
+            print_latencies(due_times - phases[0]["start_time"], latencies)
         figures["max_load_cores"] = round(max(phase["load_cores"] for phase in phases), 2)
         for phase in phases:
             figures |= phase["observations"]
@@ -285,66 +315,175 @@ def summarize_results(paths):
 
 async def run_scenario(testbed, arguments):
     options = BenchOptions(
+        session_count=arguments.sessions,
         client_cpus=2 * sorted(os.sched_getaffinity(0)),  # The first half is for local bystanders.
         lease_seconds=testbed.cluster.read_config().plan.manifest.lease_seconds,
         client=msgspec.json.decode(arguments.client_settings, type=ClientSettings),
     )
-    testbed.create_members(DEFAULT_SESSION_COUNT)  # Their numbers are those of the bystanders.
-    population = contextlib.nullcontext(RemotePopulation(arguments.start_time))
+    await wait_until_balanced(testbed)
+    testbed.skip_members(OTHER_MEMBER_OFFSET)
+    population = contextlib.nullcontext(RemotePopulation(arguments.start_time + arguments.delay))
     figures = await SCENARIOS[arguments.name](testbed, options, lambda *_: population)
     arguments.output.write_text(json.dumps(figures))
 
 
-async def run_command(arguments):
+async def fetch_crowd_progress(workers, field):
+    parts = await asyncio.gather(*(worker.call_method(CrowdWorker.get_progress) for worker in workers))
+    return sum(getattr(part, field) for part in parts)
+
+
+async def stop_crowd(workers, config, arguments, trained_counts):
+    logs = await asyncio.gather(*(worker.call_method(CrowdWorker.stop_clients) for worker in workers))
+    offset_seconds = time.time() - time.monotonic() - arguments.start_time
+    for log in logs:
+        log.claim_start_times = [start_time + offset_seconds for start_time in log.claim_start_times]
+    result = CrowdResult(msgspec.structs.replace(config, members=[]), logs, trained_counts)
+    arguments.output.write_bytes(msgspec.msgpack.encode(result))
+
+
+async def run_crowd(testbed, arguments):
+    """A quarter of each corpus is drawn from the preloaded tags, done or not."""
+
+    async def log_server_cpu():
+        while True:
+            logging.info(
+                "%s", await measure_server_cpu(testbed, time.time(), time.time() + 3 * WINDOW_SECONDS)
+            )
+
+    options = BenchOptions(session_count=arguments.sessions, duration_seconds=arguments.unit_seconds)
+    configs = crowd.plan_workers(testbed, options, arguments.machine_count * arguments.workers)
+    configs = configs[arguments.machine_index :: arguments.machine_count]
+    for config in configs:
+        config.record_count, config.shared_pool_size = (
+            arguments.records,
+            arguments.records * arguments.sessions,
+        )
+        config.preloaded_pool_size = arguments.registered
+        config.preloaded_fraction = 0.25 if arguments.registered else 0.0
+    trained_counts = []
+    async with start_workers(CrowdWorker, configs, None) as workers, asyncio.TaskGroup() as tasks:
+        logging.info("%.1f s before the start", arguments.start_time - time.time())
+        await sleep_until(arguments.start_time)
+        await asyncio.gather(*(worker.call_method(CrowdWorker.start_clients) for worker in workers))
+        observers = [tasks.create_task(log_server_cpu())] if arguments.machine_index == 0 else []
+        for seconds in range(WINDOW_SECONDS, int(arguments.duration) + 1, WINDOW_SECONDS):
+            await sleep_until(arguments.start_time + seconds)
+            fields = ("trained_count", "registered_count", "finished_client_count", "cpu_seconds")
+            progress = {field: round(await fetch_crowd_progress(workers, field)) for field in fields}
+            trained_counts.append(progress["trained_count"])
+            logging.info("%d s: %s", seconds, progress)
+        await cancel_tasks(observers)
+        await stop_crowd(workers, configs[0], arguments, trained_counts)
+
+
+async def run_join(testbed, arguments):
+    testbed.skip_members(JOINER_MEMBER_OFFSET)
+    members = [CrowdMember(JOINER_MEMBER_OFFSET, *testbed.create_members(1), 0.0)]
+    config = CrowdConfig(
+        members, arguments.records, 1, 0.0, 1500, 0, ClientSettings(), arguments.preload, 1 / 3
+    )
+    async with start_workers(CrowdWorker, [config], None) as workers:
+        await sleep_until(arguments.start_time + arguments.delay)
+        await workers[0].call_method(CrowdWorker.start_clients)
+        await asyncio.sleep(BALANCE_POLL_SECONDS)
+        await fetch_crowd_progress(workers, "registered_count")  # Returns once the corpus is generated.
+        start_time, end_time = time.time(), arguments.start_time + arguments.duration
+        while (count := await fetch_crowd_progress(workers, "registered_count")) < arguments.records:
+            if time.time() > end_time:
+                break
+            await asyncio.sleep(BALANCE_POLL_SECONDS)
+        first, last = (t - arguments.start_time for t in (start_time, time.time()))
+        done_count = await fetch_crowd_progress(workers, "skipped_count")
+        print(f"registered {count} tags from {first:.1f} to {last:.1f} s; {done_count} were done")
+        await stop_crowd(workers, config, arguments, [])
+    if done_count != int(arguments.records / 3):
+        raise SystemExit(f"expected {int(arguments.records / 3)} done records")
+
+
+async def check_crowd(testbed, arguments):
+    """The first result file must be one of `crowd`."""
+    results = [msgspec.msgpack.decode(path.read_bytes(), type=CrowdResult) for path in arguments.results]
+    logs = [log for result in results for log in result.logs]
+    print_latencies(
+        np.concatenate([log.claim_start_times for log in logs]),
+        1000 * np.concatenate([log.claim_latencies for log in logs]),
+        np.sum([result.trained_counts for result in results if result.trained_counts], axis=0),
+    )
+    violations, other_totals = {}, (0, 0)
+    if arguments.scenario_result:
+        print(scenario := json.loads(arguments.scenario_result.read_text()))
+        violations = scenario["violations"]
+        other_totals = scenario["distinct_record_count"], scenario["accepted_id_sum"]
+    violations |= await crowd.find_violations(
+        testbed, logs, results[0].config, arguments.preload, other_totals
+    )
+    record_count = sum(len(log.record_ids[id]) // 8 for log in logs for id in log.accepted_update_ids)
+    finished_count = sum(len(log.finished_numbers) for log in logs)
+    print(f"{record_count} records accepted, {finished_count} clients finished, violations: {violations}")
+    if violations:
+        raise SystemExit(1)
+
+
+async def run_with_testbed(arguments):
     cluster = ClusterDirectory(arguments.cluster_directory)
     async with cluster.connect_as_operator() as router:
-        testbed = Testbed(cluster, router, {})
-        if arguments.command == "run":
-            await run_load(testbed, arguments)
-        elif arguments.command == "probe":
-            await run_probe(testbed, arguments)
-        else:
-            await wait_until_balanced(testbed)
-            await run_scenario(testbed, arguments)
+        await arguments.function(Testbed(cluster, router, {}), arguments)
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(dest="command", required=True)
-    run = commands.add_parser("run")
-    scenario = commands.add_parser("scenario")
-    probe = commands.add_parser("probe")
-    preload = commands.add_parser("preload")
-    for command in (run, scenario, probe):
+
+    def add_command(name, function):
+        command = commands.add_parser(name)
+        command.set_defaults(function=function)
         command.add_argument("cluster_directory", type=Path)
-        command.add_argument(
-            "--start-time", type=float, required=True, help="Unix time, after all have connected"
-        )
+        return command
+
+    steady, crowd_load = add_command("steady", run_steady), add_command("crowd", run_crowd)
+    join, scenario = add_command("join", run_join), add_command("scenario", run_scenario)
+    probe, check = add_command("probe", run_probe), add_command("check", check_crowd)
+    preload = commands.add_parser("preload")
+    for command in (steady, crowd_load, join, scenario, probe):
+        command.add_argument("--start-time", type=float, required=True, help="Unix time")
         command.add_argument("--output", type=Path, required=True)
-    run.add_argument("--machine-index", type=int, required=True)
-    run.add_argument("--machine-count", type=int, required=True)
-    run.add_argument("--sessions", type=int, default=4000, help="of all machines")
-    run.add_argument("--workers", type=int, default=8, help="load processes per machine")
-    run.add_argument("--update-size", type=int, default=10_000)
-    run.add_argument("--duration", type=float, default=25.0, help="seconds per phase")
-    run.add_argument(
+    for command in (steady, crowd_load):
+        command.add_argument("--machine-index", type=int, required=True)
+        command.add_argument("--machine-count", type=int, required=True)
+        command.add_argument("--sessions", type=int, default=DEFAULT_SESSION_COUNT, help="of all machines")
+        command.add_argument("--workers", type=int, default=8, help="load processes per machine")
+    for command in (crowd_load, join, probe):
+        command.add_argument("--duration", type=float, required=True, help="seconds after the start time")
+    for command in (steady, join, check, preload):
+        command.add_argument("--preload", type=int, default=0, help="done tags of the whole cluster")
+    for command in (crowd_load, preload):
+        command.add_argument("--registered", type=int, default=0, help="registered tags, done ones included")
+    steady.add_argument("--update-size", type=int, default=10_000)
+    steady.add_argument("--duration", type=float, default=25.0, help="seconds per phase")
+    steady.add_argument(
         "--rates", type=float, nargs="+", default=[0], help="million records/s per phase; 0 is a closed loop"
     )
-    run.add_argument("--pause", type=float, default=SETTLE_SECONDS, help="seconds between two phases")
-    run.add_argument("--reconnection-phase", type=int, help="index of a phase with a rate above 0")
-    for command in (run, preload):
-        command.add_argument("--preload", type=int, default=0, help="done tags of the whole cluster")
-    preload.add_argument("--registered", type=int, default=0, help="registered tags, the done ones included")
+    steady.add_argument("--pause", type=float, default=SETTLE_SECONDS, help="seconds between two phases")
+    steady.add_argument("--reconnection-phase", type=int, help="index of a phase with a rate above 0")
+    crowd_load.add_argument("--records", type=int, default=12_000, help="per client")
+    crowd_load.add_argument(
+        "--unit-seconds", type=float, default=12.0, help="clients join over 7.5 units and submit every 2.5"
+    )
+    join.add_argument("--records", type=int, default=50_000_000)
+    join.add_argument("--delay", type=float, default=0.0, help="seconds after the start time")
     preload.add_argument("node_directory", type=Path)
-    probe.add_argument("--duration", type=float, required=True, help="seconds")
     scenario.add_argument("name", choices=SCENARIOS)
     scenario.add_argument("--client-settings", default="{}", help="JSON")
-    commands.add_parser("summarize").add_argument("results", type=Path, nargs="+")
+    scenario.add_argument("--sessions", type=int, default=DEFAULT_SESSION_COUNT, help="sizes the scenario")
+    scenario.add_argument("--delay", type=float, default=25.0, help="seconds after the start time")
+    check.add_argument("--scenario-result", type=Path)
+    for command in (check, commands.add_parser("summarize")):
+        command.add_argument("results", type=Path, nargs="+")
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     if arguments.command == "summarize":
         summarize_results(arguments.results)
-    asyncio.run(preload_node(arguments) if arguments.command == "preload" else run_command(arguments))
+    asyncio.run(preload_node(arguments) if arguments.command == "preload" else run_with_testbed(arguments))
 
 
 if __name__ == "__main__":
