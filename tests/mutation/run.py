@@ -33,6 +33,8 @@ TEST_PATHS = [
 EXCLUDED_TESTS = (
     "not planted and not restart_model and not kernel_cache and not warmup and not seed_determines"
 )
+# These are slow but kill the most, so they run even beyond the time limit of a mutant.
+ESSENTIAL_TESTS = ("tests/durability/", "test_random_fault_schedules")
 _BASELINE_TIMEOUT_SECONDS = 600
 _CLEANUP_SECONDS = 5
 
@@ -88,10 +90,11 @@ class MutationRun:
         selected_tests = collections.defaultdict(list)
         for number, tests in reaching_tests.items():
             total_seconds = 0.0
-            # Nearly every test reaches a sync, and few but the power-loss sweeps can miss one.
-            for seconds, index in sorted(tests, key=lambda t: ("durability" not in items[t[1]].nodeid, t)):
-                if total_seconds < self._options.seconds_per_mutant:
-                    selected_tests[number].append((seconds, items[index]))
+            for seconds, index in sorted(tests):
+                item = items[index]
+                is_essential = any(part in item.nodeid for part in ESSENTIAL_TESTS)
+                if is_essential or total_seconds < self._options.seconds_per_mutant:
+                    selected_tests[number].append((seconds, item))
                 total_seconds += seconds
         return selected_tests
 
