@@ -1,0 +1,70 @@
+# The `mean` rule
+
+## Problem
+
+`mean` averaged only the updates that shared a version. Versions are 0.25 s apart, so it summed. With distilgpt2, the held-out loss
+rose from 4.37 to 4.80 with 4 members and to 21.8 with 32. BatchNorm's variance went negative, and one update of 1e30 destroyed the model.
+
+All figures below are from `benchmarks/aggregation_quality/`, one seed each. *Text* is a small transformer, and *least squares* a
+problem that one task nearly solves. A *rebound* is the largest rise of the loss, as a fraction of its fall from the start.
+
+## Who is training
+
+A share needs the records in flight. Renewals come too seldom to carry that, and open sessions include idle ones. So a task is a log
+entry, `ReportTask`, sent in `mean` runs only. The count is an upper bound, which the ledger scales by the fraction that recent tasks
+really trained, and caps at four times the largest recent update. Without the cap, one member with `max_records=500_000` would silence the rest.
+
+## What was tried
+
+| Rule | Least squares, 32 members: loss / rebound | Text, 32 members (FedAvg 2.040, DiLoCo 1.904) |
+|---|---|---|
+| Share alone | 0.011 / 0.26 | SHARE_ONLY |
+| + look-ahead: publish the round's predicted end | 0.011 / 0.26 | |
+| + momentum 0.6 | 0.28 / 6.7 | |
+| Look-ahead, and late updates divided by up to 4 | 0.010 / 0.04 | 2.067 |
+| The same by up to 9, with momentum 0.7 | 0.016 / 0.04 | 1.958 |
+| No look-ahead; divisor 1 + 11 L², momentum 0.7 | 0.011 / 0.04 | 1.977 |
+| Divisor 1 + 20 L⁴, L from the typical staleness (**chosen**) | 0.012 / 0.07 | 1.966 |
+
+L is the fraction of an earlier round that the update's base version lacks. The least-squares runs differ in length.
+
+- **I expected the look-ahead to be the cure.** It was not: members that finish near a round's end blur the rounds, and the prediction
+  multiplies exactly those updates. With the lateness penalty in place, turning the look-ahead off changed the rebound from 0.06 to 0.06,
+  so I deleted it. That also made the first round equal FedAvg in any order of arrival.
+- **The penalty is what stops the ringing.** With 256 members the rebound is 0.30 with neither, 1.38 with momentum alone, 0.03 with the penalty
+  alone and 0.07 with both. It costs progress, which momentum more than returns (text, 32 members, penalty alone: PENALTY_ONLY).
+- **No momentum in the first round.** On least squares that round reaches the optimum, and momentum would carry the model on. None with two
+  members either: it gained 0.017 on text and lost 0.025 on least squares.
+- **L⁴ instead of L².** Two rounds of 512 members were 0.035 behind FedAvg with L², and 0.013 with L⁴.
+- **A penalty by each update's own staleness silenced slow members.** Equal data hid that. With half of the members three times slower, and
+  their text in upper case, the loss was 2.270 against FedAvg's 2.218. The mean staleness is one round whatever the speeds (Little's law),
+  and stability depends on the mean, so an update's staleness is now capped near it: 2.194. A cap at exactly the mean gave 2.169, but
+  least squares with a stale prefetch then ended at 0.31, so the cap is 1.3 times the mean.
+- **The end of a run.** With distilgpt2 on differing data, the last members' shares rose to 0.56 as the others finished, and the loss went from
+  4.207 to 4.285 in the last ten updates. A session now keeps the concurrency of its last three tasks.
+- A smaller penalty for few members was rejected: at 6 members, a divisor of up to 6 gives a rebound of 0.17 instead of 0.06.
+
+## Clipping
+
+The first update cannot be compared with anything. Rather than change a recorded weight later, the ledger *defers* it: the update is accepted
+and its records are done, but it joins the history only when its clip factor is final. Waiting for three members without a timeout would stall
+a fast member beside a slow one, so the wait ends after 10 s, unless the root mean square is over 1,000. A moderately harmful first update
+that is 10 s ahead of all others therefore passes.
+
+The threshold is 4 times the median, because members' learning rates differ. The factor is squared, so 1e30 counts for nearly nothing instead
+of for four updates. Buffers have their own norm, since huge inputs ruin `running_var` while the gradients stay normal.
+
+Buffers are marked per update, not per run. The initial file cannot say which tensors are buffers, and stored updates of 0.1.0 hold deltas.
+
+## Upgrade
+
+A replica that saved its state under 0.1.0 has no weights for the entries that another one still replays. So weights start with the first
+timeline entry, which only this release writes. Updates that were pending then are averaged once. Members' totals are summed from the history at load.
+
+## Misses
+
+- Runs of only a few rounds, while the loss still falls steeply. An LSTM with SGD, which I did not tune on, ends RECURRENT_GAP behind FedAvg after
+  four rounds of 256 members. Momentum 0 or 0.4, and a smaller penalty, left 0.065 to 0.11. A member that restarts at once works from half a round
+  of progress less than one that waits at a barrier, and nothing here gets that back.
+- If every task starts from a version that is a whole task old, four rounds of 256 members end PREFETCH_GAP behind on text, and at 0.05 on least squares.
+- DiLoCo is 0.04 to 0.08 ahead on text. Its momentum of 0.9 needs a barrier.
