@@ -18,7 +18,7 @@ really trained, and caps at four times the largest recent update. Without the ca
 
 | Rule | Least squares, 32 members: loss / rebound | Text, 32 members (FedAvg 2.040, DiLoCo 1.904) |
 |---|---|---|
-| Share alone | 0.011 / 0.26 | SHARE_ONLY |
+| Share alone | 0.011 / 0.26 | 2.047 |
 | + look-ahead: publish the round's predicted end | 0.011 / 0.26 | |
 | + momentum 0.6 | 0.28 / 6.7 | |
 | Look-ahead, and late updates divided by up to 4 | 0.010 / 0.04 | 2.067 |
@@ -32,7 +32,7 @@ L is the fraction of an earlier round that the update's base version lacks. The 
   multiplies exactly those updates. With the lateness penalty in place, turning the look-ahead off changed the rebound from 0.06 to 0.06,
   so I deleted it. That also made the first round equal FedAvg in any order of arrival.
 - **The penalty is what stops the ringing.** With 256 members the rebound is 0.30 with neither, 1.38 with momentum alone, 0.03 with the penalty
-  alone and 0.07 with both. It costs progress, which momentum more than returns (text, 32 members, penalty alone: PENALTY_ONLY).
+  alone and 0.07 with both. It costs progress, which momentum more than returns (text, 32 members, penalty alone: 2.085).
 - **No momentum in the first round.** On least squares that round reaches the optimum, and momentum would carry the model on. None with two
   members either: it gained 0.017 on text and lost 0.025 on least squares.
 - **L⁴ instead of L².** Two rounds of 512 members were 0.035 behind FedAvg with L², and 0.013 with L⁴.
@@ -63,8 +63,8 @@ timeline entry, which only this release writes. Updates that were pending then a
 
 ## Misses
 
-- Runs of only a few rounds, while the loss still falls steeply. An LSTM with SGD, which I did not tune on, ends RECURRENT_GAP behind FedAvg after
-  four rounds of 256 members. Momentum 0 or 0.4, and a smaller penalty, left 0.065 to 0.11. A member that restarts at once works from half a round
+- Runs of only a few rounds, while the loss still falls steeply. An LSTM with SGD, which I did not tune on, ends 0.09 behind FedAvg after
+  four rounds of 256 members, and the BatchNorm regression 0.065. For the LSTM, momentum 0 or 0.4, and a smaller penalty, left 0.065 to 0.11. A member that restarts at once works from half a round
   of progress less than one that waits at a barrier, and nothing here gets that back.
-- If every task starts from a version that is a whole task old, four rounds of 256 members end PREFETCH_GAP behind on text, and at 0.05 on least squares.
+- If every task starts from a version that is a whole task old, four rounds of 256 members end 0.10 behind on text, and at 0.05 on least squares.
 - DiLoCo is 0.04 to 0.08 ahead on text. Its momentum of 0.9 needs a barrier.
