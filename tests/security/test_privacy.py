@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import hashlib
+import re
 import urllib.request
 
 import bodega
@@ -74,7 +75,8 @@ def test_servers_see_no_record_hash_or_foreign_secret(create_cluster, tmp_path):
         return [source for source, data in observations.items() if any(needle in data for needle in needles)]
 
     assert any(source.startswith("traffic of key-") for source in find_sources([b"EvaluateElements"]))
-    assert any(source.startswith("traffic of server-") for source in find_sources([b"ClaimTags"]))
+    for role in ("gateway", "registry"):
+        assert any(re.match(f"traffic of .*-{role}", source) for source in find_sources([b"ClaimTags"]))
 
     # Neither the unblinded group elements nor the run-independent record keys ever leave a client.
     tag_key = read_config_file(
@@ -109,3 +111,4 @@ def test_planted_unkeyed_tags_are_found_in_traffic_and_on_disk(create_cluster, t
     leaks = find_leaks(observe_run(cluster, tmp_path)[0])
     assert set(leaks.values()) == {"the sha256 hash of a record"}
     assert {source.split()[0] for source in leaks} == {"traffic", "file"}
+    assert any(re.match("traffic of .*-gateway", source) for source in leaks)

@@ -138,6 +138,14 @@ CASES = {
     "offset reused": ([claim(1, 1, WON), claim(2, 1, WON, tag=b"u" * 16)], "P2"),
     "offset changed": ([claim(1, 1, WON), claim(2, 1, WON, offset=1)], "P2"),
     "slow takeover": (LONG_WAIT, "P4"),
+    "slow takeover after a lost unknown claim": (
+        [*LONG_WAIT, claim(10.02, 2, None), claim(45, 2, CONTESTED)],
+        "P4",
+    ),
+    "slow takeover after an early unknown claim": (
+        [*LONG_WAIT, claim(3, 2, None), claim(10.02, 2, CONTESTED)],
+        "P4",
+    ),
     "registered tag not taken over": ([claim(1, 1, WON), *register(2, "other")], "P4"),
     "registered tag taken over": ([claim(1, 1, WON), *register(2, "other"), claim(39, 3, WON)], ""),
     "tag registered after the expiry": ([claim(1, 1, WON), *register(11, "other")], ""),

@@ -71,3 +71,12 @@ def test_restarted_server_counts_as_failed_until_it_is_seen_ready(create_cluster
     assert processes.is_in_outage
     report_ready("server-1")
     assert not processes.is_in_outage
+
+
+def test_scenario_fails_if_an_expected_error_is_not_raised():
+    async def expect_error(cluster):
+        with pytest.raises(ValueError, match="never raised"):
+            await asyncio.sleep(0)
+
+    with pytest.raises(pytest.fail.Exception, match="DID NOT RAISE"):
+        run_scenario(expect_error, 0, ClusterShape())

@@ -52,9 +52,11 @@ def test_damaged_file_is_replaced(compilations, damage):
     assert compilations == [PORTABLE, AVX2, AVX2]
 
 
-def test_file_that_others_can_write_is_not_loaded(compilations, caplog):
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_file_that_others_can_write_or_replace_is_not_loaded(compilations, caplog, is_directory):
     load_object_code(AVX2)
-    get_cache_path(AVX2).chmod(0o666)
+    path = get_cache_path(AVX2)
+    (path.parent if is_directory else path).chmod(0o777)
     assert load_object_code(AVX2) == b"avx2" * 100
     assert compilations == [AVX2, AVX2]
     assert "another user can write" in caplog.text

@@ -55,6 +55,15 @@ def test_every_single_wrong_element_and_every_exchange_is_detected(scheme):
                 batch.finalize_answer(b"".join(wrong_products))
 
 
+@pytest.mark.parametrize("scheme", OPRF_SCHEMES)
+def test_consistent_answer_under_another_key_is_detected(scheme):
+    """The manifest's test tag cannot detect it, since a gateway supplies that at enrolment."""
+    suite = load_suite(scheme)
+    batch = suite.blind_digests(suite.compute_public_key(suite.generate_key()), bytes(32))
+    with pytest.raises(InputError, match="the answer"):
+        batch.finalize_answer(suite.evaluate_elements(suite.generate_key(), batch.elements))
+
+
 def test_errors_that_cancel_in_a_plain_sum_are_detected():
     batch, answer = run_evaluation(load_suite(TagScheme.RISTRETTO255), bytes(32 * 32))
     products = split_batch(answer)

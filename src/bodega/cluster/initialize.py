@@ -33,6 +33,7 @@ from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.manifest import (
     Aggregation,
     Normalization,
@@ -49,7 +50,6 @@ from bodega.transport.certificates import create_authority, issue_identity
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 MAX_LOCAL_NODE_COUNT = 256
-MAX_SHARD_COUNT = 4096
 
 _SYNC_THREAD_COUNT = 16  # Each replica needs nine syncs, and concurrent ones share a journal commit.
 _MIN_TIMEOUT_SECONDS = 0.1  # One tick of the ledger, for which a renewal waits.

@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.revocation import deliver_revocations
 from bodega.cluster.status import fetch_status
-from bodega.cluster.upgrade import add_gateways, needs_gateways
+from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 
@@ -81,6 +81,7 @@ async def launch_cluster(
 
     Return the started pids by process name.
     """
+    configure_gateways(cluster)  # After an interrupted upgrade, their processes could not start.
     processes = {
         process.name: cluster.get_local_process(process) for process in cluster.list_local_processes()
     }

@@ -29,14 +29,19 @@ async def add_gateways(cluster: ClusterDirectory) -> list[Path]:
     """Return the new gateway.toml files. The local stores are stopped, to be started on their new ports."""
     if not cluster.read_topology().get_process_names(ProcessRole.GATEWAY):
         await change_topology(cluster, lambda topology: _take_over_store_addresses(cluster, topology))
+    return configure_gateways(cluster)
+
+
+def configure_gateways(cluster: ClusterDirectory) -> list[Path]:
+    """Write the files that the stored topology lacks. A file marks its node as upgraded, so it comes last."""
+    nodes = _list_unconfigured_nodes(cluster)
+    stores = [p for p in cluster.list_local_processes() if p.role == ProcessRole.STORE and p.node in nodes]
+    terminate_pids(cluster.get_local_process(store).read_pid() for store in stores)
     with cluster.lock_files():
         config = cluster.read_config()
-        nodes = _list_unconfigured_nodes(cluster)
         for node in nodes:
             cluster.get_node_directory(node).mkdir(mode=0o700, exist_ok=True)
             write_gateway_config(cluster, config, config.machines[node])
-    stores = [p for p in cluster.list_local_processes() if p.role == ProcessRole.STORE and p.node in nodes]
-    terminate_pids(cluster.get_local_process(store).read_pid() for store in stores)
     return [layout.get_gateway_config_path(cluster.get_node_directory(node)) for node in nodes]
 
 

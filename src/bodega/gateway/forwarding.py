@@ -5,6 +5,7 @@ history recorded at the members has every attempt. While a group has no leader, 
 """
 
 import asyncio
+import collections
 import math
 from typing import TypeAlias
 
@@ -157,6 +158,7 @@ class Forwarder:
         self._destinations: dict[str, _Destination] = {}
         self._calls: _CallSet = {}
         self._held_byte_count = 0  # Of the calls that are not sent yet.
+        self._held_call_counts: collections.Counter[ServerConnection] = collections.Counter()
         self._forwarded_count = 0
         self._refused_count = 0
 
@@ -172,7 +174,11 @@ class Forwarder:
             return False
         if connection.peer.role != Role.MEMBER:
             raise AccessDeniedError(f"role {connection.peer.role} may not send {envelope.type[:100]}")
-        if self._held_byte_count > _MAX_HELD_BYTES and connection.call_count > 1 and len(frame) > 1024:
+        if (
+            self._held_byte_count > _MAX_HELD_BYTES
+            and connection in self._held_call_counts
+            and len(frame) > 1024
+        ):
             self._refused_count += 1
             message = f"the gateway holds {self._held_byte_count} bytes of requests"
             raise RequestRefusedError(message, retry_after_seconds=_OVERLOAD_RETRY_SECONDS)
@@ -188,6 +194,7 @@ class Forwarder:
         call = _Call(self, connection, call_id, len(frame), body, destination, timeout_seconds)
         self._calls[call] = None
         self._held_byte_count += len(frame)
+        self._held_call_counts[connection] += 1
         call.queue = self._choose_queue(destination, envelope)
         if call.queue is None:
             call.send_delay_seconds = _SEND_DELAYS.get(envelope.type, 0.0)
@@ -195,6 +202,8 @@ class Forwarder:
         else:
             call.cost = _REQUEST_COST + (len(body) + envelope.reply_byte_count) // TAG_BYTES
             call.queue.add_item(connection.peer.member_number, call.cost, call)
+        if call.body is not None:  # The view would retain all frames of the same read while the call waits.
+            call.body = memoryview(bytes(call.body))
         return True
 
     def start_call(self, call: _Call) -> None:
@@ -319,6 +328,9 @@ class Forwarder:
         if call.body is not None:
             call.body = None
             self._held_byte_count -= call.byte_count
+            self._held_call_counts[call.connection] -= 1
+            if not self._held_call_counts[call.connection]:
+                del self._held_call_counts[call.connection]
 
     def _check_calls(self, now: float) -> None:
         reported_ids: dict[ServerConnection, list[int]] = {}

@@ -6,7 +6,9 @@ waiting for, so nothing is lost with a gateway.
 """
 
 import asyncio
+import collections
 import dataclasses
+import math
 
 import numpy as np
 import numpy.typing as npt
@@ -24,6 +26,10 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
 _MAX_WATCHERS_PER_MEMBER = 4096
+# Of all of a member's watchers. Watched ids are sent to the shard in one frame, and it may never end them.
+# A poll past this limit is not watched: it ends soon enough for P4, and reports all of its claims as ended.
+_MAX_CLAIMS_PER_MEMBER = 4 * limits.MAX_WATCHED_CLAIMS
+_UNWATCHED_WAIT_SECONDS = 8.0
 _WATCHER_RETENTION_SECONDS = 10.0  # Without a poll. A watcher keeps its turn from one poll to the next.
 _MAX_UNREPORTED_DONE_CLAIMS = 256  # A busy member hears of done claims in batches of this size.
 _PAGE_CACHE_SECONDS = 0.25
@@ -37,7 +43,10 @@ _MAX_HINT_BYTES = 2**17  # That wait for one watcher. Further ones are dropped.
 
 @dataclasses.dataclass(eq=False, slots=True)
 class _Watcher:
-    claims: dict[int, bytes] = dataclasses.field(default_factory=dict)  # As in its last poll.
+    member_number: int
+    claims: dict[int, bytes] = dataclasses.field(
+        default_factory=dict
+    )  # Of its last poll, less the reported ones.
     ended_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # By shard; a part of `claims`.
     freed_positions: npt.NDArray[np.uint64] | None = None
     wake_on_done: bool = False
@@ -65,6 +74,7 @@ class Notices:
         self._leaders = leaders
         self._loop = asyncio.get_running_loop()
         self._watchers: dict[int, dict[int, _Watcher]] = {}  # By member number, then by watcher id.
+        self._claim_counts: collections.Counter[int] = collections.Counter()  # By member number.
         # By shard, then by the id of each claim that is not known to have ended.
         self._claim_watchers: list[dict[int, dict[_Watcher, None]]] = [{} for _ in range(shard_count)]
         self._freed_positions = np.zeros(shard_count, np.uint64)
@@ -119,7 +129,10 @@ class Notices:
     async def watch_records(self, peer: Peer, request: WatchRecords) -> RecordNotices:
         self._validate_request(request)
         watcher = self._get_watcher(peer.member_number, request.watcher_id)
-        self._replace_claims(watcher, dict(request.claims))
+        claims = dict(request.claims)
+        other_count = self._claim_counts[peer.member_number] - _count_claims(watcher.claims)
+        is_watched = other_count + _count_claims(claims) <= _MAX_CLAIMS_PER_MEMBER
+        self._replace_claims(watcher, claims if is_watched else {})
         watcher.wake_on_done = request.wake_on_done
         watcher.freed_positions = (
             np.frombuffer(request.freed_positions, "<u8") if request.freed_positions else None
@@ -132,7 +145,7 @@ class Notices:
         elif not watcher.may_read_freed_tags:
             self._freed_tag_wakeups.add_item(watcher)
 
-        wait_seconds = request.wait_seconds
+        wait_seconds = min(request.wait_seconds, math.inf if is_watched else _UNWATCHED_WAIT_SECONDS)
         if self._is_incomplete():
             wait_seconds = min(wait_seconds, _INCOMPLETE_WAIT_SECONDS)
         await watcher.changed.wait_until(
@@ -140,13 +153,15 @@ class Notices:
         )
         notices = RecordNotices(self._router.topology.version)
         if watcher.poll_count == poll_count:
-            # They stay in `ended_ids` until a poll no longer names them, since this reply may be lost.
             notices.ended_claim_ids = {shard: sorted(ids) for shard, ids in watcher.ended_ids.items()}
+            self._forget_ended_claims(watcher)
             notices.is_incomplete = self._is_incomplete()
             notices.sharing_hints, watcher.sharing_hints = watcher.sharing_hints, b""
             watcher.has_expired_claim = watcher.has_due_hints = False
             if watcher.may_read_freed_tags:
                 notices.freed_tags = await self._read_freed_tags(watcher)
+        if not is_watched:
+            notices.ended_claim_ids = {s: np.frombuffer(ids, "<u8").tolist() for s, ids in claims.items()}
         return notices
 
     async def _distribute_hints(self) -> None:
@@ -183,10 +198,19 @@ class Notices:
         if watcher_id not in watchers:
             if len(watchers) >= _MAX_WATCHERS_PER_MEMBER:
                 raise RequestRefusedError(f"the member has {len(watchers)} watchers", retry_after_seconds=1.0)
-            watchers[watcher_id] = _Watcher()
+            watchers[watcher_id] = _Watcher(member_number)
         return watchers[watcher_id]
 
+    def _forget_ended_claims(self, watcher: _Watcher) -> None:
+        """If the reply is lost, the next poll names them again, and the shard is asked again."""
+        claims = dict(watcher.claims)
+        for shard, ended_ids in watcher.ended_ids.items():
+            claim_ids = np.frombuffer(claims[shard], "<u8").tolist()
+            claims[shard] = np.fromiter((n for n in claim_ids if n not in ended_ids), "<u8").tobytes()
+        self._replace_claims(watcher, claims)
+
     def _replace_claims(self, watcher: _Watcher, claims: dict[int, bytes]) -> None:
+        self._claim_counts[watcher.member_number] += _count_claims(claims) - _count_claims(watcher.claims)
         for shard in watcher.claims | claims:
             old_data, new_data = watcher.claims.get(shard, b""), claims.get(shard, b"")
             if old_data == new_data:
@@ -220,11 +244,15 @@ class Notices:
         if watcher.freed_positions is None:
             return []
         shards: list[int] = np.flatnonzero(watcher.freed_positions < self._freed_positions).tolist()
-        return [shard for shard in shards if self._leaders.get_leader(format_shard_group(shard))]
+        return shards
 
     async def _read_freed_tags(self, watcher: _Watcher) -> dict[int, FreedTags]:
-        """The watcher keeps its turn for as long as it makes progress and has more to read."""
+        """The watcher keeps its turn for as long as it makes progress and has more to read.
+
+        A shard without a leader stays unread, so the next poll queues the watcher for another turn.
+        """
         positions, shards = watcher.freed_positions, self._list_unread_shards(watcher)
+        shards = [shard for shard in shards if self._leaders.get_leader(format_shard_group(shard))]
         if positions is None or not shards:
             watcher.may_read_freed_tags = False
             return {}
@@ -270,6 +298,10 @@ class Notices:
                 self._replace_claims(watchers.pop(watcher_id), {})
             if not watchers:
                 del self._watchers[member_number]
+
+
+def _count_claims(claims: dict[int, bytes]) -> int:
+    return sum(map(len, claims.values())) // 8
 
 
 def _report_expiry(watcher: _Watcher) -> None:

@@ -1,7 +1,10 @@
 """Requests that a gateway answers by itself, and its subscription to each registry process."""
 
+from typing import Annotated
+
 import msgspec
 
+from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.request import GATEWAYS, MEMBERS, Count, Request, WaitSeconds
 from bodega.protocol.shard_messages import FreedTags
 
@@ -29,7 +32,8 @@ class WatchRecords(Request[RecordNotices]):
 
     roles = MEMBERS
     watcher_id: Count  # Random. A poll ends the earlier one of the same member and id.
-    claims: list[tuple[Count, bytes]]  # Shards with their distinct uint64 claim ids.
+    # Shards with their distinct uint64 claim ids.
+    claims: Annotated[list[tuple[Count, bytes]], msgspec.Meta(max_length=MAX_SHARD_COUNT)]
     wake_on_done: bool
     # Empty, or one uint64 per shard: the `position` of its last FreedTags, at first 0.
     freed_positions: bytes

@@ -1,7 +1,8 @@
 """An x-only hashed Diffie-Hellman OPRF on X25519. It is not a standard; see journal/tag-x25519.md.
 
 x coordinates cannot be added, so an answer cannot be checked by a linear combination. Instead each input
-is sent twice, with independent blinds and in a secret order, and both results must agree.
+is sent twice, with independent blinds and in a secret order, and both results must agree. The generator is
+one of the inputs, and its result must be the public key.
 """
 
 import hashlib
@@ -59,17 +60,20 @@ def map_digests(digests: bytes) -> bytes:
 
 
 def blind_digests(public_key: bytes, digests: bytes) -> BlindedBatch:
-    element_count = 2 * len(digests) // ELEMENT_BYTES
+    points = map_digests(digests) + GENERATOR
+    element_count = 2 * len(points) // ELEMENT_BYTES
     order = np.argsort(np.frombuffer(secrets.token_bytes(8 * element_count), np.uint64))
     blinds, unblinding_scalars = _draw_blinds(element_count)
-    elements = multiply_elements(blinds, _reorder_batch(2 * map_digests(digests), order))
+    elements = multiply_elements(blinds, _reorder_batch(2 * points, order))
 
     def finalize_answer(answer: bytes) -> bytes:
         if len(answer) != len(elements):
             raise InputError(f"the answer has {len(answer)} bytes, expected {len(elements)}")
         products = _reorder_batch(multiply_elements(unblinding_scalars, answer), np.argsort(order))
-        if products[: len(digests)] != products[len(digests) :]:
+        if products[: len(points)] != products[len(points) :]:
             raise InputError("the answer has two different results for one input")
+        if products[-ELEMENT_BYTES:] != public_key:
+            raise InputError(f"the answer is for another key than public_key={public_key.hex()}")
         pairs = zip(split_batch(digests), split_batch(products[: len(digests)]), strict=True)
         hashes = [hashlib.sha256(_FINALIZE_DOMAIN + digest + product).digest() for digest, product in pairs]
         return b"".join([value[:RECORD_KEY_BYTES] for value in hashes])

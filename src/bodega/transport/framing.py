@@ -9,7 +9,7 @@ import asyncio
 import enum
 import math
 import struct
-from typing import cast
+from typing import Annotated, cast
 
 import msgspec
 
@@ -38,7 +38,8 @@ class FrameKind(enum.IntEnum):
 
 class Addressee(msgspec.Struct, array_like=True):
     process_name: str
-    timeout_seconds: float  # Counted by the gateway, so the member's link does not use it up.
+    # Counted by the gateway, so the member's link does not use it up.
+    timeout_seconds: Annotated[float, msgspec.Meta(ge=0)]
 
 
 def encode_frame(kind: FrameKind, call_id: int, body: object) -> bytearray:

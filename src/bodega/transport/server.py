@@ -26,6 +26,7 @@ from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
+    HEADER,
     FramedConnection,
     FrameKind,
     encode_frame,
@@ -40,6 +41,8 @@ NotificationHandlers: TypeAlias = Mapping[type[Request[Any]], Callable[[Peer, An
 
 _MAX_CONNECTIONS_PER_MEMBER = 1024
 _MAX_REQUEST_BYTES_PER_MEMBER = 64 * 2**20  # Of requests that are being handled.
+_CALL_OVERHEAD_BYTES = 2048  # Counted with each of those requests, which bounds the number of small ones.
+_MAX_UNREAD_BYTES_PER_MEMBER = 64 * 2**20  # Of replies in the write buffers of its connections.
 _REFUSAL_RETRY_SECONDS = 0.05
 
 _decode_peer = msgspec.msgpack.Decoder(Peer).decode
@@ -92,6 +95,11 @@ class RpcServer:
 class _MemberUsage(msgspec.Struct):
     connection_count: int = 0
     request_byte_count: int = 0
+    # Of the connections whose write buffers are above the high-water mark.
+    paused_transports: dict["ServerConnection", asyncio.Transport] = {}
+
+    def count_unread_bytes(self) -> int:
+        return sum(transport.get_write_buffer_size() for transport in self.paused_transports.values())
 
 
 class ServerConnection(FramedConnection):
@@ -118,16 +126,20 @@ class ServerConnection(FramedConnection):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
+        self._usage.paused_transports.pop(self, None)
         if self in self._server.connections:
             del self._server.connections[self]
             self._usage.connection_count -= 1
 
     def pause_writing(self) -> None:
-        """A peer that does not read its responses gets no more requests read, which bounds the buffer."""
+        """A peer that does not read its responses gets no more requests read."""
         if self.transport is not None:
             self.transport.pause_reading()
+            if self.peer.role == Role.MEMBER:
+                self._usage.paused_transports[self] = self.transport
 
     def resume_writing(self) -> None:
+        self._usage.paused_transports.pop(self, None)
         if self.transport is not None:
             self.transport.resume_reading()
 
@@ -148,7 +160,7 @@ class ServerConnection(FramedConnection):
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         self._has_sent_frame = True
         self.call_count += 1
-        self._usage.request_byte_count += len(body)
+        self._usage.request_byte_count += len(body) + _CALL_OVERHEAD_BYTES
         try:
             self._start_request(kind, call_id, body)
         except BodegaError as error:
@@ -157,9 +169,19 @@ class ServerConnection(FramedConnection):
     def finish_call(self, byte_count: int, reply_frame: bytes | bytearray | None) -> None:
         """Call once for each request, with the size of its body."""
         self.call_count -= 1
-        self._usage.request_byte_count -= byte_count
-        if reply_frame is not None:
-            self.write_frame(reply_frame)
+        self._usage.request_byte_count -= byte_count + _CALL_OVERHEAD_BYTES
+        if reply_frame is None:
+            return
+        # The requests that were read before the pause may each have a reply of a megabyte.
+        if (
+            self in self._usage.paused_transports
+            and len(reply_frame) > _CALL_OVERHEAD_BYTES
+            and self._usage.count_unread_bytes() > _MAX_UNREAD_BYTES_PER_MEMBER
+        ):
+            message = f"member has over {_MAX_UNREAD_BYTES_PER_MEMBER} bytes of unread replies"
+            error = encode_error(OutcomeUnknownError(message, retry_after_seconds=1.0))
+            reply_frame = encode_frame(FrameKind.ERROR, HEADER.unpack_from(reply_frame)[-1], error)
+        self.write_frame(reply_frame)
 
     def _start_request(self, kind: int, call_id: int, body: memoryview) -> None:
         server, peer, encoded_request = self._server, self.peer, body
@@ -190,6 +212,9 @@ class ServerConnection(FramedConnection):
             raise InputError(f"{type(request).__name__} cannot be sent in a frame of kind {kind}")
 
     def _authorize_member(self, member: Peer) -> Peer:
+        # A gateway sees tags. With members' quotas at a key service, it could also test guessed texts.
+        if self._server.accepts_members:
+            raise AccessDeniedError("this process serves members only directly")
         if member.role != Role.MEMBER:
             raise AccessDeniedError(f"a gateway may not speak for role {member.role}")
         if member.member_number in self._server.revoked_members:

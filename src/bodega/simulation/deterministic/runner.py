@@ -60,7 +60,8 @@ def run_scenario(
         scheduler = cluster.scheduler
         with _capture_logs(cluster, log_stream):
             try:
-                scheduler.run_until_done(cluster.loop.create_task(run_and_check()))
+                scheduler.run_until_done(task := cluster.loop.create_task(run_and_check()))
+                task.result()  # A BaseException, such as a failure of pytest.raises, has skipped the checks.
             except InvariantError as error:
                 scheduler.failures.append(str(error))
     failures = scheduler.failures + report.describe_violations()

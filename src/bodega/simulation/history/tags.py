@@ -62,14 +62,14 @@ class TagChecker:
 
         claims = self._select_sorted(TagState.WON, MAYBE_WON)
         lost_rows, claim_rows = join_rows(lost.tag, claims.tag)
-        claim_time = np.where(claims.state == MAYBE_WON, self._find_earliest_wins(claims), claims.end)[
-            claim_rows
-        ]
+        is_unknown = claims.state == MAYBE_WON
+        claim_time = np.where(is_unknown, claims.start, claims.end)[claim_rows]
+        win_time = np.where(is_unknown, self._find_earliest_wins(claims), claims.end)[claim_rows]
         earliest_expiry = self._map_sessions(lost.session, lambda session: session.earliest_expiry)
         is_later = (claims.session[claim_rows] != lost.session[lost_rows]) & (
             claim_time >= earliest_expiry[lost_rows]
         )
-        takeover_time = find_group_minimums(lost_rows[is_later], claim_time[is_later], len(lost.tag))
+        takeover_time = find_group_minimums(lost_rows[is_later], win_time[is_later], len(lost.tag))
 
         # A client waits for a tag that it found contested, or registered before another client's expiry.
         waits = self._select_sorted(TagState.CONTESTED, NOT_DONE)

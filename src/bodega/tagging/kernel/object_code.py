@@ -52,20 +52,22 @@ def load_object_code(target: Target) -> bytes:
     try:
         path = get_cache_path(target)
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
-            status = os.fstat(file.fileno())
-            if status.st_uid != os.geteuid() or status.st_mode & 0o022:
-                raise PermissionError(f"another user can write {path}")
-            with contextlib.ExitStack() as stack:
-                fcntl.flock(file, fcntl.LOCK_EX)
-                stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A forked child may share the descriptor.
-                checksum, cached_code = file.read(_CHECKSUM_BYTES), file.read()
-                if checksum == _compute_checksum(path, cached_code):
-                    return cached_code
-                object_code = compile_object_code(target)
-                file.seek(0)
-                file.write(_compute_checksum(path, object_code) + object_code)
-                file.truncate()
+        with contextlib.ExitStack() as stack:
+            directory = os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+            stack.callback(os.close, directory)
+            _check_private(directory, path.parent)
+            descriptor = os.open(path.name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600, dir_fd=directory)
+            file = stack.enter_context(open(descriptor, "r+b"))
+            _check_private(descriptor, path)
+            fcntl.flock(file, fcntl.LOCK_EX)
+            stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+            checksum, cached_code = file.read(_CHECKSUM_BYTES), file.read()
+            if checksum == _compute_checksum(path, cached_code):
+                return cached_code
+            object_code = compile_object_code(target)
+            file.seek(0)
+            file.write(_compute_checksum(path, object_code) + object_code)
+            file.truncate()
     except (OSError, RuntimeError) as error:  # RuntimeError: the user has no home directory.
         logger.warning(
             "cannot cache the tagging kernel (set XDG_CACHE_HOME to a private directory): %s", error
@@ -80,6 +82,13 @@ def get_cache_path(target: Target) -> Path:
         digest.update(hashlib.sha256(source_path.read_bytes()).digest())
     directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "bodega" / "kernels"
     return directory / f"{target.name}-{digest.hexdigest()[:32]}"
+
+
+def _check_private(descriptor: int, path: Path) -> None:
+    """The checksum has no key, so only permissions keep another user's code out."""
+    status = os.fstat(descriptor)
+    if status.st_uid != os.geteuid() or status.st_mode & 0o022:
+        raise PermissionError(f"another user can write {path}")
 
 
 def _compute_checksum(path: Path, object_code: bytes) -> bytes:

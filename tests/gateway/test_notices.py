@@ -1,0 +1,110 @@
+"""When a gateway answers a member's poll, with scripted news from one shard."""
+
+import asyncio
+import contextlib
+import random
+import types
+
+import numpy as np
+
+from bodega.gateway.leaders import LeaderTable
+from bodega.gateway.notices import Notices
+from bodega.protocol.gateway_messages import GroupNews, ShardNews, WatchRecords
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.shard_messages import FreedTags
+from tests.gateway.test_queues import run_in_virtual_time
+
+LEADER_NEWS = GroupNews({"ledger": 1, "shard-0": 1}, {})
+
+
+class ScriptedGateway:
+    def __init__(self):
+        self.leaders = LeaderTable(lambda group: list("abc"))
+        self.leaders.record_news("a", LEADER_NEWS)
+        router = types.SimpleNamespace(
+            topology=types.SimpleNamespace(version=1),
+            runtime=types.SimpleNamespace(random=random.Random(0)),
+            start_background_task=asyncio.create_task,
+            call_process=lambda name, request, timeout_seconds: asyncio.sleep(
+                0, FreedTags(b"abcd", 1, False)
+            ),
+        )
+        self.notices = Notices(router, self.leaders, 1)
+
+    async def start_poll(self, claim_ids, watcher_id=1, wake_on_done=False, freed_positions=b""):
+        claims = [(0, np.array(claim_ids, "<u8").tobytes())]
+        request = WatchRecords(watcher_id, claims, wake_on_done, freed_positions, 25.0)
+        poll = asyncio.create_task(self.notices.watch_records(Peer(Role.MEMBER, "library", 1), request))
+        await asyncio.sleep(0.001)
+        return poll
+
+    def report_ended_claims(self, expired_ids=(), done_ids=()):
+        """A shard reports only the claims that the gateway asks about."""
+        watched_ids = np.frombuffer(self.notices.encode_watched_claims(0), "<u8").tolist()
+        ended_ids = [[number for number in ids if number in watched_ids] for ids in (expired_ids, done_ids)]
+        self.notices.record_news(0, ShardNews(0, 0, *ended_ids))
+
+
+def run_with_gateway(scenario):
+    async def run_scenario():
+        gateway = ScriptedGateway()
+        running = asyncio.create_task(gateway.notices.run())
+        await scenario(gateway)
+        running.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await running
+
+    run_in_virtual_time(run_scenario())
+
+
+def test_done_claim_wakes_only_watchers_that_asked():
+    async def run_scenario(gateway):
+        done_poll = await gateway.start_poll([7], wake_on_done=True)
+        other_poll = await gateway.start_poll([7, 8], watcher_id=2)
+        gateway.report_ended_claims(done_ids=[7])
+        await asyncio.sleep(1)
+        assert done_poll.result().ended_claim_ids == {0: [7]}
+        assert not other_poll.done()
+        gateway.report_ended_claims(expired_ids=[8])
+        assert (await asyncio.wait_for(other_poll, 1)).ended_claim_ids == {0: [7, 8]}
+
+    run_with_gateway(run_scenario)
+
+
+def test_first_watcher_of_an_expired_claim_passes_the_queue():
+    async def run_scenario(gateway):
+        hot_polls = [await gateway.start_poll([7], watcher_id) for watcher_id in range(200)]
+        other_poll = await gateway.start_poll([8], watcher_id=200)
+        gateway.report_ended_claims(expired_ids=[7, 8])
+        assert (await other_poll).ended_claim_ids == {0: [8]}
+        assert not hot_polls[-1].done()
+        await asyncio.wait_for(asyncio.gather(*hot_polls), 5)
+
+    run_with_gateway(run_scenario)
+
+
+def test_expiry_is_reported_again_at_once_after_a_lost_reply():
+    async def run_scenario(gateway):
+        for _ in range(2):
+            poll = await gateway.start_poll([7, 8])
+            gateway.report_ended_claims(expired_ids=[7])
+            assert (await asyncio.wait_for(poll, 1)).ended_claim_ids == {0: [7]}
+
+    run_with_gateway(run_scenario)
+
+
+def test_tags_that_were_freed_just_before_an_election_are_reported_just_after_it():
+    async def poll_until_tags_are_freed(gateway):
+        while not (await (await gateway.start_poll([], freed_positions=bytes(8)))).freed_tags:
+            pass
+
+    async def run_scenario(gateway):
+        polling = asyncio.create_task(poll_until_tags_are_freed(gateway))
+        await asyncio.sleep(1)
+        gateway.notices.record_news(0, ShardNews(0, 1, [], []))
+        gateway.leaders.record_loss("a")
+        await asyncio.sleep(1.5)
+        gateway.leaders.record_news("b", LEADER_NEWS)
+        await asyncio.wait_for(polling, 1)
+
+    run_with_gateway(run_scenario)
