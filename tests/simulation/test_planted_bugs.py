@@ -91,7 +91,7 @@ def ignore_freed_tags(monkeypatch):
 
 
 def forget_releases_on_restart(monkeypatch):
-    monkeypatch.setattr(storage, "_load_releases", lambda directory: [])
+    monkeypatch.setattr(storage, "_load_expiries", lambda directory: [])
 
 
 def forget_verdicts(monkeypatch):
