@@ -1,0 +1,77 @@
+# Gateways
+
+## Problem
+
+With 4,000 production clients on 139 shards the servers used 7.9 cores for 103,000 records/s. The benchmarks had never shown it, because their
+clients sent no watches and no freed-tag polls: 556,000 pairs of a member and a shard made 37,000 polls a second. One event loop served the
+WAN and ran Raft, so a mass reconnection stalled consensus, and three relays, two overload layers, threaded handshakes and a lease clock
+that stops had grown around that. The clock hold delayed a takeover by 60 s when members merely joined. A member had to reach 184 addresses,
+and on a 5 Mbit/s uplink it resent its registrations for ever.
+
+## What a gateway does, and what we chose against
+
+**Forwarding.** The gateway decodes four fields of a request, skips the rest, and sends the same bytes on with the member's identity as a prefix.
+It has no task and no timer per call: one sweep every 0.25 s handles all timeouts.
+
+**At most once.** The first sketch let the gateway resend a call after a change of leader, to save the member a round trip. Then one call at
+the member can be two at the shard, and the late copy can win tags that no recorded history explains; an error after an uncertain first attempt
+would also need rewriting. So the gateway reports an unknown outcome, the member repeats, and the gateway only holds requests that it has not sent.
+
+**Leaders by subscription.** Per-call hedging, as servers use it, costs work per waiting call in a failover. Instead each registry process tells each
+gateway which groups it leads, in one long poll that returns at once on a change. The highest term among the processes that still answer wins.
+Nothing is remembered, so a forced recovery that lowers a term is harmless.
+
+**Unreachable.** At first a gateway said so 2.25 s after a group lost its leader. On an isolated node that held the leader, the leader first needs 1 to 2 s
+to step down, and the simulated stall was over 3 s. Now a gateway that hears no majority of the voters does not wait for an election.
+
+**Silence moves nobody.** On a lossy link every gateway is silent now and then, and closing the connection would throw away what is being sent.
+After 1.25 s the member pings another gateway, and moves only if that one answers first.
+
+**Progress frames instead of refusals.** The old queues refused a request that had waited 2.5 s, because its caller would time out; the refusal
+cost its bytes and its position, which needed further rules. The gateway now names the calls that it holds twice a second, and the caller's timeout
+restarts. That removed both overload layers and all 17 admission settings. What stays is a bound on held bytes.
+
+**Queues per group, not per process.** A change of leader then moves no queue, and one slow shard blocks no other. Claims that wait for the ledger's feed
+bypass the queue: with 300 of them a bystander's claim had taken 952 ms instead of 12. The backoff for losing claims stays in the registry, since only
+the answer shows that a claim lost.
+
+**One stream.** A member has one long poll with all claims that it waits for. We rejected pushes with subscriptions: a poll repeats its state, so a
+move to another gateway needs no protocol, and a slow link pulls the next page only when it has the last. The gateway asks each process about the union of its
+members' claims, in the subscription that it has anyway. With freed tags woken in stages of two per 0.1 s, 17 of 20 members raced for the same
+tags, because the stages were shorter than the two caches in front of the list; with one per 0.5 s it is at most 4.
+
+**No batch messages.** We expected uvloop to merge the writes of one iteration. A profile of the crowd showed 45% of a gateway's time in `write`, one system call
+per frame. Frames of an iteration now share a write, and a renewal waits up to 25 ms for company. That serves every message, so the batch requests
+of the two relays were deleted without a successor. Its gain was not measured alone.
+
+**No cache of done answers.** It would make the gateway decode every claim, and put stale answers one restore away from a skipped record.
+
+## What stayed
+
+The ledger's followers still relay a shard's feed when the shard cannot reach the leader. Without it, `cut_ledger_leader_from_shard` misses P4 for as long as the partition
+lasts. A gateway cannot take that over: whoever carries the feed can mark tags done, and gateways have no such right.
+
+## The upgrade
+
+Old credentials list no gateway. A gateway takes over the address of its node's store, which every member could reach, and the store moves. An aggregator's address
+would have moved nothing that holds data, but members never needed it, so firewalls may not allow it. The change goes through the ledger like any other
+change of topology: a topology written offline could lose against one that the cluster had made meanwhile.
+
+## Checks that the move had weakened
+
+- The simulator's prober asked every replica, to catch a deposed leader that answers. Behind a gateway it could no longer reach an isolated one, and the
+  planted bug went unnoticed. It now poses as a gateway with an outdated view.
+- The P4 check counted a claim of unknown outcome as a takeover, even if its session later found the tag contested. Gateways report such outcomes more
+  often, which hid a planted 50 s delay. The check is stricter now.
+- A renewal now crosses two links. With half of the frames lost on each, a 1 s lease did not survive attempts every 15% of the lease; they now start every 3%, about as
+  often as the hedges that they replace.
+
+## Measurements
+
+| | Before | With gateways |
+|---|---|---|
+| One member with 100,000 records at 1 Mbit/s, 300 ms and 2% loss each way (`benchmarks/slow_link.py`) | No record tagged in 600 s; 59 MB sent | 107 s, 1.203 bytes sent per useful byte, IP headers and retransmissions included |
+| Crowd, first run, on a machine at load 40: cores at the full 200,000 records/s | 7.9 at half of that rate | 6.4: registries 5.5, gateways 0.7, stores 0.2 |
+
+The polls were not the whole cost, as we had guessed. What remained was the fixed cost of 950 small claims and as many event entries per second, each with its own
+sends, thread wake-ups and syncs on three replicas.
