@@ -29,7 +29,7 @@ After 1.25 s the member pings another gateway, and moves only if that one answer
 
 **Progress frames instead of refusals.** The old queues refused a request that had waited 2.5 s, because its caller would time out; the refusal
 cost its bytes and its position, which needed further rules. The gateway now names the calls that it holds twice a second, and the caller's timeout
-restarts. That removed both overload layers and all 17 admission settings. What stays is a bound on held bytes.
+restarts. That removed both overload layers and all 19 admission settings. What stays is a bound on held bytes.
 
 **Queues per group, not per process.** A change of leader then moves no queue, and one slow shard blocks no other. Claims that wait for the ledger's feed
 bypass the queue: with 300 of them a bystander's claim had taken 952 ms instead of 12. The backoff for losing claims stays in the registry, since only

@@ -464,18 +464,18 @@ async def find_damage_while_peer_is_destroyed(cluster):
 
 async def restart_with_lost_writes(cluster, replace_data):
     """Two replicas commit a claim. One of them then forgets it while the other is down."""
-    holder, forgetful, lagging = get_replicas(cluster, SHARD_GROUP)
-    backup_directory = forgetful.directory.with_name("backup")
-    shutil.copytree(forgetful.data_directory, backup_directory)
+    holder, restored, lagging = get_replicas(cluster, SHARD_GROUP)
+    backup_directory = restored.directory.with_name("backup")
+    shutil.copytree(restored.data_directory, backup_directory)
     isolate_node(cluster, lagging.peer.name)
     member = await ScriptedMember(cluster).open_session()
     await member.train_texts(TEXTS)
     holder.kill()
-    forgetful.kill()
-    shutil.rmtree(forgetful.data_directory)
-    replace_data(backup_directory, forgetful.data_directory)
+    restored.kill()
+    shutil.rmtree(restored.data_directory)
+    replace_data(backup_directory, restored.data_directory)
     cluster.network.blocked_links.clear()
-    forgetful.start()
+    restored.start()
     outage_start = cluster.scheduler.now
     start_client(cluster, TEXTS)
     await asyncio.sleep(15)

@@ -57,13 +57,13 @@ async def measure_join_storm(
         for name, aggressive_joiners in (("storm", []), ("aggressive", [_AGGRESSIVE_JOINER])):
             end_time = time.monotonic() + options.duration_seconds
             with population.measure_interval(name):
-                polite, aggressive, memory_bytes = await asyncio.gather(
+                compliant, aggressive, memory_bytes = await asyncio.gather(
                     _run_joiners(workers[1:], JoinPlan(_STORM_JOINERS, end_time)),
                     _run_joiners(workers[:1], JoinPlan(aggressive_joiners, end_time, True)),
                     _measure_max_memory(testbed, end_time),
                 )
-            results += polite + aggressive
-            rates = [result.tag_count / options.duration_seconds for result in polite]
+            results += compliant + aggressive
+            rates = [result.tag_count / options.duration_seconds for result in compliant]
             figures[f"{name}_min_joiner_tags_per_second"] = min(rates)
             figures[f"{name}_max_joiner_tags_per_second"] = max(rates)
             figures[f"{name}_max_registry_memory_mb"] = memory_bytes / 1e6
