@@ -372,7 +372,7 @@ async def damage_preferred_leader(cluster, **damage_options):
     """Raft hands leadership back to the preferred leader, so each damaged replica is favoured."""
     start_load(cluster, seconds=60)
 
-    async def damage_files(group, pattern):
+    async def damage_files(group, pattern, damage_count=8):
         server = cluster.servers[cluster.router.topology.replicas[group][0]]
 
         def list_files():
@@ -385,7 +385,7 @@ async def damage_preferred_leader(cluster, **damage_options):
         commit_index = get_host(server).get_status()[group].commit_index
         server.kill()
         segment_sizes = {path: path.stat().st_size for path in list_files() if path.suffix == ".segment"}
-        for path in list_files() * 32:  # Most of a small database is unused space.
+        for path in list_files() * damage_count:  # A single flip may hit unused space.
             if path.stat().st_size:
                 damage_file(path, cluster.random, **damage_options)
         repair_count = count_log_lines(cluster, "repaired from its peers")
@@ -402,7 +402,7 @@ async def damage_preferred_leader(cluster, **damage_options):
     await damage_files(SHARD_GROUP, "state/**/done-*")
     await damage_files(SHARD_GROUP, "log/0*")
     await damage_files(SHARD_GROUP, "log/metadata")
-    await damage_files(LEDGER_GROUP, "state/*")
+    await damage_files(LEDGER_GROUP, "state/*", damage_count=32)  # Most of a small database is unused space.
 
 
 @register_scenario(settings=SMALL_SETTINGS | {"index": {"scrub_interval_seconds": 60.0}})

@@ -9,6 +9,7 @@ from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, Reque
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import CloseSession, GetLedgerSummary, ReadEvents, RevokeMember
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
+from bodega.protocol.store_messages import PingStore
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport.channel import Channel, FutureCall
@@ -90,6 +91,27 @@ def test_member_that_reaches_one_server_trains_through_it():
         await cluster.wait_until(lambda: client.has_settled, 20)
 
     check_scenario(run_faults, shard_count=3)
+
+
+@pytest.mark.parametrize("is_successor_paused", [False, True])
+def test_member_whose_stores_fail_moves_only_to_a_gateway_that_answers(is_successor_paused):
+    async def run_faults(cluster):
+        await asyncio.sleep(5)
+        member = await ScriptedMember(cluster).open_session()
+        first, successor, last = member.router.gateways.links
+        cluster.servers[successor.process.name].set_paused(is_successor_paused)
+        cluster.network.filter_frame = lambda source, destination, frame: (
+            source != first.process.node or b"PingStore" not in frame
+        )
+        for expected_link in (first, last) if is_successor_paused else (successor,):
+            for store in member.router.topology.active_stores[:2]:
+                with pytest.raises(OutcomeUnknownError):
+                    await member.router.call_process(store, PingStore(), 0.5)
+            await asyncio.sleep(0.1)
+            assert member.router.gateways.current is expected_link
+        await member.router.close()
+
+    check_scenario(run_faults)
 
 
 def test_takeover_is_noticed_although_the_gateway_cannot_reach_the_shard():

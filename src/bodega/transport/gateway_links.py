@@ -91,6 +91,11 @@ class GatewayLinks:
         if link is self.current:
             self.select_link(self.get_successor(link))
 
+    def leave_working_link(self, link: GatewayLink) -> None:
+        """Move only once another gateway answers: it may be lost together with the stores that failed."""
+        if link is self.current:
+            self._start_probe(link, asyncio.get_running_loop().time(), is_silent=False)
+
     def check_silence(self, link: GatewayLink, due_time: float, now: float) -> None:
         """Look for another gateway if `link` has owed an answer since `due_time` and has sent nothing."""
         silent_seconds = now - max(due_time, link.receive_time)
@@ -103,14 +108,14 @@ class GatewayLinks:
             ):
                 link.close(OutcomeUnknownError(f"{link.process.name} does not respond"))
         elif now - self._probe_time >= (_PROBE_INTERVAL_SECONDS if link.is_connected else _HANDSHAKE_SECONDS):
-            self._start_probe(link, now)
+            self._start_probe(link, now, is_silent=True)
 
     def close(self, error: BodegaError) -> None:
         self._stop_probes()
         for link in self.links:
             link.close(error)
 
-    def _start_probe(self, silent_link: GatewayLink, now: float) -> None:
+    def _start_probe(self, old_link: GatewayLink, now: float, is_silent: bool) -> None:
         """Ping the next gateway that has no ping outstanding, or else the one that has had it longest."""
         link = next((link for link in self.links[1:] if link not in self._probes), None)
         if link is None:
@@ -124,9 +129,10 @@ class GatewayLinks:
                 return
             if probe.exception() is not None:
                 self._probe_time = -math.inf
-            elif silent_link is self.current and silent_link.receive_time < now:
+            elif old_link is self.current and (not is_silent or old_link.receive_time < now):
                 self.select_link(link)
-                silent_link.close(OutcomeUnknownError(f"{silent_link.process.name} does not respond"))
+                if is_silent:
+                    old_link.close(OutcomeUnknownError(f"{old_link.process.name} does not respond"))
                 self._on_topology_version(probe.result())
             else:
                 self._stop_probes()

@@ -120,9 +120,12 @@ class MemberRouter(Router):
                 self._failed_process_names.clear()
             elif not error.retry_after_seconds:
                 self._failed_process_names.add(process_name)
-                if isinstance(error, UnreachableError) or len(self._failed_process_names) > 1:
+                if isinstance(error, UnreachableError):
                     self._failed_process_names.clear()
                     self.gateways.leave_link(link)
+                elif len(self._failed_process_names) > 1:
+                    self._failed_process_names.clear()
+                    self.gateways.leave_working_link(link)
 
         prefix = encode_prefix(Addressee(process_name, timeout_seconds))
         reply = self._start_attempt(link.get_channel(is_bulk=True), link, request, prefix)
