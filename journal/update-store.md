@@ -4,6 +4,9 @@ The store must hold anything from 3,000 blobs of 1 KB per second to single blobs
 before its receipt, and delete almost all of them within seconds. Figures come from
 `benchmarks/store_throughput.py` on 8 cores shared with other work; differences under about 20% are noise.
 
+This entry describes version 0.1.0. [blob-replication.md](blob-replication.md) and [large-updates.md](large-updates.md) replace what it says about
+the third copy, unsigned incarnations and large blobs.
+
 ## A blob's key is its name and its digest
 
 "First upload of a name wins" looks like immutability, but it is unsafe. If a client sends bytes A to one store
