@@ -28,6 +28,7 @@ async def probe_replica(
     )
     try:
         with contextlib.suppress(RetryableError, TimeoutError):
-            report_outcome(await asyncio.wait_for(call.future, CALL_TIMEOUT_SECONDS))
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):  # On 3.11, wait_for can lose a cancellation.
+                report_outcome(await call.future)
     finally:
         channel.close(OutcomeUnknownError("the probe has ended"))
