@@ -42,7 +42,7 @@ def parse_arguments(arguments=None):
     parser.add_argument("--outlier", type=float, default=1.0, help="multiplies the deltas of member 1")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--momentum", type=float, default=outer_step.MAX_MOMENTUM)
-    parser.add_argument("--lateness-penalty", type=float, default=weighting.LATENESS_PENALTY)
+    parser.add_argument("--lateness-penalty", type=float, default=weighting.MAX_LATENESS_PENALTY)
     return parser.parse_args(arguments)
 
 
@@ -155,7 +155,7 @@ class AsynchronousRun:
 
 
 def measure_losses(arguments):
-    outer_step.MAX_MOMENTUM, weighting.LATENESS_PENALTY = arguments.momentum, arguments.lateness_penalty
+    outer_step.MAX_MOMENTUM, weighting.MAX_LATENESS_PENALTY = arguments.momentum, arguments.lateness_penalty
     problem = create_problem(arguments.problem, arguments.data_directory, arguments.records)
     rows = problem.rows[np.random.default_rng(arguments.seed).permutation(len(problem.rows))]
     if arguments.scenario == "skewed":

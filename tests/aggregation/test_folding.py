@@ -58,6 +58,14 @@ def test_momentum_starts_in_the_second_round_and_a_member_alone_has_none():
     assert fold_deltas(np.zeros(1), [1] * 12 + [5, 7], weights) == pytest.approx(third + 12)
 
 
+@pytest.mark.parametrize("dtype", [np.float32, np.float16])
+def test_lookahead_is_published_and_taken_out_again(dtype):
+    weights = create_rounds([0.25] * 4)
+    weights[1].lookahead_factor = 1.0
+    assert fold_deltas(np.ones(1, dtype), [2, 6], weights[:2]) == 5
+    assert fold_deltas(np.ones(1, dtype), [2, 6, 0, 0], weights, version_length=2) == 3
+
+
 def test_clip_factor_scales_deltas_and_buffer_values():
     weights = create_rounds([0.5, 0.5])
     weights[1].clip_factor, weights[1].buffer_clip_factor = 0.5, 0.25

@@ -115,6 +115,20 @@ def test_share_rises_three_tasks_after_the_others_have_finished(ledger):
     assert list(ledger.live.weighting.concurrent_counts) == [1, 2, 3]
 
 
+def test_only_the_first_round_looks_ahead_and_only_as_far_as_tasks_run(ledger):
+    ledger.start_tasks([1, 2, 3, 4, 5])
+    for member in (1, 2):
+        ledger.submit_update(member)
+    ledger.apply_command(commands.CloseCommand(5, 5))
+    for member in (3, 4):
+        ledger.submit_update(member)
+    ledger.start_tasks([1, 2, 3])
+    for member in (1, 2):
+        ledger.submit_update(member)
+    factors = [weight.lookahead_factor for weight in ledger.list_weights()]
+    assert factors[1:] == pytest.approx([0.6 / 0.4, 0.2 / 0.6, 0, 0, 0])
+
+
 def test_tasks_that_stop_early_count_with_what_they_train(ledger):
     ledger.start_tasks([1, 2, 3, 4], 4096)
     assert [ledger.submit_update(member, 10).share for member in (1, 2, 3, 4)] == [0.25] * 4
@@ -135,7 +149,7 @@ def test_stale_update_of_an_unreported_task_counts_the_records_since_its_base(le
     ledger.publish_model()
     ledger.submit_update(2, base_version=10**9)
     shares = [weight.share for weight in ledger.list_weights()[-3:]]
-    assert (shares[0], shares[1] < 0.1, shares[2]) == (0.025, True, 1)
+    assert (shares[0], shares[1] < 0.2, shares[2]) == (0.025, True, 1)
 
 
 def test_late_reports_change_nothing(ledger):

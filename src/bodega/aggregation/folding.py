@@ -31,6 +31,7 @@ Array: TypeAlias = NDArray[Any]
 
 _BLOCK_ELEMENTS = 2**16  # Keeps temporary arrays in the L2 cache.
 # Names in the state. Master weights have their tensor's own name.
+_LOOKAHEAD_NAME = "bodega.lookahead_factor"
 _ROUND_SUM_PREFIX = "bodega.round_sum."
 _MOMENTUM_PREFIX = "bodega.momentum."
 _REMAINDER_PREFIX = "bodega.remainder."
@@ -111,6 +112,8 @@ class UpdateAccumulator:
         with np.errstate(over="ignore", under="ignore", invalid="ignore"):
             if self._last_weight is not None:
                 self._apply_totals(self._last_weight)
+                if self._last_weight.lookahead_factor:
+                    state[_LOOKAHEAD_NAME] = np.array([self._last_weight.lookahead_factor])
             model = {name: tensor.compute_values(state) for name, tensor in self._floats.items()}
             model |= {name: tensor.compute_values(state) for name, tensor in self._integers.items()}
         return model, state
@@ -143,6 +146,7 @@ class _FloatTensor:
             state[prefix + name].copy() if prefix + name in state else None
             for prefix in (_ROUND_SUM_PREFIX, _MOMENTUM_PREFIX)
         )
+        self._add_lookahead(state, sign=-1)
 
     def add_delta(self, delta: Array, factor: float | None) -> None:
         if self._total is None:
@@ -183,6 +187,7 @@ class _FloatTensor:
         for prefix, array in ((_ROUND_SUM_PREFIX, self._round_sum), (_MOMENTUM_PREFIX, self._momentum)):
             if array is not None:
                 state[prefix + self._name] = array
+        self._add_lookahead(state, sign=1)
         for block in _iter_blocks(self._weights):
             weights = self._weights[block]
             if self._total is not None:
@@ -193,6 +198,11 @@ class _FloatTensor:
         if self._weights.dtype != self._dtype:
             state[self._name] = self._weights
         return self._weights.astype(self._dtype, copy=False)
+
+    def _add_lookahead(self, state: Tensors, sign: int) -> None:
+        if _LOOKAHEAD_NAME in state and self._round_sum is not None:
+            with np.errstate(over="ignore", under="ignore", invalid="ignore"):
+                _add_product(self._weights, self._round_sum, sign * float(state[_LOOKAHEAD_NAME][0]))
 
     def _saturate(self, values: Array) -> bool:
         """Return whether a value changed. A NaN, from opposite overflows, becomes the lower limit."""

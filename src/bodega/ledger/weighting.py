@@ -15,13 +15,16 @@ from bodega.protocol.weights import UpdateWeight
 
 # An update whose base version lacks part of an earlier round repeats that part of its step. With a full
 # share it would make the model overshoot and oscillate wherever one task nearly converges.
-LATENESS_PENALTY = 20.0
+# Among few members each reduced update is a visible part of the data, so the penalty is the member count.
+MIN_LATENESS_PENALTY = 6.0
+MAX_LATENESS_PENALTY = 20.0
 CLIP_RATIO = 4.0  # An update is clipped if its norm is above this multiple of the median.
 MIN_SAMPLE_COUNT = 3  # With fewer, the median cannot tell which member is the outlier.
 
 # A base version counts as at most this multiple of the mean staleness, and at least this part of its own.
 _TYPICAL_STALENESS_RATIO = 1.3
 _MIN_STALENESS_FRACTION = 0.25
+_MIN_ESTIMATE_PROGRESS = 0.3  # The mean of a round's first updates is noisy, so it is scaled down.
 _STALENESS_WINDOW = 16  # Updates.
 _REMEMBERED_TASK_COUNT = 3
 _MAX_SAMPLE_COUNT = 31
@@ -119,7 +122,8 @@ class Weighting(msgspec.Struct):
 
         nominal_count = record_count + concurrent_count
         stale_count, lateness = self._measure_staleness(base_weight, concurrent_count)
-        penalty = LATENESS_PENALTY * (lateness * lateness) * (lateness * lateness)
+        penalty = min(max(nominal_count / record_count, MIN_LATENESS_PENALTY), MAX_LATENESS_PENALTY)
+        penalty *= (lateness * lateness) * (lateness * lateness)
         share = record_count / max(nominal_count * (1 + penalty), record_count + stale_count)
         self.record_count += record_count
         self.round_progress += share
@@ -129,6 +133,12 @@ class Weighting(msgspec.Struct):
         if weight.ends_round:
             self.round_index += 1
             self.round_progress = 0.0
+        elif self.round_index == 0:
+            # The first step is the largest, and a member that restarts without most of it would repeat it.
+            # In later rounds a look-ahead makes the momentum unstable.
+            running_share = self._estimate_records(self.reported_count, len(self.tasks)) / nominal_count
+            pending_share = min(1 - self.round_progress, running_share)
+            weight.lookahead_factor = pending_share / max(self.round_progress, _MIN_ESTIMATE_PROGRESS)
         return weight
 
     def compute_clip_factors(self, sample: Sample) -> tuple[float, float]:
@@ -162,7 +172,8 @@ class Weighting(msgspec.Struct):
         own_count, base_round_count = self.record_count, 0.0
         if base_weight is not None:
             own_count -= base_weight.total_record_count
-            base_round_count = base_weight.round_index + min(base_weight.round_progress, 1.0)
+            base_progress = base_weight.round_progress * (1 + base_weight.lookahead_factor)
+            base_round_count = base_weight.round_index + min(base_progress, 1.0)
         self.mean_stale_count += (own_count - self.mean_stale_count) / _STALENESS_WINDOW
         if not own_count:
             return 0.0, 0.0

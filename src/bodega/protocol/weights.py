@@ -13,6 +13,9 @@ class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
     total_record_count: int  # Of the weighted updates, up to and including this one.
     clip_factor: float = 1.0  # Scales the deltas.
     buffer_clip_factor: float = 1.0  # Scales the weight of the buffer values.
+    # A version that ends with this update also holds this multiple of the round's step so far, as an
+    # estimate of what the running tasks will add. The next version takes it out again.
+    lookahead_factor: float = 0.0
 
     @property
     def ends_round(self) -> bool:

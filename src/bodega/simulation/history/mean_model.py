@@ -36,13 +36,14 @@ def is_mean_of_deltas(
     values: npt.NDArray[Any], updates: Sequence[AcceptedUpdate], deltas: Sequence[npt.NDArray[Any]]
 ) -> bool:
     """Whether the F64 `values`, which started at zero, contain each delta once with its update's weight."""
-    weights = round_sum = momentum = np.zeros(values.shape)
+    weights = round_sum = momentum = lookahead = np.zeros(values.shape)
     for update, delta in zip(updates, deltas, strict=True):
         if (weight := update.weight) is None:
             return False
         beta, step = get_momentum(weight), weight.share * weight.clip_factor * delta
         weights = weights + (1 + beta) * step + beta * weight.share * momentum
         round_sum = round_sum + step
+        lookahead = weight.lookahead_factor * round_sum
         if weight.ends_round:
             round_sum, momentum = np.zeros(values.shape), beta * (round_sum + momentum)
-    return bool(np.allclose(values, weights, rtol=1e-10))
+    return bool(np.allclose(values, weights + lookahead, rtol=1e-10))
