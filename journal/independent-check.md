@@ -213,3 +213,33 @@ Running clients, including the idle ones, lost 117 leases, all at the end of the
 The longest takeover took 8.1 s for a contested tag and 19.8 s for a registered one, within P4's 30 s; their causes were not investigated.
 Left out: file corruption, a destroyed, replaced or wiped server, a full disk, packet loss, clock skew, a pause of every server, the relay of
 updates (it needs five servers), the cut of stall 7, and the stall reproductions on one host.
+
+## Review of the fault tests changed since 4c48f5f
+
+A model that wrote none of the changes read every removed line of `tests` and `src/bodega/simulation` up to commit 6de2c19 (in
+`tests/integrations` and the rewritten cipher suite tests, the removed tests' names only).
+
+**The simulator passed any scenario whose `pytest.raises` failed.** That failure is not an `Exception`, so it ended the run's task, whose result
+nobody read, and skipped the history check too. It was so in 4c48f5f. With the fix every existing scenario still passed.
+
+| Weaker | Now |
+|---|---|
+| P4 checker: a claim of unknown outcome from before the expiry counted as a takeover if its session lost the tag once more | It does not, as before. The change's own gain stays, and both have a test. |
+| `damage_preferred_leader` damaged every file 32 times, not 8, which is easier to detect | 8 again, except for SQLite's files, where a flip in unused space is rightly ignored |
+| The deleted tests of `WatchClaims` and of cancelled requests' capacity had no successors for the gateway; the wire fuzzer did not reach it | `tests/gateway/test_notices.py` and `test_isolation.py` |
+| The planted bug `forget_releases_on_restart` patched a function that had been renamed, and failed | Repaired |
+
+| Changed, and accepted | Why |
+|---|---|
+| Deleted: the tests of the clock hold, the renewal and update relays, admission, the request scheduler, threaded TLS, redialling and resignation, with the scenarios `reconnect_all_members_for_longer_than_the_lease`, `restart_preferred_leader_with_many_connected_members` and `ask_follower_with_full_queue` | The mechanisms are gone. No test in `make test` now reconnects hundreds of members; that is left to the benchmarks. |
+| Deleted: the tests of tagging worker processes, crypto_mb and `TagTable` | Threads, the kernel and the row table replaced them, with their own tests |
+| `acknowledge_before_fsync` is planted in the shard's log only | A smaller bug must be caught. Planted in both logs, the run still fails, but as a stall and not as P6. |
+| `damage_preferred_leader` waits 1 s more | The file was not yet part of the state |
+| 40% of the Raft simulator's crashes lose the high-water mark; before, none had one | The others test the new path. The planted recovery bugs are still caught. |
+| Forced recovery erases the marks first; an unaccepted blob must reach two stores, not three; a feed read before its start is a conflict | New behaviour |
+| A lease test drops frames with `digest`, not `UploadChunk` | It blocks `SubmitUpdate` too |
+| The two aggregators fold different numbers of updates | Equal versions no longer conflict |
+| The prober asks replicas as a gateway; `unreachable` counts as an unknown outcome; `DEFERRED` answers are ignored | The protocol changed |
+| The tag cache may use one more descriptor; the tagger's batch and quota sizes changed | Constant offsets |
+
+Stricter: P4 now counts the random scenarios' fault phase, and the simulated disk loses directory changes.
