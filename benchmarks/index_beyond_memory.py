@@ -23,6 +23,7 @@ import psutil
 import uvloop
 
 from benchmarks.index_cpu import print_results
+from benchmarks.preloaded_runs import list_preloaded_runs, measure_disk_reads, wait_until_loaded
 from benchmarks.registry_cost import (
     COLD_SETTINGS,
     IdCorpus,
@@ -31,7 +32,6 @@ from benchmarks.registry_cost import (
     read_usage,
     train_corpus,
 )
-from benchmarks.size_cluster import list_preloaded_runs, measure_disk_reads, wait_until_loaded
 from bodega import AsyncClient, ClientSettings
 from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import start_testbed

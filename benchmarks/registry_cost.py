@@ -25,7 +25,7 @@ import psutil
 import uvloop
 
 from benchmarks.index_cpu import print_results
-from benchmarks.size_cluster import evict_runs, sum_index_metric, wait_until_loaded
+from benchmarks.preloaded_runs import evict_runs, sum_index_metric, wait_until_loaded
 from bodega import AsyncClient
 from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import start_testbed
