@@ -60,7 +60,8 @@ async def open_sessions(sessions: list[tuple[Session, MemberRouter]], process_na
     async def open_remaining_sessions() -> None:
         for session, router in remaining_sessions:
             await session.open()
-            await connect_router(router, process_names)
+            with contextlib.suppress(RetryableError):  # The router has moved to a gateway that is less busy.
+                await connect_router(router, process_names)
 
     await asyncio.gather(*(open_remaining_sessions() for _ in range(_MAX_CONCURRENT_HANDSHAKES)))
     # A real client's heap holds one session. Scanning thousands would add pauses that no client has.
