@@ -43,7 +43,7 @@ root and the sign of a window, is only tested.
 | A poll's list of shards and an addressed timeout had no bounds | Half a million tuples per poll; a timeout of minus infinity made a channel's silence NaN | Bounds in the schema |
 | An expiry was announced once | After a lost reply, the repeated poll waited 25 s | Reported claims are forgotten, so the shard is asked again |
 | A poll during an election ignored that shard's unread freed tags | 25 s, plus up to 15 s of stages, against P4's 30 s | The watcher is queued anyway |
-| Two failed stores moved a member to the next gateway, untested | When a zone was lost, it left a working gateway for a dead one. Uploads took up to 4.2 s; now at most 2.3 s in 30 simulated runs. | It moves once the other answers a ping |
+| Two failed stores moved a member to the next gateway, untested | When a zone was lost, it left a working gateway for a dead one. Uploads took up to 4.2 s; now at most 2.3 s in 30 simulated runs. | It moves once the other answers a ping. The first version also pinged after the router had closed, which a random seed caught. |
 | An upgrade wrote gateway.toml before it stopped the store, and the gateway could start before that file existed | After an interruption at either point, `bodega up` failed | The file comes last, and `up` first writes missing ones |
 
 No way was found for a member to pass for another, to stop a gateway with a malformed frame (300 damaged frames are now a test), or to leak

@@ -114,6 +114,18 @@ def test_member_whose_stores_fail_moves_only_to_a_gateway_that_answers(is_succes
     check_scenario(run_faults)
 
 
+def test_calls_that_fail_because_the_router_closes_open_no_connection():
+    async def run_faults(cluster):
+        router = ScriptedMember(cluster).router
+        calls = [router.start_call(store, PingStore(), 0.5) for store in router.topology.active_stores]
+        await router.close()
+        await asyncio.gather(*calls, return_exceptions=True)
+        await asyncio.sleep(1)
+        assert not any(link.is_connected for link in router.gateways.links)
+
+    check_scenario(run_faults)
+
+
 def test_takeover_is_noticed_although_the_gateway_cannot_reach_the_shard():
     async def run_faults(cluster):
         await asyncio.sleep(10)

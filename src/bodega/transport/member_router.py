@@ -113,7 +113,7 @@ class MemberRouter(Router):
 
         def check_reachability(reply: asyncio.Future[ResponseT]) -> None:
             """A gateway that reaches the leaders but no store would block this member's updates."""
-            if reply.cancelled():
+            if reply.cancelled() or self._is_closed:
                 return
             error = reply.exception()
             if not isinstance(error, RetryableError):
