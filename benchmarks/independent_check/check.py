@@ -13,13 +13,14 @@ from pathlib import Path
 
 import numpy as np
 from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
+from model_rules import compute_expected_models, find_model_errors
 from scan_for_leaks import HASH_NAMES
 from workload import TENSOR_LENGTH, compute_delta, format_text, sample_record_ids
 
 CLOCK_TOLERANCE_SECONDS = 0.25  # Between two machines. Times from one machine are compared exactly.
-TAKEOVER_SECONDS = 30.0  # From the nominal expiry: a lease extension by the ledger counts against it.
+TAKEOVER_SECONDS = 30.0
 OUTAGE_SECONDS = 1.5  # A longer gap between a group's answers to the probe is an outage.
-LONG_OUTAGE_SECONDS = 3.0  # The limit for the failure of one server.
+STALL_SECONDS = 3.0  # The limit for the failure of one server.
 
 
 def is_before(first_time: float, first_machine: str, second_time: float, second_machine: str) -> bool:
@@ -34,6 +35,10 @@ def precedes(first: Answer, second: Answer) -> bool:
 def get_slot(job_name: str) -> str:
     """All jobs of one slot run as one member."""
     return job_name.split("-")[1]
+
+
+def split_fingerprints(data: bytes) -> list[bytes]:
+    return [data[offset : offset + 4] for offset in range(0, len(data), 4)]
 
 
 def get_last_live_time(session: Session, start_time: float) -> float:
@@ -67,7 +72,9 @@ class Checker:
         self._check_models()
         self._check_records()
         self._check_sessions()
-        self._check_freed_tags()
+        self._check_notices()
+        self._check_holders()
+        self._check_rejoins()
         for tag_bytes, tag in self.history.tags.items():
             self._check_tag(tag_bytes.hex(), tag)
 
@@ -86,7 +93,9 @@ class Checker:
                 is_equal = (verdict["accepted"], verdict["update_number"]) == (bool(entry), expected_number)
                 self._require(is_equal, "P1: a verdict differs from the ledger", update_id, verdict)
             self.figures["accepted updates" if entry else "updates not accepted"] += 1
-            self.figures["verdicts from a relay"] += any(verdict["is_relayed"] for verdict in update.verdicts)
+            for verdict in update.verdicts if entry and entry["weight"] else ():
+                is_equal = verdict["share"] in (entry["weight"]["share"], entry["weight"]["nominal_share"])
+                self._require(is_equal, "Mean: a verdict's share differs from the ledger", update_id)
             if entry:
                 self.figures["accepted updates whose client never learned it"] += update.result is None
                 session = history.sessions[update.session_id]
@@ -101,12 +110,17 @@ class Checker:
 
     def _check_models(self) -> None:
         history, versions = self.history, self.history.run.ledger["versions"]
-        sums = np.cumsum([np.zeros(TENSOR_LENGTH, np.int64), *map(self._get_delta, history.accepted)], axis=0)
-        self._require((history.run.model == sums[-1]).all(), "P1: the model is not the sum of the updates")
+        expected_models = compute_expected_models(history)
+        for error in find_model_errors(history.run.model, expected_models[-1], is_final=True):
+            self._require(False, f"P1: the final model {error}")
         for _, event in history.events["model"]:
-            update_count = min(versions[event["version"]]["last_update_number"], len(sums) - 1)
-            is_equal = event["values"] == sums[update_count].tobytes()
-            self._require(is_equal, "P1: a loaded model is not a prefix sum", event["version"])
+            update_count = min(versions[event["version"]]["last_update_number"], len(history.accepted))
+            model = {
+                name: np.frombuffer(data, history.run.model[name].dtype)
+                for name, data in event["tensors"].items()
+            }
+            for error in find_model_errors(model, expected_models[update_count], is_final=False):
+                self._require(False, f"P1: a loaded model {error}", event["version"])
             self.figures["loaded models"] += 1
         points = []
         for start, end, _, model in history.version_reads:
@@ -150,8 +164,9 @@ class Checker:
         record_ids.sort()
         distinct_ids = record_ids[np.append(True, record_ids[1:] != record_ids[:-1])]
         expected_model = sum(map(compute_delta, np.array_split(distinct_ids, 256)))
-        counts = history.run.model[0], len(distinct_ids), history.run.audit["done_tag_count"]
-        self._require((history.run.model == expected_model).all(), "P3: not the distinct sum", counts)
+        trained_sum = sum(map(self._get_delta, history.accepted))
+        counts = trained_sum[0], len(distinct_ids), history.run.audit["done_tag_count"]
+        self._require((trained_sum == expected_model).all(), "P3: not the distinct sum", counts)
         self._require(counts[1] == counts[2], "P3: done tags and distinct records differ", counts)
         self.figures["record occurrences"], self.figures["distinct records"] = len(record_ids), counts[1]
         self.figures["distinct records from raw text"] = int((distinct_ids < 1 << 50).sum())
@@ -162,7 +177,7 @@ class Checker:
                 self._require(prefix not in history.tags, "P7: a tag is an unkeyed hash", name)
 
     def _check_retraining(self, updates_by_record: dict) -> None:
-        """A pause excuses one batch."""
+        """Each pause allows one batch."""
         for session_id, session in self.history.sessions.items():
             stale_batch_count = 0
             for batch in session.batches:
@@ -174,30 +189,56 @@ class Checker:
                 is_done = any(u.send_time + CLOCK_TOLERANCE_SECONDS < batch["time"] for u in updates)
                 stale_batch_count += is_done or not is_leased
             self.figures["training batches"] += len(session.batches)
-            is_excused = stale_batch_count <= len(session.pause_times)
-            self._require(is_excused, "P2: trained without a lease, or again", session_id, stale_batch_count)
+            is_allowed = stale_batch_count <= len(session.pause_times)
+            self._require(is_allowed, "P2: trained without a lease, or again", session_id, stale_batch_count)
+
+    def _check_holders(self) -> None:
+        zones = self.history.run.ledger["zones"]
+        for update_id, entry in self.history.accepted.items():
+            zone_count = len({zones[name] for name in entry["holders"]})
+            self._require(zone_count >= 2, "P1: an update is held in one zone", update_id, entry["holders"])
+            self._require(not entry["is_lost"], "P1: an update is lost", update_id)
+
+    def _check_rejoins(self) -> None:
+        """Only a figure: a client that has just finished may not have saved its last answers."""
+        finished_processes = collections.defaultdict(list)
+        for stream, _ in sorted(self.history.events["finish"], key=lambda pair: pair[1]["time"]):
+            finished_processes[stream.job].append((stream.job, stream.pid))
+        for job in self.history.jobs:
+            for process in finished_processes[job.name][1:]:
+                self.figures["records of members that rejoined"] += len(job.generate_record_ids())
+                self.figures["tags that those sent again"] += self.history.asked_counts[process]
 
     def _check_sessions(self) -> None:
+        for call, error in self.history.error_counts:
+            self._require(error != "HistoryLostError", "P1: the cluster has lost history", call)
+        self._require(not self.history.unrequested_deferrals, "P5: deferred without may_defer")
         for session_id, session in self.history.sessions.items():
             self._require(session.ended_time >= session.earliest_expiry, "P5: lease cut short", session_id)
             if session.ended_time < session.close_time:
                 self.figures[f"leases lost by {'paused' if session.pause_times else 'running'} clients"] += 1
 
-    def _check_freed_tags(self) -> None:
+    def _check_notices(self) -> None:
         history = self.history
-        holders_by_fingerprint = collections.defaultdict(list)
+        holders_by_fingerprint, slots_by_fingerprint = (collections.defaultdict(set) for _ in range(2))
         for tag_bytes, tag in history.tags.items():
-            holders_by_fingerprint[tag_bytes[:4]] += [history.sessions[holder] for holder in tag.claim_times]
-        for end, machine, request, response in history.freed_tag_reads:
-            self._require(response["position"] >= request["position"], "Freed tags: position fell", request)
-            for offset in range(0, len(response["fingerprints"]), 4):
-                fingerprint = response["fingerprints"][offset : offset + 4]
-                can_be_freed = any(
-                    not is_before(end, machine, holder.earliest_expiry, holder.machine)
-                    for holder in holders_by_fingerprint[fingerprint]
-                )
-                self._require(can_be_freed, "Freed tags: no holder has expired", fingerprint.hex(), end)
-                self.figures["sampled fingerprints of freed tags"] += 1
+            holders_by_fingerprint[tag_bytes[:4]].update(tag.claim_times)
+        for tag_bytes, jobs in history.registering_jobs.items():
+            slots_by_fingerprint[tag_bytes[:4]].update(map(get_slot, jobs))
+        for stream, end, positions, notices in history.notices:
+            for shard, position, fingerprints in notices["freed_tags"]:
+                self._require(position >= positions[shard], "Notices: position fell", stream.job, shard)
+                for fingerprint in split_fingerprints(fingerprints):
+                    can_be_freed = any(
+                        not is_before(end, stream.machine, holder.earliest_expiry, holder.machine)
+                        for holder in map(history.sessions.get, holders_by_fingerprint[fingerprint])
+                    )
+                    self._require(can_be_freed, "Notices: no holder has expired", fingerprint.hex(), end)
+                    self.figures["sampled fingerprints of freed tags"] += 1
+            for fingerprint in split_fingerprints(notices["shared_fingerprints"]):
+                is_own = get_slot(stream.job) in slots_by_fingerprint[fingerprint]
+                self._require(is_own, "Notices: a hint for another member", stream.job, fingerprint.hex())
+                self.figures["sampled sharing hints"] += 1
 
     def _check_tag(self, name: str, tag: Tag) -> None:
         history = self.history
@@ -353,7 +394,9 @@ def print_report(checker: Checker) -> None:
 
     history = checker.history
     counts = {f"{name} events": len(history.events[name]) for name in ("job", "kill", "pause")}
-    for name, count in (counts | {"sessions": len(history.sessions)} | checker.figures).items():
+    for name, count in (
+        counts | {"sessions": len(history.sessions)} | history.counts | checker.figures
+    ).items():
         print(f"{name}: {count:,}")
     for (call, error), count in sorted(history.error_counts.items()):
         print(f"{error} from {call}: {count:,}")
@@ -367,11 +410,23 @@ def print_report(checker: Checker) -> None:
             f"{format_time(start)} {end - start:.1f} s" for start, end in merge_intervals(outages)
         )
         print(f"some group did not answer {machine}: {', '.join(descriptions)}")
-    for start, end, machine, group in sorted(
-        ((*pair, *key) for key, pairs in checker.outages.items() for pair in pairs), key=lambda row: row[0]
-    ):
-        if end - start > LONG_OUTAGE_SECONDS:
-            print(f"long outage: {format_time(start)} {end - start:.1f} s, group {group}, from {machine}")
+    pause_times = collections.defaultdict(list)
+    for _, event in history.events["pause"]:
+        pause_times[event["job"]].append(event["time"])
+    stalls = collections.defaultdict(list)  # (kind, machine) -> intervals.
+    for (machine, group), pairs in checker.outages.items():
+        stalls[f"probes of {'the ledger' if group == 'ledger' else 'shards'}", machine] += pairs
+    for kind, start, end, stream in history.waits:
+        if not any(start - CLOCK_TOLERANCE_SECONDS < time < end for time in pause_times[stream.job]):
+            stalls[f"{kind}s", stream.machine].append((start, end))
+    rows = []
+    for key, pairs in stalls.items():
+        long_pairs = [(start, end) for start, end in pairs if end - start > STALL_SECONDS]
+        for first, last in merge_intervals(long_pairs):
+            durations = [end - start for start, end in long_pairs if first <= start <= last]
+            rows.append((first, *key, len(durations), max(durations)))
+    for start, kind, machine, count, seconds in sorted(rows):
+        print(f"stall: {format_time(start)}, {count} {kind} on {machine}, at most {seconds:.1f} s")
     lost_lease_counts = collections.Counter(
         (format_time(session.ended_time), session.machine)
         for session in history.sessions.values()

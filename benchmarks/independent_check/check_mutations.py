@@ -4,10 +4,13 @@ Each mutation edits the loaded history as one bug in the service would, and must
 """
 
 import sys
+from functools import partial
 from pathlib import Path
 
+import numpy as np
 from check import Checker
-from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
+from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Stream, Tag, load_run
+from workload import BUFFER_NAME, TENSOR_NAME, WEIGHTS_NAME
 
 
 def find_win(history: History) -> tuple[Tag, Answer]:
@@ -49,7 +52,31 @@ def lose_accepted_update(history: History) -> None:
 
 
 def aggregate_update_twice(history: History) -> None:
-    history.run.model[0] += next(iter(history.accepted.values()))["record_count"]
+    history.run.model[TENSOR_NAME] += np.frombuffer(
+        history.updates[next(iter(history.accepted))].submission["delta"], np.int64
+    )
+
+
+def keep_one_copy(history: History) -> None:
+    del next(iter(history.accepted.values()))["holders"][1:]
+
+
+def skip_record(history: History) -> None:
+    submission = history.updates[next(iter(history.accepted))].submission
+    submission["delta"] = (np.frombuffer(submission["delta"], np.int64) - 1).tobytes()
+
+
+def send_foreign_hint(history: History) -> None:
+    stream = history.events["finish"][0][0]
+    history.notices.append((stream, 0.0, [], {"freed_tags": [], "shared_fingerprints": b"none"}))
+
+
+def change_share(history: History) -> None:
+    next(iter(history.accepted.values()))["weight"]["share"] /= 2
+
+
+def change_model(name: str, history: History) -> None:
+    history.run.model[name] += 2
 
 
 def accept_after_expiry(history: History) -> None:
@@ -80,19 +107,22 @@ def ignore_registered_tag(history: History) -> None:
 def list_held_tag(history: History) -> None:
     tag, win = find_win(history)
     tag_bytes = next(key for key, value in history.tags.items() if value is tag)
-    response = {"position": 1, "fingerprints": tag_bytes[:4]}
-    history.freed_tag_reads.append((win.end, win.machine, {"position": 0}, response))
+    notices = {"freed_tags": [(0, 1, tag_bytes[:4])], "shared_fingerprints": b""}
+    history.notices.append((Stream(win.machine, "text-0", 0, []), win.end, [0], notices))
 
 
 MUTATIONS = {
-    "Freed tags: no holder has expired": list_held_tag,
+    "Notices: no holder has expired": list_held_tag,
+    "Notices: a hint for another member": send_foreign_hint,
+    "P1: an update is held in one zone": keep_one_copy,
+    "P3: not the distinct sum": skip_record,
     "P1: done before its update was sent": lambda history: add_answer(history, DONE, -60),
     "P1: a verdict differs from the ledger": lose_accepted_update,
-    "P1: the model is not the sum of the updates": aggregate_update_twice,
+    "P1: the final model differs in record_sum": aggregate_update_twice,
     "P2: a tag is in two accepted updates": accept_tag_twice,
     "P2: accepted after expiry": accept_after_expiry,
     "P2: trained without a lease, or again": train_without_lease,
-    "P3: a job never finished": lambda history: history.events["finish"].pop(),
+    "P3: a job never finished": lambda history: history.events["finish"].clear(),
     "P3: finished with an untrained record": lose_accepted_update,
     "P4: late takeover of a registered tag": ignore_registered_tag,
     "P4: still claimed": keep_claim,
@@ -102,11 +132,17 @@ MUTATIONS = {
     "P5: lease cut short": accept_after_expiry,
     "P6: two unexpired sessions hold a tag": grant_twice,
 }
+MEAN_MUTATIONS = {
+    "P1: a loaded model differs in weights": change_share,
+    "P1: the final model has a buffer outside the members' values": partial(change_model, BUFFER_NAME),
+    "P1: the final model is far from the optimum": partial(change_model, WEIGHTS_NAME),
+}
 
 
 def main() -> None:
     missed_count = 0
-    for rule, mutate_history in MUTATIONS.items():
+    is_mean = WEIGHTS_NAME in load_run(Path(sys.argv[1])).model
+    for rule, mutate_history in (MUTATIONS | (MEAN_MUTATIONS if is_mean else {})).items():
         history = History(load_run(Path(sys.argv[1])))
         mutate_history(history)
         checker = Checker(history)

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import recorder
+from server_faults import corrupt_files
 from workload import PROFILES, WAVE_SECONDS, Job
 
 from bodega.simulation.processes.startup import build_hook_environment
@@ -54,12 +55,19 @@ class Driver:
             generator = random.Random(f"{job.seed}-{job.name}")
             if not await self._run_job(job, generator, has_faults=True):
                 self._tasks.create_task(self._restart_job(job, generator))
+            elif generator.random() < 0.2:  # A member that has finished rejoins with its state.
+                await self._run_job(job, generator, has_faults=False)
             generation += 1
 
     async def _restart_job(self, job: Job, generator: random.Random) -> None:
         await asyncio.sleep(generator.choice([0, 5, 45, 70]))
-        if generator.random() < 0.5:
-            shutil.rmtree(self._arguments.work / job.name / "state", ignore_errors=True)
+        state_directory = self._arguments.work / job.name / "state"
+        state_fault = generator.choice([None, None, "delete", "corrupt"])
+        recorder.record_event("restart", job=job.name, state_fault=state_fault)
+        if state_fault == "delete":
+            shutil.rmtree(state_directory, ignore_errors=True)
+        elif state_fault == "corrupt":
+            corrupt_files(state_directory, generator)
         await self._run_job(job, generator, has_faults=False)
 
     async def _run_job(self, job: Job, generator: random.Random, has_faults: bool) -> bool:
@@ -88,8 +96,6 @@ class Driver:
             if process.returncode is None:
                 process.kill()
         recorder.record_event("exit", job=job.name, pid=process.pid, exit_code=exit_code)
-        if exit_code == 0:
-            shutil.rmtree(work_directory)
         return exit_code == 0
 
     async def _start_script(self, name: str, sampling_modulus: int, script: str, *arguments):
@@ -112,7 +118,7 @@ def main() -> None:
     parser.add_argument("--first-slot", type=int, default=0, help="slots must differ between machines")
     parser.add_argument("--text-clients", type=int, default=10)
     parser.add_argument("--bulk-clients", type=int, default=5)
-    parser.add_argument("--idle-sessions", type=int, default=100, help="they reconnect together")
+    parser.add_argument("--idle-sessions", type=int, default=50)
     parser.add_argument("--duration-seconds", type=float, default=960)
     arguments = parser.parse_args()
     arguments.history.mkdir(parents=True, exist_ok=True)

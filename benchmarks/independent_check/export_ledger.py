@@ -11,15 +11,21 @@ from bodega.protocol.ledger_messages import ListModelVersions, ListUpdates
 TIMEOUT_SECONDS = 30.0
 
 
+def convert_update(update) -> dict:
+    fields = msgspec.structs.asdict(update)
+    return fields | {"weight": update.weight and msgspec.structs.asdict(update.weight)}
+
+
 async def fetch_ledger(directory: str) -> dict:
     updates, versions = [], []
     async with ClusterDirectory(directory).connect_as_operator() as router:
         await router.refresh_topology()
         while page := await router.call_leader(ListUpdates(len(updates)), TIMEOUT_SECONDS):
-            updates += map(msgspec.structs.asdict, page)
+            updates += map(convert_update, page)
         while page := await router.call_leader(ListModelVersions(len(versions)), TIMEOUT_SECONDS):
             versions += page
-    return {"updates": updates, "versions": versions}
+        zones = {name: process.zone or process.node for name, process in router.topology.processes.items()}
+    return {"updates": updates, "versions": versions, "zones": zones}
 
 
 if __name__ == "__main__":

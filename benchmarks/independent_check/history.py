@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import safetensors.numpy
 from recorder import decode_events
-from workload import TENSOR_NAME, Job
+from workload import Job
 
 UNCLAIMED, WON, CONTESTED, DONE, DEFERRED = range(5)
 NOT_DONE = 5  # A registration's UNIQUE or SHARED.
@@ -27,7 +27,7 @@ class Run(NamedTuple):
     streams: list[Stream]
     ledger: dict
     audit: dict
-    model: np.ndarray
+    model: dict[str, np.ndarray]
 
 
 class Answer(NamedTuple):
@@ -84,7 +84,7 @@ def load_run(directory: Path) -> Run:
         job, pid, _ = path.stem.split(".")
         streams.append(Stream(path.parent.name, job, int(pid), decode_events(path.read_bytes())[0]))
     ledger, audit = (json.loads((directory / f"{name}.json").read_text()) for name in ("ledger", "audit"))
-    model = safetensors.numpy.load_file(directory / "model.safetensors")[TENSOR_NAME]
+    model = safetensors.numpy.load_file(directory / "model.safetensors")
     return Run(streams, ledger, audit, model)
 
 
@@ -101,9 +101,13 @@ class History:
         self.events = collections.defaultdict(list)  # Event name -> (stream, event), calls excepted.
         self.version_reads = []  # (start, end, machine, ModelVersion)
         self.probe_times = collections.defaultdict(list)  # (machine, shard or "ledger") -> reply times.
-        self.freed_tag_reads = []  # (end, machine, ListFreedTags, FreedTags)
+        self.notices = []  # (stream, end, the request's positions, the sampled reply)
+        self.unrequested_deferrals = []  # Claims that were deferred without `may_defer`.
+        self.counts = collections.Counter()  # For the report.
+        self.waits = []  # (kind, start, end, stream) of a member's claims and submissions.
+        self.registering_jobs = collections.defaultdict(set)  # By tag, answered or not.
+        self.asked_counts = collections.Counter()  # (job, pid) -> tags that it sent.
         self.error_counts = collections.Counter()  # By call and error.
-        self.call_count = 0
         for stream in run.streams:
             self._index_stream(stream)
         self.jobs = [Job(**event["job"]) for _, event in self.events["job"]]
@@ -114,20 +118,26 @@ class History:
                     session.pause_times.append(event["time"])
 
     def _index_stream(self, stream: Stream) -> None:
-        pending = {}
+        pending, wait_starts = {}, {}
         for event in stream.events:
             name = event["event"]
             if name == "send":
-                self.call_count += 1
                 pending[event["number"]] = event
-                self._index_request(event)
+                self._index_request(stream, event)
+                if event["call"] == "ClaimTags":
+                    wait_starts.setdefault(event["request"]["shard"], event["time"])
             elif name == "reply":
                 request = event["request"] or pending.pop(event["number"], event)["request"]
                 self._index_reply(stream, event, request)
+                if event["call"] == "ClaimTags" and (start := wait_starts.pop(request["shard"], None)):
+                    self.waits.append(("claim", start, event["time"], stream))
+            elif name == "error" and event["number"] not in pending:
+                self.error_counts[event["call"], event["error"]] += 1
             elif name == "error":
                 self.error_counts[event["call"], event["error"]] += 1
                 if event["error"] == "SessionExpiredError":
                     self._mark_ended(pending[event["number"]]["request"]["session_id"], event["time"])
+                    wait_starts.clear()
                 if event["is_refused"]:
                     del pending[event["number"]]
             elif name == "batch":
@@ -135,7 +145,9 @@ class History:
             elif name == "submit":
                 self.updates[event["update_id"]].submission = event
             elif name == "verdict":
-                self.updates[event["result"]["update_id"]].result = event["result"]
+                update = self.updates[event["result"]["update_id"]]
+                update.result = event["result"]
+                self.waits.append(("submit", update.submission["time"], event["time"], stream))
             else:
                 self.events[name].append((stream, event))
         for event in pending.values():
@@ -143,9 +155,12 @@ class History:
                 for tag in split_tags(event["request"]["tags"]):
                     self._add_possible_claim(self.tags[tag], event["request"]["session_id"], event["time"])
 
-    def _index_request(self, event: dict) -> None:
+    def _index_request(self, stream: Stream, event: dict) -> None:
         request = event["request"]
-        if event["call"] == "CloseSession":
+        if event["call"] == "RegisterTags":
+            for tag in split_tags(request["tags"]):
+                self.registering_jobs[tag].add(stream.job)
+        elif event["call"] == "CloseSession":
             session = self.sessions[request["session_id"]]
             session.close_time = min(session.close_time, event["time"])
         elif event["call"] == "AcceptUpdate":
@@ -168,21 +183,25 @@ class History:
         elif call == "CloseSession":
             self._mark_ended(request["session_id"], end)
         elif call == "AcceptUpdate":
-            verdict = response | {"time": end, "is_relayed": request.get("may_relay", False)}
-            self.updates[request["update_id"]].verdicts.append(verdict)
+            self.updates[request["update_id"]].verdicts.append(response)
             if response["rejection"] == "session_expired":
                 self._mark_ended(request["session_id"], end)
         elif call == "GetModelVersion":
             if response:  # Empty until the initial model is published.
                 self.version_reads.append((start, end, stream.machine, response))
-        elif call == "ListFreedTags":
-            self.freed_tag_reads.append((end, stream.machine, request, response))
+        elif call == "WatchRecords":
+            self.notices.append((stream, end, np.frombuffer(request["freed_positions"], "<u8"), response))
         else:
+            if stream.job != "probe":
+                self.counts[f"tags in {call}"] += request["tag_count"]
+                self.asked_counts[stream.job, stream.pid] += request["tag_count"]
             process = (stream.job, stream.pid)
             offsets = iter(np.frombuffer(response.get("offsets", b""), "<u4").tolist())
             session_id, position = request.get("session_id", 0), response.get("ledger_position", 0)
             for tag_bytes, state in zip(split_tags(request["tags"]), response["states"], strict=True):
                 if state == DEFERRED:  # The answer states nothing about the tag.
+                    self.counts["sampled deferred answers"] += 1
+                    self.unrequested_deferrals += [] if request.get("may_defer") else [event]
                     continue
                 if call == "RegisterTags" and state != DONE:
                     state = NOT_DONE

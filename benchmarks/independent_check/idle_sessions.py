@@ -1,6 +1,6 @@
 """Renews sessions that claim nothing: `idle_sessions.py CREDENTIALS SESSION_COUNT DURATION_SECONDS`.
 
-Each has its own connections, so a ledger failover causes a mass reconnection, which extends leases.
+Each has its own connection, so every gateway has members when it fails. None should lose its lease.
 """
 
 import asyncio
@@ -11,7 +11,7 @@ import sys
 from bodega.client.opening import load_credentials
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 RENEWAL_LEASE_FRACTION = 0.2
@@ -22,7 +22,7 @@ async def renew_sessions(credentials_path: str, session_count: int, duration_sec
     runtime = create_runtime(credentials.tls)
     interval_seconds = RENEWAL_LEASE_FRACTION * credentials.manifest.lease_seconds
 
-    async def renew_session(router: Router) -> None:
+    async def renew_session(router: MemberRouter) -> None:
         await asyncio.sleep(random.uniform(0, interval_seconds))
         while True:
             lease = await router.call_leader(OpenSession(credentials.manifest.tags.test_tag))
@@ -32,7 +32,7 @@ async def renew_sessions(credentials_path: str, session_count: int, duration_sec
                     await router.call_leader(RenewSession(lease.session_id, 0))
 
     async with asyncio.TaskGroup() as tasks:
-        routers = [Router(runtime, credentials.topology) for _ in range(session_count)]
+        routers = [MemberRouter(runtime, credentials.topology) for _ in range(session_count)]
         renewals = [tasks.create_task(renew_session(router)) for router in routers]
         await asyncio.sleep(duration_seconds)
         for renewal in renewals:

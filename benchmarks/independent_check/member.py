@@ -12,12 +12,15 @@ from pathlib import Path
 import numpy as np
 from recorder import record_event
 from workload import (
+    COPIES_NAME,
     PROFILES,
     SLOW_START_FACTOR,
     SLOW_START_SECONDS,
     TENSOR_NAME,
+    WEIGHTS_NAME,
     Job,
     compute_delta,
+    compute_float_deltas,
     format_text,
     mix_bits,
     sample_record_ids,
@@ -56,7 +59,11 @@ class Trainer:
 
     def __init__(self, job: Job, task, model: dict) -> None:
         self._job, self._task, self._record_ids = job, task, []
-        record_event("model", version=task.model_version, values=model[TENSOR_NAME].tobytes())
+        self._float_deltas = compute_float_deltas(model) if WEIGHTS_NAME in model else {}
+        if WEIGHTS_NAME in model and (model.pop(COPIES_NAME) != model[WEIGHTS_NAME]).any():
+            raise ValueError(f"{COPIES_NAME} differ from {WEIGHTS_NAME} in version {task.model_version}")
+        tensors = {name: values.tobytes() for name, values in model.items()}
+        record_event("model", version=task.model_version, tensors=tensors)
 
     def train_batch(self, texts: list[str]) -> float:
         """Return the duration of the step in seconds."""
@@ -78,9 +85,10 @@ class Trainer:
             "submit",
             update_id=self._task.update_id,
             delta=delta.tobytes(),
+            weight_delta=self._float_deltas[WEIGHTS_NAME].tobytes() if self._float_deltas else b"",
             record_ids=sample_record_ids(record_ids, self._job.kind),
         )
-        return {TENSOR_NAME: delta}
+        return {TENSOR_NAME: delta, **self._float_deltas}
 
 
 def train_texts(credentials_path: str, work_directory: Path, job: Job) -> None:
@@ -100,10 +108,14 @@ def train_texts(credentials_path: str, work_directory: Path, job: Job) -> None:
         record_event("finish")
 
 
-async def train_tagged_records(credentials_path: str, job: Job) -> None:
+async def train_tagged_records(credentials_path: str, work_directory: Path, job: Job) -> None:
     profile, credentials = PROFILES[job.kind], load_credentials(credentials_path)
     corpus, runtime = TaggedCorpus(job.generate_record_ids()), create_runtime(credentials.tls)
-    async with bodega.AsyncClient.from_parts(credentials, corpus, runtime) as client:
+    state_directory = work_directory / "state"
+    state_directory.mkdir(exist_ok=True)
+    async with bodega.AsyncClient.from_parts(
+        credentials, corpus, runtime, state_directory=state_directory
+    ) as client:
         async for task in client.iter_tasks(profile.update_record_count):
             trainer = Trainer(job, task, await task.load_model())
             async for batch in task.iter_batches(int(profile.records_per_second / BATCHES_PER_SECOND)):
@@ -118,7 +130,7 @@ def main() -> None:
     if job.kind == "text":
         train_texts(sys.argv[1], Path(sys.argv[2]), job)
     else:
-        asyncio.run(train_tagged_records(sys.argv[1], job))
+        asyncio.run(train_tagged_records(sys.argv[1], Path(sys.argv[2]), job))
 
 
 if __name__ == "__main__":

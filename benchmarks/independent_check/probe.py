@@ -1,31 +1,36 @@
-"""Reads recently claimed tags and the model version from every replica, leader or not.
+"""Reads recently claimed tags and the model version through every gateway, even one that is cut off.
 
-`probe.py CREDENTIALS DURATION_SECONDS`. A deposed leader that still answers shows up as a stale read.
+`probe.py CREDENTIALS DURATION_SECONDS`. A deposed leader that still answers shows up as a stale read, and
+a gap between a group's answers as an outage.
 """
 
 import asyncio
 import collections
 import contextlib
+import itertools
 import os
 import random
 import sys
 from pathlib import Path
 
-from recorder import DIRECTORY_VARIABLE, decode_events, record_event
+from recorder import DIRECTORY_VARIABLE, decode_events
 
 from bodega.client.opening import load_credentials
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import GetModelVersion
+from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.shard_messages import LookUpTags
+from bodega.protocol.topology import ProcessRole
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 
 INTERVAL_SECONDS = 0.25
-TAGS_PER_LOOKUP = 24
+TAGS_PER_LOOKUP = 8
 
 
-async def probe_replicas(credentials_path: str, duration_seconds: float) -> None:
+async def probe_gateways(credentials_path: str, duration_seconds: float) -> None:
     credentials = load_credentials(credentials_path)
+    # Unlike a MemberRouter, it calls the gateway that it is given.
     router = Router(create_runtime(credentials.tls), credentials.topology)
     claimed_tags = collections.defaultdict(lambda: collections.deque(maxlen=500))
     offsets = collections.Counter()
@@ -42,30 +47,29 @@ async def probe_replicas(credentials_path: str, duration_seconds: float) -> None
                         tags = event["request"]["tags"]
                         claimed_tags[event["request"]["shard"]].extend([tags[:16]] if tags else [])
 
-    async def ask_replica(name: str, request) -> None:
+    async def ask_gateway(name: str, request) -> None:
         with contextlib.suppress(BodegaError):
-            await router.call_process(name, request)
+            response = await router.call_process(name, request)
+            if isinstance(request, GetTopology):
+                router.update_topology(response)
 
     loop = asyncio.get_running_loop()
-    stop_time, topology_version = loop.time() + duration_seconds, 0
+    stop_time = loop.time() + duration_seconds
     async with asyncio.TaskGroup() as tasks:
         while loop.time() < stop_time:
             read_new_claims()
-            router.schedule_topology_refresh()
-            if router.topology.version != topology_version:
-                topology_version = router.topology.version
-                record_event("topology", version=topology_version, replicas=router.topology.replicas)
+            names = router.topology.get_process_names(ProcessRole.GATEWAY)
+            tasks.create_task(ask_gateway(random.choice(names), GetTopology()))
             requests = [GetModelVersion()] + [
                 LookUpTags(shard, b"".join(random.sample(tags, min(len(tags), TAGS_PER_LOOKUP))))
                 for shard, tags in claimed_tags.items()
                 if tags
             ]
-            for request in requests:
-                for name in router.topology.get_group_hosts(request.group):
-                    tasks.create_task(ask_replica(name, request))
+            for name, request in itertools.product(names, requests):
+                tasks.create_task(ask_gateway(name, request))
             await asyncio.sleep(INTERVAL_SECONDS)
     await router.close()
 
 
 if __name__ == "__main__":
-    asyncio.run(probe_replicas(sys.argv[1], float(sys.argv[2])))
+    asyncio.run(probe_gateways(sys.argv[1], float(sys.argv[2])))

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from bodega.protocol.errors import NotLeaderError, RequestRefusedError
+from bodega.protocol.errors import NotLeaderError, RequestRefusedError, RetryableError
 
 DIRECTORY_VARIABLE = "CHECK_HISTORY_DIRECTORY"
 JOB_VARIABLE = "CHECK_JOB"
@@ -21,7 +21,7 @@ MODULUS_VARIABLE = "CHECK_SAMPLING_MODULUS"
 
 _RECORDED_CALLS = {
     *("OpenSession", "RenewSession", "CloseSession", "AcceptUpdate", "GetModelVersion"),
-    *("ClaimTags", "LookUpTags", "RegisterTags", "ListFreedTags"),
+    *("ClaimTags", "LookUpTags", "RegisterTags", "WatchRecords", "VerifyHistory"),
 }
 _call_numbers = itertools.count()
 
@@ -50,38 +50,48 @@ def _convert_struct(value) -> dict:
     return msgspec.to_builtins(value, builtin_types=[bytes]) or {}
 
 
+def _sample_notices(notices) -> dict:
+    """Every sampling modulus divides 256."""
+    freed_tags = []
+    for shard, freed in notices.freed_tags.items():
+        fingerprints = np.frombuffer(freed.fingerprints, "<u4")
+        freed_tags.append((shard, freed.position, fingerprints[fingerprints % 256 == 0].tobytes()))
+    hints = np.frombuffer(notices.sharing_hints, "<u4")[1::2]
+    return {"freed_tags": freed_tags, "shared_fingerprints": hints[hints % 256 == 0].tobytes()}
+
+
 def observe_call(request):
     call = type(request).__name__
     if call not in _RECORDED_CALLS:
         return lambda _: None
     number, fields = next(_call_numbers), _convert_struct(request)
-    fields.pop("blob_receipts", None)
+    for name in ("blob_receipts", "marks", *(["claims"] if call == "WatchRecords" else [])):
+        fields.pop(name, None)
     if "tags" in fields:
         tags = np.frombuffer(request.tags, np.uint8).reshape(-1, 16)
         is_sampled = tags[:, 0].astype(int) % int(os.environ[MODULUS_VARIABLE]) == 0
-        fields["tags"] = tags[is_sampled].tobytes()
+        fields |= {"tags": tags[is_sampled].tobytes(), "tag_count": len(tags)}
     send_time = time.time()
-    has_effect = call in ("ClaimTags", "AcceptUpdate", "CloseSession", "RenewSession")
+    has_effect = call in ("ClaimTags", "RegisterTags", "AcceptUpdate", "CloseSession", "RenewSession")
     if has_effect:
         record_event("send", call=call, number=number, request=fields)
 
     def record_outcome(outcome) -> None:
         common = {"call": call, "number": number, "send_time": send_time}
         if isinstance(outcome, Exception):
-            if has_effect:
+            if has_effect or not isinstance(outcome, RetryableError):
                 is_refused = isinstance(outcome, NotLeaderError | RequestRefusedError)
                 record_event("error", error=type(outcome).__name__, is_refused=is_refused, **common)
             return
-        response = _convert_struct(outcome)
+        if call == "VerifyHistory":
+            return
+        response = _sample_notices(outcome) if call == "WatchRecords" else _convert_struct(outcome)
         if "tags" in fields:
             states = np.frombuffer(response.pop("sharing" if call == "RegisterTags" else "states"), np.uint8)
             response["states"] = states[is_sampled].tobytes()
             if call == "ClaimTags":
                 response["offsets"] = np.frombuffer(outcome.offsets, "<u4")[is_sampled[states == 1]].tobytes()
                 del response["claim_ids"], response["receipt"]
-        if call == "ListFreedTags":  # Every sampling modulus divides 256.
-            fingerprints = np.frombuffer(outcome.fingerprints, "<u4")
-            response["fingerprints"] = fingerprints[fingerprints % 256 == 0].tobytes()
         record_event("reply", request=None if has_effect else fields, response=response, **common)
 
     return record_outcome

@@ -1,13 +1,23 @@
-"""The records of each job, and the model change that they must cause. Uses no product code."""
+"""The records of each job, and the model change that they must cause. Uses no product code.
+
+`workload.py FILE` writes the initial model of a `mean` run.
+"""
 
 import dataclasses
+import sys
 import unicodedata
 
 import numpy as np
+import safetensors.numpy
 
 MARKER = "INDEPENDENTCHECKMARKER"  # In every text; no server may ever store it.
 TENSOR_NAME = "record_sum"
 TENSOR_LENGTH = 128
+# A `mean` run also has float weights, a buffer, and copies of the weights that make an update two chunks.
+WEIGHTS_NAME, BUFFER_NAME, COPIES_NAME = "weights", "running_var", "copies"
+WEIGHT_COUNT, COPY_COUNT = 16, 17_000
+OPTIMUM = np.linspace(1, 4, WEIGHT_COUNT)
+BUFFER_RANGE = (1.0, 2.0)
 WAVE_SECONDS = 40.0  # Jobs that start in one wave draw from one pool of shared records.
 SLOW_START_SECONDS = 90.0  # A slow job keeps shared records queued for longer than a lease plus a takeover.
 SLOW_START_FACTOR = 10
@@ -85,5 +95,27 @@ def compute_delta(record_ids: np.ndarray) -> np.ndarray:
     return delta
 
 
+def create_mean_model() -> dict[str, np.ndarray]:
+    return {
+        TENSOR_NAME: np.zeros(TENSOR_LENGTH, np.int64),
+        WEIGHTS_NAME: np.zeros(WEIGHT_COUNT, np.float32),
+        BUFFER_NAME: np.ones(WEIGHT_COUNT, np.float32),
+        COPIES_NAME: np.zeros((COPY_COUNT, WEIGHT_COUNT), np.float32),
+    }
+
+
+def compute_float_deltas(model: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
+    """Go half of the way to a noisy optimum, so a rule that sums concurrent updates diverges."""
+    generator = np.random.default_rng()
+    step = (OPTIMUM + generator.normal(0, 0.1, WEIGHT_COUNT) - model[WEIGHTS_NAME]) / 2
+    buffer_step = generator.uniform(*BUFFER_RANGE, WEIGHT_COUNT) - model[BUFFER_NAME]
+    deltas = {WEIGHTS_NAME: step, BUFFER_NAME: buffer_step, COPIES_NAME: np.tile(step, (COPY_COUNT, 1))}
+    return {name: delta.astype(np.float32) for name, delta in deltas.items()}
+
+
 def sample_record_ids(record_ids: np.ndarray, kind: str) -> list[int]:
     return record_ids[record_ids % np.uint64(PROFILES[kind].sampling_modulus) == 0].tolist()
+
+
+if __name__ == "__main__":
+    safetensors.numpy.save_file(create_mean_model(), sys.argv[1])

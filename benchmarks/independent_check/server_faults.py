@@ -1,0 +1,92 @@
+"""Injects faults into a cluster on this host: `server_faults.py CLUSTER_DIRECTORY SEED DURATION_SECONDS`.
+
+Each fault ends, and the cluster becomes healthy, before the next begins.
+"""
+
+import contextlib
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+FAULTS = ("kill", "kill gateway", "pause", "wipe", "corrupt", "kill two", "kill all")
+FAULT_SECONDS = 8
+HEALTH_TIMEOUT_SECONDS = 120
+
+
+def corrupt_files(directory: Path, generator: random.Random) -> None:
+    """Invert one byte in about half of the files."""
+    for path in sorted(directory.rglob("*")):
+        if path.is_file() and path.stat().st_size and generator.random() < 0.5:
+            with path.open("r+b") as file:
+                offset = generator.randrange(path.stat().st_size)
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+
+
+def evict_index_files(cluster: str) -> None:
+    """Keep the index out of the page cache, so that claims are deferred as with an index beyond RAM."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):
+            for path in Path(cluster).rglob("*.run"):
+                with path.open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        time.sleep(0.5)
+
+
+def run_command(*arguments: str) -> str:
+    return subprocess.run([sys.executable, "-m", "bodega", *arguments], capture_output=True, text=True).stdout
+
+
+def send_signal(processes: list[dict], signal_number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process["pid"], signal_number)
+
+
+def inject_fault(cluster: str, fault: str, generator: random.Random) -> None:
+    processes = [p for p in json.loads(run_command("status", cluster, "--json"))["processes"] if p["pid"]]
+    servers = sorted({process["node"] for process in processes if process["role"] == "registry"})
+    nodes = generator.sample(servers, 2 if fault == "kill two" else 1)
+    if fault != "kill all":
+        processes = [
+            process
+            for process in processes
+            if process["node"] in nodes and (fault != "kill gateway" or process["role"] == "gateway")
+        ]
+    print(time.strftime("%H:%M:%S", time.gmtime()), fault, *nodes, flush=True)
+    send_signal(processes, signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    time.sleep(FAULT_SECONDS)
+    data_directory = Path(cluster, "nodes", nodes[0], "data")
+    if fault == "pause":
+        send_signal(processes, signal.SIGCONT)
+    elif fault == "wipe":
+        shutil.rmtree(data_directory)
+    elif fault == "corrupt":
+        corrupt_files(data_directory, generator)
+    deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+    run_command("up", cluster, "--detach")
+    while ": healthy\n" not in (status := run_command("status", cluster)):
+        if time.monotonic() > deadline:
+            sys.exit(f"not healthy {HEALTH_TIMEOUT_SECONDS} s after {fault=}:\n{status}")
+        time.sleep(1)
+
+
+def main() -> None:
+    generator, stop_time = random.Random(sys.argv[2]), time.monotonic() + float(sys.argv[3])
+    threading.Thread(target=evict_index_files, args=[sys.argv[1]], daemon=True).start()
+    for fault in itertools.cycle(generator.sample(FAULTS, len(FAULTS))):
+        time.sleep(FAULT_SECONDS / 2)
+        if time.monotonic() > stop_time:
+            break
+        inject_fault(sys.argv[1], fault, generator)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,206 @@
+"""A run that an earlier version starts and is killed in, and that this version continues.
+
+    OLD_PYTHON released_run.py write DIRECTORY sum|mean [NETWORK]
+    python released_run.py continue DIRECTORY
+
+The machines are NETWORK.1 to NETWORK.5, or on one host without it. With addresses that are not loopback,
+each runs `bodega serve` in its network namespace (benchmarks/independent_check/run_upgrade.sh).
+
+released_runs/AGGREGATION.tar.xz is such a directory from commit 4c48f5f, without its logs, with a NETWORK
+in 127.0.0.0/8. Its certificates last a century, and its keys protect nothing.
+"""
+
+import contextlib
+import datetime
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import safetensors.numpy
+
+import bodega
+from bodega.cli.main import main
+from bodega.transport import certificates
+
+# The first two are aggregated, the next two only accepted, and the last has open claims.
+RECORD_IDS = {
+    "first": range(101),
+    "second": range(50, 203),
+    "third": range(150, 228),
+    "fourth": range(200, 303),
+    "holder": range(250, 400),
+}
+UNAGGREGATED_IDS = [range(203, 228), range(228, 303)]
+# F16 has a spacing of 1 here, so the result is right only with the stored master weights.
+INITIAL_MODEL = {
+    "counts": np.zeros(8, np.int64),
+    "single": np.ones(8, np.float32),
+    "half": np.full(8, 1024, np.float16),
+}
+_CHECKPOINT_SETTINGS = (
+    "[settings.shard]\ncheckpoint_log_bytes = 2048\n[settings.ledger]\ncheckpoint_log_bytes = 1024\n"
+)
+_TIMEOUT_SECONDS = 120
+_BODEGA_COMMAND = [sys.executable, "-m", "bodega"]
+
+
+def compute_delta(record_ids):
+    """Every value, and every quarter of one, is exact in its dtype."""
+    counts = np.bincount(np.array(record_ids) ** 2 % 11 % 8, minlength=8)
+    return {"counts": 4 * counts, "single": np.float32(counts / 8), "half": np.float16(counts / 16)}
+
+
+def compute_expected_model(aggregation, stop_id):
+    """Under `mean`, a member alone gets a full step, and the old version's pending updates are averaged."""
+    shares = (0.25, 0.75) if aggregation == "mean" else (1, 1)
+    terms = [(1, [*range(203), *range(303, stop_id)]), *zip(shares, UNAGGREGATED_IDS, strict=True)]
+    return {
+        name: sum((share * compute_delta(ids)[name].astype(float) for share, ids in terms), initial).astype(
+            initial.dtype
+        )
+        for name, initial in INITIAL_MODEL.items()
+    }
+
+
+def run_command(*arguments):
+    return main(list(map(str, arguments)), standalone_mode=False)
+
+
+def read_status(directory):
+    command = [*_BODEGA_COMMAND, "status", directory / "cluster", "--json"]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+
+
+def wait_for_health(directory):
+    deadline = time.monotonic() + _TIMEOUT_SECONDS
+    while not (status := read_status(directory))["is_healthy"]:
+        assert time.monotonic() < deadline, status["problems"]
+
+
+def export_model(directory):
+    run_command("model", "export", directory / "cluster", "--output", directory / "exported.safetensors")
+    model = safetensors.numpy.load_file(directory / "exported.safetensors")
+    (directory / "exported.safetensors").unlink()
+    return model
+
+
+def open_client(directory, name):
+    return bodega.Client(
+        directory / f"{name}.toml", [directory / f"{name}.jsonl"], directory / f"{name}-state"
+    )
+
+
+def read_record_ids(task):
+    task.load_model()
+    return [int(text) for batch in task.iter_batches() for text in batch.texts]
+
+
+def train_member(directory, name):
+    with open_client(directory, name) as client:
+        for task in client.iter_tasks():
+            assert task.submit(compute_delta(read_record_ids(task))).accepted
+        return client.get_statistics()
+
+
+def start_machines(directory):
+    return {
+        path.name: subprocess.Popen(["ip", "netns", "exec", path.name, *_BODEGA_COMMAND, "serve", path])
+        for path in directory.glob("machines/*")
+    }
+
+
+def stop_machines(supervisors):
+    for supervisor in supervisors.values():
+        supervisor.terminate()
+    for supervisor in supervisors.values():
+        supervisor.wait()
+
+
+def initialize_run(directory, aggregation, network):
+    certificates._AUTHORITY_VALIDITY = certificates._CERTIFICATE_VALIDITY = datetime.timedelta(days=36_500)
+    model_path, cluster_path = directory / "initial.safetensors", directory / "cluster"
+    safetensors.numpy.save_file(INITIAL_MODEL, model_path)
+    options = ["--model", model_path, "--aggregation", aggregation, "--lease-seconds", 5, "--shards", 2]
+    if network:
+        roles = [["registry", "store"]] * 3 + [["aggregator"], ["key-service"]]
+        tables = (
+            f'[[machines]]\nname = "machine-{number}"\nhost = "{network}.{number}"\nprocess_count = 1\n'
+            f"roles = {json.dumps(names)}\n"
+            for number, names in enumerate(roles, 1)
+        )
+        (directory / "machines.toml").write_text("".join(tables) + _CHECKPOINT_SETTINGS)
+        options += ["--machines", directory / "machines.toml"]
+    run_command("init", cluster_path, *options)
+    for name, record_ids in RECORD_IDS.items():
+        run_command("member", "add", cluster_path, name, "--output", directory / f"{name}.toml")
+        (directory / f"{name}.jsonl").write_text("".join(f'{{"text": "{i}"}}\n' for i in record_ids))
+    if network and not network.startswith("127."):
+        (directory / "machines").mkdir()
+        for path in cluster_path.glob("nodes/*"):
+            path.rename(directory / "machines" / path.name)
+
+
+def write_run(directory, aggregation, network=None):
+    directory.mkdir()
+    (directory / "aggregation").write_text(aggregation)
+    initialize_run(directory, aggregation, network)
+    supervisors = start_machines(directory)
+    if not supervisors:
+        run_command("up", directory / "cluster", "--detach")
+    wait_for_health(directory)
+    for name in ("first", "second"):
+        train_member(directory, name)
+        export_model(directory)  # Waits for the update.
+    for supervisor in supervisors.values():
+        supervisor.kill()  # It would restart the aggregator.
+    pids = {process["name"]: process["pid"] for process in read_status(directory)["processes"]}
+    os.kill(pids.pop(next(name for name in pids if name.endswith("aggregator"))), signal.SIGKILL)
+    for name in ("third", "fourth"):
+        assert train_member(directory, name).accepted_update_count == 1
+    with open_client(directory, "holder") as client:
+        tasks = client.iter_tasks()
+        assert len(read_record_ids(next(tasks))) == 97
+        for pid in pids.values():
+            os.kill(pid, signal.SIGKILL)
+        os._exit(0)  # As if killed: the session stays open.
+
+
+def upgrade_machines(directory, supervisors):
+    """The steps of CHANGELOG.md for several hosts."""
+    run_command("upgrade", directory / "cluster")
+    paths = list(directory.glob("cluster/nodes/*/gateway.toml"))
+    assert len(paths) == 3
+    for path in paths:
+        shutil.copy(path, directory / "machines" / path.parent.name)
+    stop_machines(supervisors)
+    supervisors |= start_machines(directory)
+
+
+def continue_run(directory):
+    aggregation, cluster_path = (directory / "aggregation").read_text(), directory / "cluster"
+    with contextlib.ExitStack() as cleanup:
+        if supervisors := start_machines(directory):
+            cleanup.callback(stop_machines, supervisors)
+            upgrade_machines(directory, supervisors)
+            wait_for_health(directory)
+        else:
+            cleanup.callback(run_command, "down", cluster_path)
+            run_command("down", cluster_path)
+            run_command("up", cluster_path, "--detach")
+        np.testing.assert_equal(export_model(directory), compute_expected_model(aggregation, 303))
+        for name, expected_count in (("fourth", 0), ("holder", 97)):
+            statistics = train_member(directory, name)
+            assert statistics.cached_record_count == len(RECORD_IDS[name]), statistics
+            assert statistics.trained_record_count == expected_count, statistics
+        np.testing.assert_equal(export_model(directory), compute_expected_model(aggregation, 400))
+        assert not run_command("audit", cluster_path)
+
+
+if __name__ == "__main__":
+    {"write": write_run, "continue": continue_run}[sys.argv[1]](Path(sys.argv[2]).resolve(), *sys.argv[3:])

@@ -1,0 +1,16 @@
+import fcntl
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.released_run import continue_run
+
+
+@pytest.mark.parametrize("aggregation", ["sum", "mean"])
+def test_a_killed_run_of_the_previous_release_continues_exactly(tmp_path, aggregation):
+    with (Path(__file__).with_name("released_runs") / f"{aggregation}.tar.xz").open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)  # The run's addresses are fixed.
+        with tarfile.open(fileobj=file) as archive:
+            archive.extractall(tmp_path, filter="tar")
+        continue_run(tmp_path)
