@@ -90,7 +90,8 @@ class Driver:
                 if fault == "pause":
                     await asyncio.sleep(generator.choice([5, 27, 31, 45]))
                     recorder.record_event("resume", job=job.name, pid=process.pid)
-                    process.send_signal(signal.SIGCONT)
+                    if process.returncode is None:  # It may have been exiting when it was stopped.
+                        process.send_signal(signal.SIGCONT)
             exit_code = await exit_task
         finally:
             if process.returncode is None:
