@@ -59,7 +59,18 @@ A profile showed a third of a store's time in the kernel's page initialization. 
 direct I/O (`experiments/store_direct_io.patch`). Page initialization fell to 1% of the samples, but alternating runs on a shared machine gave 305 and 316 MB/s against 265 and 359 through the page cache:
 each write waited 3 to 5 ms. It needs a new format, so it is not applied. It may pay where updates would evict a registry's index from memory.
 
-I then took the disk for the limit, as the stores wrote 1.1 GB/s. That was wrong too: on tmpfs the rate was 318 MB/s.
+I then took the disk for the limit, as the stores wrote 1.1 GB/s. That was not the first limit: on tmpfs the rate was 318 MB/s. The stores' loops averaged about half a core, and placement
+by hash overloads some of them. More loops help, one run each on a quiet machine, with 18 uploads at once:
+
+| Nodes (one gateway each) | Stores | MB/s | Stores' CPU per MB |
+|---|---|---|---|
+| 3, the default (12 uploads) | 9 | 347 | 16 ms |
+| 3 | 18 | 432 | 25 ms |
+| 6 | 18 | 583 | 16 ms |
+| 6, on tmpfs | 18 | 727 | 16 ms |
+
+The second row's CPU cost is unexplained; that host was busier, and copies may have been repeated after timeouts. So the default stays. Next I would choose the less loaded of two stores, and
+receive TLS records into the chunk's buffer.
 
 ## Separate machines
 

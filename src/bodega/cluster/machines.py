@@ -31,7 +31,7 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     roles: Annotated[tuple[ProcessRole, ...], msgspec.Meta(min_length=1)] = SERVER_ROLES
     # Of registry or key service processes. Also of gateways, on a machine that runs nothing else.
     process_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 2
-    # One store process takes about 250 MB/s of updates.
+    # Each store process adds about 40 MB/s of updates (docs/performance/updates.md).
     store_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 1
     # Aggregators share a model's slices of 8 MiB or more. One folds about 400 MB/s of updates.
     aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 1
