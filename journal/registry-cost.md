@@ -26,9 +26,10 @@ With paced tagging it changed nothing either: a claim cannot be larger than what
 | Without events that share a round | 213 | 2.79, 2.60 | 1.52, 1.48 |
 | With the claim table's growth in one step | 243 | 2.25, 2.08 | 1.64, 1.42 |
 
-- **Registrations.** While tags are still coming, a request that is not full needs a token: four a second, after two per shard at the start. Since the fullest
-  shard goes first, a request then carries a quarter of a second of tagging whatever the shard count. A fixed minimum size would have delayed the first step, and
-  a timer per shard would have left the size at the mercy of the shard count.
+- **Registrations.** While tags are still coming, a request that is not full needs a token: two a second, after two per shard at the start. Since the fullest
+  shard goes first, a request then carries half a second of tagging whatever the shard count. A fixed minimum size would have delayed the first step, and
+  a timer per shard would have made the size depend on the shard count. The table was measured with four tokens a second. The whole job then cost the registry 3.63 on an idle
+  machine without IFMA, where members tag only 20,000 records/s. At that rate two tokens gave 2.18 against 2.86, with the same throughput.
 - **Claims** grow to 2.5 s of the trainer's work, at most 16,000 tags. Below 400 records/s nothing changes.
 - **Events.** A batch of ledger events waits up to 0.5 s for the shard's next claim or registration, unless it frees tags, a request waits for it, or the shard has been
   idle for 2 s. It needs no change of protocol, because the feed is simply not read meanwhile. Waiting longer would need a second cursor, so that expiries
@@ -37,6 +38,8 @@ With paced tagging it changed nothing either: a claim cannot be larger than what
   CPU time here. It stays for the memory of many small shards.
 - **No second registration** before a claim (journal/client-unique-first.md). Fast trainers sent it for 4.5% of their records, slow ones for all unique records.
 - The default counts of shards and processes stay. With requests this large, the number of rounds no longer depends on them. I did not measure other counts.
+
+From raw text, with 12 million records and default settings, the registry now costs 1.87 and 2.13 CPU-s per million (two runs, load average 25), ledger included.
 
 ## The crowd
 

@@ -15,7 +15,7 @@ from bodega.transport.router import Router
 # While more tags are coming, a request is sent before it is full only if the trainer is short of records.
 # A trainer that is faster than its tagging always is, so a token bucket limits those requests. That delays
 # its records, but does not lower their rate.
-_PARTIAL_REQUESTS_PER_SECOND = 4.0
+_PARTIAL_REQUESTS_PER_SECOND = 2.0
 _PARTIAL_REQUEST_BURST_PER_SHARD = 2
 _TAGS_PER_STALL_TIMEOUT = 4096  # A large request waits for its disk reads, which is no outage.
 
