@@ -58,4 +58,5 @@ their group commit, and serve reads from memory for two seconds. Spreading small
 its own batch and a peer's, so they go to every third store.
 
 At 250 updates/s on a quiet machine, three runs each, the stores together cost 699 to 863 µs per update, from 1,107 to 1,294. The gateways add 370 to 428.
-The median submission takes 28 to 31 ms, from 25 to 26; across a real network it saves a round trip. I did not measure these changes one by one.
+The median submission takes 28 to 31 ms, from 25 to 26; across a real network it saves a round trip. In one run of the main job on a shared machine, the stores took 0.32 CPU-s per
+million records, from 0.7; fewer model versions contribute to that. I did not measure these changes one by one.

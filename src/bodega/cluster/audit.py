@@ -45,7 +45,7 @@ _POLL_SECONDS = 0.2
 class AuditReport(msgspec.Struct):
     passed: bool = False
     findings: list[str] = []  # Damage, a mismatch, or a part that could not be checked.
-    notes: list[str] = []  # Repairs that need no action.
+    notes: list[str] = []  # Repairs and accepted losses, which need no action.
     replica_count: int = 0
     done_tag_count: int = 0
     accepted_update_count: int = 0
@@ -254,7 +254,14 @@ class _Audit:
 
     async def _check_done_counts(self, summary: LedgerSummary) -> None:
         updates = iter_accepted_updates(self._router, 0, summary.accepted_update_count)
-        record_counts = [update.record_count async for update in updates]
+        record_counts = []
+        async for update in updates:
+            record_counts.append(update.record_count)
+            if update.is_lost:
+                self._report.notes.append(
+                    f"update {update.update_number} was lost and skipped, so the model lacks its "
+                    f"{update.record_count} records"
+                )
         if (len(record_counts), sum(record_counts)) != (
             summary.accepted_update_count,
             summary.accepted_record_count,
