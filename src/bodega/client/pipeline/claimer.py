@@ -22,6 +22,8 @@ from bodega.transport.router import Router
 
 _MIN_CLAIMS_PER_SHARD_VISIT = 8
 _MAX_STALL_FACTOR = 16
+# An overload stalls all clients at once. Probes of every shard would then add clients times shards calls.
+_MAX_PROBES_PER_STALL = 8
 _MIN_EXPECTED_WIN_RATIO = 0.5
 # A claim costs the servers a round of replication, which is as much as several thousand of its tags. So a
 # fast trainer's claims grow to this fraction of what it consumes in `lookahead_seconds`, up to this multiple
@@ -254,7 +256,7 @@ class Claimer:
         self._stalled.notify_waiters()
 
     async def _probe_after_stalls(self, tasks: asyncio.TaskGroup) -> None:
-        """Find the shards that answer with a call that grants nothing.
+        """Find which of the next shards answer, with a call that grants nothing.
 
         Trying each with a claim would take a timeout per unreachable shard, and would hold one claim
         per shard when an outage ends.
@@ -262,7 +264,8 @@ class Claimer:
         while True:
             await self._stalled.wait_until(lambda: self._needs_probes)
             self._needs_probes = False
-            for shard in np.flatnonzero(~self._is_probing).tolist():
+            next_shards = np.roll(self._shard_order, -self._order_index)
+            for shard in next_shards[~self._is_probing[next_shards]][:_MAX_PROBES_PER_STALL].tolist():
                 self._is_probing[shard] = True
                 tasks.create_task(self._probe_shard(shard))
             self._backlog.changed.notify_waiters()
