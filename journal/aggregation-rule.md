@@ -24,13 +24,16 @@ really trained, and caps at four times the largest recent update. Without the ca
 | Look-ahead, and late updates divided by up to 4 | 0.010 / 0.04 | 2.067 |
 | The same by up to 9, with momentum 0.7 | 0.016 / 0.04 | 1.958 |
 | No look-ahead; divisor 1 + 11 L², momentum 0.7 | 0.011 / 0.04 | 1.977 |
-| Divisor 1 + 20 L⁴, L from the typical staleness (**chosen**) | 0.012 / 0.07 | 1.966 |
+| Divisor 1 + 20 L⁴, L from the typical staleness | 0.012 / 0.07 | 1.966 |
+| + look-ahead in the first round only; the 20 is the member count, from 6 to 20 (**chosen**) | 0.011 / 0.02 | 1.965 |
 
 L is the fraction of an earlier round that the update's base version lacks. The least-squares runs differ in length.
 
 - **I expected the look-ahead to be the cure.** It was not: members that finish near a round's end blur the rounds, and the prediction
   multiplies exactly those updates. With the lateness penalty in place, turning the look-ahead off changed the rebound from 0.06 to 0.06,
-  so I deleted it. That also made the first round equal FedAvg in any order of arrival.
+  so I deleted it. **That was half wrong:** I had tested only a weak form. A strong one in the first round, where no rounds are blurred yet, cut
+  the rebound at 256 members from 0.07 to 0.015, and the loss of two rounds of 512 from 2.538 to 2.486 (FedAvg 2.525). In every round it diverges
+  with momentum (0.27 / 2.8). It is taken out again, so the first round still ends at FedAvg's result in any order of arrival.
 - **The penalty is what stops the ringing.** With 256 members the rebound is 0.30 with neither, 1.38 with momentum alone, 0.03 with the penalty
   alone and 0.07 with both. It costs progress, which momentum more than returns (text, 32 members, penalty alone: 2.085).
 - **No momentum in the first round.** On least squares that round reaches the optimum, and momentum would carry the model on. None with two
@@ -42,7 +45,8 @@ L is the fraction of an earlier round that the update's base version lacks. The 
   least squares with a stale prefetch then ended at 0.31, so the cap is 1.3 times the mean.
 - **The end of a run.** With distilgpt2 on differing data, the last members' shares rose to 0.56 as the others finished, and the loss went from
   4.207 to 4.285 in the last ten updates. A session now keeps the concurrency of its last three tasks.
-- A smaller penalty for few members was rejected: at 6 members, a divisor of up to 6 gives a rebound of 0.17 instead of 0.06.
+- **Few members.** In the same distilgpt2 run, the full penalty nearly dropped 11 of 69 updates. A penalty of 6 gave 4.197 and 4.158 instead of 4.223
+  and 4.244. By itself it raised the rebound at 6 members from 0.06 to 0.15; with the look-ahead that is 0.05. The slow members' case now gives 2.204.
 
 ## Clipping
 
@@ -63,8 +67,9 @@ timeline entry, which only this release writes. Updates that were pending then a
 
 ## Misses
 
-- Runs of only a few rounds, while the loss still falls steeply. An LSTM with SGD, which I did not tune on, ends 0.09 behind FedAvg after
-  four rounds of 256 members, and the BatchNorm regression 0.065. For the LSTM, momentum 0 or 0.4, and a smaller penalty, left 0.065 to 0.11. A member that restarts at once works from half a round
-  of progress less than one that waits at a barrier, and nothing here gets that back.
-- If every task starts from a version that is a whole task old, four rounds of 256 members end 0.10 behind on text, and at 0.05 on least squares.
-- DiLoCo is 0.04 to 0.08 ahead on text. Its momentum of 0.9 needs a barrier.
+- Runs of only a few rounds, while the loss still falls steeply. An LSTM with SGD, which I did not tune on, ends 0.07 behind FedAvg after
+  four rounds of 256 members, and the BatchNorm regression 0.04. For the LSTM, momentum 0 or 0.4, and a smaller penalty, did not help. A member that restarts at once works from half a round
+  of progress less than one that waits at a barrier, and only the look-ahead gets that back: over three rounds it closed both
+  gaps, but raised the rebound at 32 members to 0.15. Neither problem chose a constant, but I saw these figures before the last change.
+- If every task starts from a version that is a whole task old, four rounds of 256 members end 0.08 behind on text.
+- DiLoCo is 0.03 to 0.08 ahead on text. Its momentum of 0.9 needs a barrier.
