@@ -17,6 +17,8 @@ also catches a restore that nobody declared; a counter that `force-recovery` rai
 that offset is accepted. Storing it earlier would lose the record if the client died and the original was then deleted from the source.
 
 A member with 50 million records, a third of them done, asked about 1,000 tags when it rejoined: its first claim. Its first batch came after 0.12 s, and all states were loaded after 5.7 s.
+That member was pre-tagged. From a file of 10 million records that were all done, the client finished in 1.0 s. With a second file added, its first batch came after 10 to 12 s, because the tag
+cache parses every file again when the list of files changes, and the only work was at the end.
 
 ## Claims that do not wait for the disk
 
