@@ -26,8 +26,9 @@ which tests each mutant would change; then a fork runs only those, fastest first
 | `raft/`, with the safety scenarios but before any other new test | 618 | 228 |
 | The ledger, the shards, the index and the store | 212 | 106 |
 | All, after the new tests | 869 | 153 |
+| All, after the fixes below; 697 killed, 36 timed out | 872 | 139, each explained |
 
-Half of the guards outside Raft had no test. Among them were nearly all of the ledger's `confirm_leadership` calls and seven syncs.
+Half of the mutants outside Raft survived. Among them were nearly all of the ledger's `confirm_leadership` calls, and nine syncs.
 The sweeps and the survivors also showed three bugs, none of which 60 random seeds on the new disk had hit:
 
 1. Quarantine renamed the log into `damaged/` before that directory's own entry was synced, so a power loss could lose both.
