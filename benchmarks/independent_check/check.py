@@ -140,8 +140,10 @@ class Checker:
         self._require(history.jobs, "P3: the history has no job")
         for job in history.jobs:
             self._require(job.name in finished_jobs, "P3: a job never finished", job.name)
+        killed_processes = {(event["job"], event["pid"]) for _, event in history.events["kill"]}
         for _, event in history.events["exit"]:
-            self._require(event["exit_code"] in (0, -9), "P3: a client failed", event)
+            is_killed = event["exit_code"] == -9 and (event["job"], event["pid"]) in killed_processes
+            self._require(event["exit_code"] == 0 or is_killed, "P3: a client failed", event)
         updates_by_record = {}
         for update_id in history.accepted:
             for record_id in (history.updates[update_id].submission or {}).get("record_ids", []):
@@ -301,9 +303,11 @@ class Checker:
         """P4 for the other members that registered the tag before the session of `lost_win` expired."""
         holder = self.history.sessions[lost_win.session_id]
         renewal_time = max(end for _, end in holder.confirmations)
+        # A paused client reads its answer late, but the grant precedes the expiry.
+        grant_time = min(lost_win.end, holder.earliest_expiry)
         # A claim without an answer may have won.
         takeover_time = min(
-            [win.end for win in wins.values() if win.end > lost_win.end]
+            [win.end for win in wins.values() if win is not lost_win and win.end > grant_time]
             + [t for claimant, t in tag.claim_times.items() if claimant not in wins and t > lost_win.start],
             default=math.inf,
         )
@@ -315,7 +319,7 @@ class Checker:
             ):
                 continue
             for waiter in self._sessions_by_process[answer.process]:
-                start_time = max(answer.end, lost_win.end, min(waiter.confirmations)[1])
+                start_time = max(answer.end, grant_time, min(waiter.confirmations)[1])
                 stop_time = min(takeover_time, get_last_live_time(waiter, start_time))
                 delay_seconds = self._compute_delay(waiter, tag.shard, renewal_time, start_time, stop_time)
                 is_in_time = delay_seconds <= TAKEOVER_SECONDS
