@@ -7,8 +7,6 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, Self
 
-import msgspec
-
 from bodega.ledger.commands import TimelineCommand, TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
@@ -138,11 +136,6 @@ class LedgerService:
     async def handle_request(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         if self._leader is not None:
             return await _HANDLERS[type(request)](self._leader, peer, request)
-        if isinstance(request, messages.ReadEvents) and request.may_relay:
-            return await self._context.router.call_leader(
-                msgspec.structs.replace(request, may_relay=False),
-                request.wait_seconds + self._settings.relay_timeout_seconds,
-            )
         raise NotLeaderError("this replica does not lead the ledger")
 
     def get_metrics(self) -> dict[str, float]:

@@ -350,7 +350,7 @@ class ReadEvents(LedgerRequest[EventBatch]):
     shard: Count
     after_position: Count
     wait_seconds: WaitSeconds
-    may_relay: bool = False  # A follower then asks the leader, instead of redirecting.
+    may_relay: bool = False  # Any registry process then asks the leader, instead of redirecting.
     mark: HistoryMark = START_MARK  # Of the last batch that the shard has committed.
 
 
