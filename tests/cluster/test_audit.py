@@ -12,7 +12,7 @@ from bodega.protocol.ledger_messages import ModelVersion
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.shard import storage
-from tests.cluster.commands import check_model, get_pids, run_command, train_texts
+from tests.cluster.commands import check_model, get_pids, run_command, train_texts, wait_until
 
 TEXTS = [f"record {number}" for number in range(3000)]
 SETTINGS = {"shard": {"checkpoint_log_bytes": 4096}}
@@ -56,6 +56,8 @@ def test_planted_damage_is_named(start_new_cluster):
     check_model(cluster, TEXTS)
     report = run_audit(cluster, 0)
     assert (report["replica_count"], report["done_tag_count"]) == (15, len(TEXTS))
+    store_directory = layout.get_data_directory(cluster.get_node_directory("server-2"), "server-2-store")
+    wait_until(lambda: any(store_directory.rglob("*.segment")))  # A blob's third copy comes later.
     stop_cluster(cluster)
 
     flip_bit(get_group_directory(cluster, "server-1", "shard-0") / "state" / storage.CHECKPOINT_FILE_NAME, 20)
@@ -63,7 +65,6 @@ def test_planted_damage_is_named(start_new_cluster):
     change_checkpoint(get_group_directory(cluster, "server-3", "shard-2"), miscount_released_tags)
     for node in ("server-1", "server-2", "server-3"):  # These replicas still agree.
         change_checkpoint(get_group_directory(cluster, node, "shard-3"), forget_done_tags)
-    store_directory = layout.get_data_directory(cluster.get_node_directory("server-2"), "server-2-store")
     flip_bit(max(store_directory.rglob("*.segment"), key=lambda path: path.stat().st_size), -200)
 
     findings = "\n".join(run_audit(cluster, 1)["findings"])

@@ -70,6 +70,24 @@ def test_member_stalls_under_three_seconds_and_keeps_its_lease(fault, scope):
     check_scenario(run_faults, lease_seconds=6.0)
 
 
+def test_all_members_reconnect_without_losing_a_lease_or_delaying_an_expiry():
+    async def run_faults(cluster):
+        members = await asyncio.gather(*(ScriptedMember(cluster).open_session() for _ in range(300)))
+        live_members, lease_seconds = members[:100], cluster.shape.lease_seconds
+        for server in cluster.servers.values():
+            if server.config.is_gateway:
+                server.kill(loses_power=True)
+                server.start()
+        for _ in range(3):
+            await asyncio.gather(*(member.renew_session() for member in live_members))
+            await asyncio.sleep(0.4 * lease_seconds)
+        assert await count_lost_leases(cluster) == len(members) - len(live_members)
+        await asyncio.gather(*(member.renew_session() for member in live_members))
+        await asyncio.gather(*(member.router.close() for member in members))
+
+    check_scenario(run_faults)
+
+
 def test_member_that_reaches_only_a_minority_loses_its_records():
     async def run_faults(cluster):
         holder = start_client(cluster, TEXTS, batch_size=1, delay_seconds_per_record=1000)

@@ -31,8 +31,10 @@ from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, format_shard_gro
 from bodega.transport.channel import Channel
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
+    MIN_PROGRESS_INTERVAL_SECONDS,
     Addressee,
     FrameKind,
+    compute_progress_interval,
     encode_frame,
     encode_prefix,
     join_frame,
@@ -42,7 +44,6 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS, MAX_SILENCE_SECONDS, R
 from bodega.transport.server import ServerConnection
 
 _CHECK_INTERVAL_SECONDS = 0.25
-_PROGRESS_INTERVAL_SECONDS = 0.5
 _BULK_TIMEOUT_SECONDS = 15.0  # A lookup may wait in a deep queue for the disk.
 _MAX_TIMEOUT_SECONDS = 60.0
 # Beyond this, a connection may have only one request waiting here. So memory is bounded by one frame per
@@ -98,15 +99,9 @@ class _Destination:
 
 class _Call:
     __slots__ = (
-        *("body", "byte_count", "channel", "connection", "cost", "deadline", "destination", "forwarder"),
-        *(
-            "member_call_id",
-            "progress_time",
-            "queue",
-            "send_delay_seconds",
-            "timeout_seconds",
-            "upstream_call_id",
-        ),
+        *("arrival_time", "body", "byte_count", "channel", "connection", "cost", "deadline", "destination"),
+        *("forwarder", "member_call_id", "progress_time", "queue", "report_time", "send_delay_seconds"),
+        *("timeout_seconds", "upstream_call_id"),
     )
 
     def __init__(
@@ -126,7 +121,8 @@ class _Call:
         self.body: memoryview | None = body  # None once it is sent.
         self.destination = destination
         self.timeout_seconds = timeout_seconds
-        self.progress_time = connection.receive_time  # Of the last report to the member.
+        self.arrival_time = self.progress_time = connection.receive_time
+        self.report_time = self.arrival_time + MIN_PROGRESS_INTERVAL_SECONDS  # Of the next PROGRESS frame.
         self.queue: FairQueue[_Call] | None = None
         self.cost = 0
         self.send_delay_seconds = 0.0
@@ -341,8 +337,8 @@ class Forwarder:
                     call.fail(UnreachableError(f"this gateway reaches no leader of {destination.name}"))
                 elif call.channel is not None and now >= call.deadline:
                     self._expire_call(call, call.channel)
-            if call in self._calls and now - call.progress_time >= _PROGRESS_INTERVAL_SECONDS:
-                call.progress_time = now
+            if now >= call.report_time and call in self._calls:
+                call.report_time = now + compute_progress_interval(now - call.arrival_time)
                 reported_ids.setdefault(call.connection, []).append(call.member_call_id)
         for connection, call_ids in reported_ids.items():
             connection.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, call_ids)

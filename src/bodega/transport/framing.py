@@ -20,6 +20,8 @@ HEADER = struct.Struct("<IBBI")
 CONNECTION_CALL_ID = 0  # An error with this id ends the connection and fails all of its calls.
 # A frame that takes longer than this to arrive is a slow transfer, which extends the timeouts of calls.
 SLOW_TRANSFER_SECONDS = 0.25
+MIN_PROGRESS_INTERVAL_SECONDS = 0.5
+_MAX_PROGRESS_INTERVAL_SECONDS = 2.5  # Half of a call's timeout.
 
 _PREFIX_LENGTH = struct.Struct("<H")
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -40,6 +42,14 @@ class Addressee(msgspec.Struct, array_like=True):
     process_name: str
     # Counted by the gateway, so the member's link does not use it up.
     timeout_seconds: Annotated[float, msgspec.Meta(ge=0)]
+
+
+def compute_progress_interval(call_age_seconds: float) -> float:
+    """Return when the next PROGRESS frame is due, after one about a call of this age.
+
+    The interval grows, since under overload thousands of members wait and each frame is a system call.
+    """
+    return min(max(MIN_PROGRESS_INTERVAL_SECONDS, call_age_seconds / 2), _MAX_PROGRESS_INTERVAL_SECONDS)
 
 
 def encode_frame(kind: FrameKind, call_id: int, body: object) -> bytearray:

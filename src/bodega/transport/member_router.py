@@ -24,7 +24,13 @@ from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.channel import Channel, FutureCall
-from bodega.transport.framing import Addressee, FrameKind, encode_prefix
+from bodega.transport.framing import (
+    MIN_PROGRESS_INTERVAL_SECONDS,
+    Addressee,
+    FrameKind,
+    compute_progress_interval,
+    encode_prefix,
+)
 from bodega.transport.gateway_links import GatewayLink, GatewayLinks
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, MAX_SILENCE_SECONDS, Router
 
@@ -41,6 +47,7 @@ _encode_request = msgspec.msgpack.Encoder().encode
 class _Attempt:
     channel: Channel
     link: GatewayLink | None  # None for a direct call.
+    start_time: float
     due_time: float  # From when an answer or a progress report is expected.
     timeout_seconds: float
 
@@ -171,7 +178,7 @@ class MemberRouter(Router):
         kind = FrameKind.ADDRESSED_REQUEST if prefix else FrameKind.REQUEST
         call_id = channel.start_encoded_call(call, kind, prefix, _encode_request(request))
         due_time = call.progress_time + getattr(request, "wait_seconds", 0.0)
-        self._attempts[call] = _Attempt(channel, link, due_time, timeout_seconds)
+        self._attempts[call] = _Attempt(channel, link, call.progress_time, due_time, timeout_seconds)
         if self._check_timer is None:
             self._check_timer = channel.loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_attempts)
 
@@ -217,4 +224,6 @@ class MemberRouter(Router):
                 channel.close(error)  # TCP may back off for minutes after a partition.
             call.fail(error)
         elif attempt.link is not None:
-            self.gateways.check_silence(attempt.link, attempt.due_time, now)
+            interval_seconds = compute_progress_interval(call.progress_time - attempt.start_time)
+            report_time = call.progress_time + interval_seconds - MIN_PROGRESS_INTERVAL_SECONDS
+            self.gateways.check_silence(attempt.link, max(attempt.due_time, report_time), now)
