@@ -67,10 +67,26 @@ setting that a newer PEFT adds does not matter.
 
 ## The distilgpt2 comparison
 
-The figures are in `docs/integrations.md`. The baseline uses the same cluster, trainer and kill, and only identifies a record by its member and line,
-so deduplication is the one difference. The audit decodes the token ids that reach the model rather than asking the client what it trained.
+The figures are in `docs/integrations.md`. The audit reads the token ids that reach the model rather than asking the client what it trained.
 
-- The held-out loss was worse with deduplication in all three seeds (3.80, 4.06, 4.15 against 3.71, 3.74, 3.94). The likely cause is that 77 steps are
-  far from convergence, so 39 more help even on repeated text. A run at equal steps would test that, and has not been made.
-- The planted sentence's loss alone overstates memorization: without deduplication it fell by 1.9 to 2.3, but the same sentence with an unseen code
-  fell by 1.5 to 1.9. The gap between the two grew by 0.21, 0.60 and 0.35, against -0.07, 0.22 and 0.10 with deduplication.
+**The data.** In one pass, averaging gives no more sequential steps than a member takes alone, so with identically distributed text there is little to gain: an earlier trial had
+FedAvg at 3.90 and one member at 3.83. Here each member has its own dictionary, and the held-out set has all six. The data and the task size were chosen once, before any run.
+
+**The rule was tuned on this comparison**, so it is not an independent test of it. Held-out loss for seeds 0, 1 and 2; FedAvg has 4.205, 4.208 and 4.235.
+
+| Rule | Loss |
+|---|---|
+| Shares by the work in flight, with momentum | 4.192, 4.254, 4.225 |
+| And slow members weighted like the others | Seed 1: 4.285 |
+| And the peak of concurrent work taken over two more rounds (not kept: it would hold back the last of 4,000 members) | 4.187, 4.201, 4.229 |
+| Instead, a session keeps the concurrency of its last three tasks | 4.164, 4.223, 4.244 |
+| And a lateness penalty of 6 instead of 20 | 4.146, 4.197, 4.158 |
+| And a look-ahead in the first round (the product) | 4.176, 4.182, 4.191 |
+
+Evaluating versions during the run of 4.285 found the cause. The loss was 4.207 at update 59 of 69. Then members finished, the others' shares rose to 0.56, and the model moved toward their
+dictionaries. The ledger's weights also showed that about one update in six had less than half of its nominal share, for being one round late.
+
+**Deduplication at equal steps.** The comparison of 0.1.0 had a worse held-out loss with deduplication, and blamed its 34% fewer steps. That guess was incomplete: at equal steps it is still worse.
+Under the first rule above the run without it had 4.244, 4.208 and 4.211, which is no clear difference. A likely cause, not isolated, is that the shared pool is the only mixed text
+here. Without deduplication it is a third of every task; with it, a seventh of the records, and trained last. About three copies of a record in one pass also do little harm.
+The planted sentence, with about 37 copies, is where deduplication shows.
