@@ -95,7 +95,7 @@ async def measure_cluster(arguments, cluster):
     async with Session(router, config.plan.manifest.tags.test_tag) as session:
         await router.call_leader(GetModelVersion(wait_seconds=30))
         result = {"quiet": await measure_latencies(router, session)}
-        start_time = time.monotonic() + 5 + 0.025 * arguments.members / arguments.processes
+        start_time = time.monotonic() + 10 + 0.05 * arguments.members / arguments.processes
         groups = np.array_split(range(2, arguments.members + 2), arguments.processes)
         with concurrent.futures.ProcessPoolExecutor(
             len(groups), multiprocessing.get_context("spawn")
