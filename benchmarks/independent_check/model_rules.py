@@ -31,7 +31,7 @@ def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
     model = {TENSOR_NAME: np.zeros(TENSOR_LENGTH, np.int64)}
     if WEIGHTS_NAME in history.run.model:
         model[WEIGHTS_NAME] = np.zeros(WEIGHT_COUNT)
-    models, round_sum, momentum = [model], 0.0, 0.0
+    models, weights, round_sum, momentum = [model], 0.0, 0.0, 0.0
     for update_id, entry in history.accepted.items():
         submission, weight = history.updates[update_id].submission, entry["weight"]
         delta = np.frombuffer(submission["delta"], np.int64)
@@ -40,13 +40,14 @@ def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
         else:
             factor, beta = weight["share"] * weight["clip_factor"], compute_momentum_factor(weight)
             step = factor * np.frombuffer(submission["weight_delta"], np.float32).astype(float)
-            model = {
-                TENSOR_NAME: model[TENSOR_NAME] + factor * delta,
-                WEIGHTS_NAME: model[WEIGHTS_NAME] + (1 + beta) * step + beta * weight["share"] * momentum,
-            }
+            weights = weights + (1 + beta) * step + beta * weight["share"] * momentum
             round_sum = round_sum + step
             if weight["round_progress"] > 1 - 1e-6:
                 round_sum, momentum = 0.0, beta * (round_sum + momentum)
+            model = {
+                TENSOR_NAME: model[TENSOR_NAME] + factor * delta,
+                WEIGHTS_NAME: weights + weight["lookahead_factor"] * round_sum,
+            }
         models.append(model)
     return models
 
