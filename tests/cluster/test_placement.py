@@ -56,6 +56,17 @@ def test_first_placement_is_even(node_count, process_count, shard_count):
     check_placement(create_topology(node_count, process_count, shard_count))
 
 
+@pytest.mark.parametrize("node_count", [3, 6, 24])
+def test_leaderships_of_a_failed_node_go_to_several_nodes(node_count):
+    topology = create_topology(node_count, 6)
+    pair_counts = Counter(
+        tuple(topology.processes[name].node for name in voters[:2])
+        for group, voters in topology.replicas.items()
+        if group != LEDGER_GROUP
+    )
+    assert max(pair_counts.values()) == 3
+
+
 def test_replicas_span_all_zones_even_if_one_is_small():
     zones = "aaabbc"
     servers = [describe_server(f"server-{number}", zone) for number, zone in enumerate(zones)]

@@ -54,6 +54,7 @@ def _place_groups(current: dict[str, list[str]], registries: list[ProcessInfo]) 
     placement.place_ledger()
     while placement.shift_one_leader(shard_groups):
         pass
+    placement.spread_successors([group for group in shard_groups if not current[group]])
     return placement.replicas
 
 
@@ -142,6 +143,23 @@ class _Placement:
                             paths[follower] = [*paths[name], (group, follower)]
                             queue.append(follower)
         return False
+
+    def spread_successors(self, groups: list[str]) -> None:
+        """Order the followers so that the leaderships of a failed node go to several nodes.
+
+        The second voter wins the next election, and is the follower that gets entries without deferral.
+        """
+        pair_counts: Counter[tuple[str, str]] = Counter()  # By the nodes of leader and successor.
+        node_counts: Counter[str] = Counter()
+        for group in groups:
+            leader, *followers = self.replicas[group]
+            nodes = {name: self._processes[name].node for name in self.replicas[group]}
+            costs = {name: (pair_counts[nodes[leader], n], node_counts[n]) for name, n in nodes.items()}
+            followers.sort(key=costs.__getitem__)
+            self.replicas[group] = [leader, *followers]
+            if followers:
+                pair_counts[nodes[leader], nodes[followers[0]]] += 1
+                node_counts[nodes[followers[0]]] += 1
 
     def _choose_process(self, others: list[str]) -> str:
         used_nodes = {self._processes[name].node for name in others}
