@@ -72,7 +72,7 @@ by comparing the printed outages with the faults. Do that after every run.
 
 ## Stalls
 
-None gives a wrong answer. Each was reproduced on one host at commit d65677f.
+None gives a wrong answer. Each was reproduced on one host at commit d65677f, by scripts that commit 4c48f5f still has.
 
 | | Scenario | Measured | Cause |
 |---|---|---|---|
@@ -243,3 +243,39 @@ nobody read, and skipped the history check too. It was so in 4c48f5f. With the f
 | The tag cache may use one more descriptor; the tagger's batch and quota sizes changed | Constant offsets |
 
 Stricter: P4 now counts the random scenarios' fault phase, and the simulated disk loses directory changes.
+
+## Version 0.2.0: what is promised, and how it is checked
+
+P1 to P7 keep their rules. The rest of docs/guarantees.md and of the requirements maps to these:
+
+| Promise or mechanism | Check |
+|---|---|
+| Members reach only gateways | The probe asks every gateway, also one that is cut off, four times a second per group. An outage is a gap in all of their answers. |
+| A server's or a zone's failure stalls claims and updates at most 3 s, and costs no healthy lease | The report lists every claim and `submit` of a running client that took longer, and every lost lease. The probe alone had missed two stalls of 0.1.0. |
+| An accepted update is durable in two zones | The holders that the ledger recorded, and an exact model after wipes. Updates of the `sum` run take one round trip; those of the `mean` run have two chunks. |
+| A filter hit never settles a record | The index files are evicted from the page cache twice a second. Without that no claim was ever deferred. `deferred` needs `may_defer`. |
+| The stream of notices | Positions never fall; a freed fingerprint had a holder that may have expired; a sharing hint names a tag that this member registered. |
+| Lost, damaged or stale client state never skips a record | A killed client returns with its state kept, deleted or corrupted. A fifth of the finished ones rejoin, and the tags that they send are counted. |
+| No false `history_lost` | No client may get it, since no run restores a majority. |
+| `mean` | Every loaded model equals, within 1e-4, a separate F64 computation from the members' deltas and the ledger's shares. Buffers stay within the members' values. Each task goes half of the way to a noisy optimum, which the final model must be near. The shares themselves are checked only by that. |
+
+`check_mutations.py` has 22 edits, and each is caught. Two bugs planted in a copy of the product were caught in 50 s runs: a client that takes
+`deferred` for `done` (312 of 1,112,448 records were never trained; four rules of P3), and an aggregator that drops its momentum between versions (P1).
+
+On one shared host, five runs of 130 to 150 s (three `sum`, two `mean`) had kills of one, two and all servers, a killed gateway, pauses, wipes and
+corruption. Every stall over 3 s was a loss of a group's majority. Two of them failed at first, both through the checker:
+
+- It ordered grants by when the client read them. A client that was paused during a claim read its grant after the successor's, so the takeover
+  seemed never to have happened. A grant now counts from its session's earliest expiry at the latest.
+- `mean` had gained a look-ahead in its first round, which the checker lacked. It did notice that change.
+
+A sixth run ended early, because a paused client had exited by the time it was to be resumed. Its log was empty and its exit code was not recorded, so
+the cause is unknown. An exit that the driver did not cause is now a violation; none has occurred since.
+
+### The upgrade from 4c48f5f
+
+`tests/cluster/released_run.py` lets that commit aggregate two updates, accept two more without an aggregator, and hold 97 open claims. Then every
+process gets SIGKILL, and the changelog's steps follow. The model has I64, F32 and F16 tensors, and the F16 one is right only with its stored master weights.
+Under `sum` and `mean`, on one host and on five network namespaces, the model was exact after the pending updates and at the end, the old
+credentials worked, every tag came from the old cache, and the audit passed. Both killed runs are test fixtures of 39 KB. Their certificates were
+issued for a century, or the test would fail in two years.
