@@ -60,3 +60,14 @@ its own batch and a peer's, so they go to every third store.
 At 250 updates/s on a quiet machine, three runs each, the stores together cost 699 to 863 µs per update, from 1,107 to 1,294. The gateways add 370 to 428.
 The median submission takes 28 to 31 ms, from 25 to 26; across a real network it saves a round trip. In one run of the main job on a shared machine, the stores took 0.32 CPU-s per
 million records, from 0.7; fewer model versions contribute to that. I did not measure these changes one by one.
+
+## Publication after the loss of a zone
+
+The scenario's 3 s bound for publication failed on 12 of 16 seeds, and had passed on seed 0 by chance. A trace of the aggregator's calls showed four causes:
+
+- After a refused publication it refreshed the topology, and waited 2 s for a dead process although two others had answered. The first answer now ends the wait.
+- It counted the wait for the ledger's election as the cost of writing a version, and paused for three times as long. It now takes the shorter of the last two versions.
+- Its publication looked for another leader after 1 s, not after 0.25 s as its other calls do.
+- It found the dead stores only after the election, one by one. The publication now pings them while it waits.
+
+With all four fixed, 47 of 48 runs are within 3 s. The other takes about 3.8 s: a model of many slices, where a live store had not yet found out that its replica target was dead.

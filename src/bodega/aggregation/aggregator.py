@@ -8,6 +8,7 @@ repeat an update.
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 import math
@@ -67,6 +68,8 @@ class Aggregator:
         self._is_active = all(self._name < peer for peer in self._list_peers())
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
         self._is_blocked = False
+        # Of the last two versions. The shorter counts, since waiting out a failure is no cost of a version.
+        self._write_seconds: collections.deque[float] = collections.deque(maxlen=2)
         self._published_version_count = 0
         self._folded_update_count = 0
 
@@ -177,7 +180,9 @@ class Aggregator:
             [part.weights for part in slices],
             [part.state for part in slices],
         )
-        self._newest_version = await self._router.call_leader(request, RECEIPT_TIMEOUT_SECONDS)
+        self._newest_version = await get_store_caller(self._router).call_ledger(
+            request, RECEIPT_TIMEOUT_SECONDS
+        )
         if self._newest_version != request.model:
             self._become_standby()
             return
@@ -189,9 +194,10 @@ class Aggregator:
         """Let updates gather after a publication, until there are enough or somebody waits for one."""
         now = asyncio.get_running_loop().time()
         version_bytes, update_bytes = self._version_byte_count, self._update_byte_count
-        write_seconds = (
+        self._write_seconds.append(
             (now - start_time) * version_bytes / (version_bytes + len(last_updates) * update_bytes)
         )
+        write_seconds = min(self._write_seconds)
         wait_seconds = max(
             start_time + self._settings.min_publication_interval_seconds - now,
             min(write_seconds / _PUBLICATION_COST_FRACTION - write_seconds, MAX_WAIT_SECONDS),

@@ -2,7 +2,7 @@
 
 import pkgutil
 
-from bodega.protocol.config import NodeConfig
+from bodega.protocol.config import NodeConfig, convert_settings
 from bodega.protocol.errors import InputError
 
 # Imported by name, because some of these modules load Numba.
@@ -24,4 +24,7 @@ def validate_settings(config: NodeConfig) -> None:
             raise InputError(
                 f"[settings.{section}] is unknown; the sections are {', '.join(_SETTINGS_TYPES)}"
             )
-        config.get_settings(section, pkgutil.resolve_name(_SETTINGS_TYPES[section]))
+        settings_type = pkgutil.resolve_name(_SETTINGS_TYPES[section])
+        convert_settings(
+            config.settings[section], settings_type, f"[settings.{section}] of node {config.name}"
+        )

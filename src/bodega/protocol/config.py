@@ -11,6 +11,19 @@ from bodega.protocol.topology import Topology
 
 CONFIG_FORMAT_VERSION = 1
 
+# Settings that a configuration written by version 0.1.0 may hold, and that no longer have an effect.
+_RETIRED_SETTINGS = {
+    "aggregator": "download_concurrency max_buffered_bytes max_version_bytes min_version_capacity "
+    "poll_seconds",
+    "ledger": "hold_fraction max_hold_seconds max_relayed_update_count relay_interval_seconds "
+    "relay_timeout_seconds",
+    "raft": "batch_bytes batch_interval_seconds resignation_ticks",
+    "shard": "max_remembered_releases max_stale_feed_seconds max_wake_spread_seconds min_stale_feed_seconds "
+    "min_wake_count wake_interval_seconds",
+    "store": "max_late_key_count max_reads_per_member max_superseded_model_bytes min_model_retention_seconds "
+    "partial_sync_bytes repair_concurrency repair_stall_seconds",
+}
+
 SettingsT = TypeVar("SettingsT", bound=msgspec.Struct)
 
 
@@ -49,8 +62,11 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"NodeConfig(name={self.name!r})"
 
     def get_settings(self, section: str, settings_type: type[SettingsT]) -> SettingsT:
-        description = f"[settings.{section}] of node {self.name}"
-        return convert_settings(self.settings.get(section, {}), settings_type, description)
+        retired_names = _RETIRED_SETTINGS.get(section, "").split()
+        overrides = {
+            name: value for name, value in self.settings.get(section, {}).items() if name not in retired_names
+        }
+        return convert_settings(overrides, settings_type, f"[settings.{section}] of node {self.name}")
 
 
 def convert_settings(

@@ -50,7 +50,7 @@ class Router:
         self._leaders: dict[str, str] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._next_refresh_time = -math.inf
-        self._background_tasks: dict[asyncio.Task[None], None] = {}
+        self._background_tasks: dict[asyncio.Task[Any], None] = {}
 
     def update_topology(self, topology: Topology) -> None:
         if topology.version > self.topology.version:
@@ -75,22 +75,14 @@ class Router:
         # An old configuration may name only registries that have since been replaced.
         for candidates in (names, other_names):
             sample = self.runtime.random.sample(candidates, min(_TOPOLOGY_SOURCE_COUNT, len(candidates)))
-            if any(await asyncio.gather(*map(ask_process, sample))):
-                return
+            # The calls go on after the first answer, so a dead process delays no caller.
+            for answer in asyncio.as_completed([self.start_background_task(ask_process(n)) for n in sample]):
+                if await answer:
+                    return
 
     def send_notification(self, process_name: str, request: Request[None]) -> None:
         if process_name in self.topology.processes and not self._is_closed:
             self.get_channel(process_name).send_notification(request)
-
-    def reset_connection(self, process_name: str) -> None:
-        if channel := self._channels.get(process_name):
-            channel.close(OutcomeUnknownError(f"{process_name} does not respond"))
-
-    def discard_unsent_requests(self, process_name: str) -> None:
-        """Reset the connection if requests are queued in this process because the peer does not read."""
-        channel = self._channels.get(process_name)
-        if channel and channel.transport is not None and channel.transport.get_write_buffer_size():
-            self.reset_connection(process_name)
 
     async def call_process(
         self, process_name: str, request: Request[ResponseT], timeout_seconds: float = CALL_TIMEOUT_SECONDS
@@ -123,7 +115,7 @@ class Router:
                 + (f": {self.last_error}" if self.last_error else "")
             ) from None
 
-    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def start_background_task(self, coroutine: Coroutine[Any, Any, ResponseT]) -> asyncio.Task[ResponseT]:
         """Run calls that outlive their caller. `close` cancels them."""
         task = asyncio.create_task(coroutine)
         self._background_tasks[task] = None
