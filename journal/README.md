@@ -6,20 +6,24 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 ## Goal and overall design
 
 - [The main job and the number to optimize](main-job-and-target.md)
+- [The whole job as the main benchmark](whole-job-benchmark.md)
 - [A ledger and shards, not two-phase commit](ledger-and-shards.md)
 - [Transport](transport.md)
+- [Gateways](gateways.md)
 
 ## Consensus
 
 - [The Raft log and the cost of an entry](raft-log.md)
 - [Raft: our own implementation, and what its simulator found](raft-own-implementation.md)
 - [The restart protocol for old and empty disks](raft-restart-protocol.md)
+- [Raft's cost with many groups and small entries](raft-cost.md)
 
 ## Shards and the claim path
 
 - [The shard: what is replicated, and what only the leader knows](shard-design.md)
 - [The steady benchmark](claim-path-benchmark.md)
 - [The claim path against its roofline](claim-path-roofline.md)
+- [What the registry costs in the main job](registry-cost.md)
 
 ## Index
 
@@ -27,6 +31,8 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Index: reads that miss the page cache](index-cold-reads.md)
 - [Index: where the CPU time went](index-cpu-cost.md)
 - [Index: the layout of a run](index-layout.md)
+- [The index beyond memory: fewer questions first](index-beyond-memory.md)
+- [A cache of kernels that cannot go stale](kernel-cache.md)
 
 ## Tags
 
@@ -35,6 +41,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Tagging workers, failover, fair queuing and the quota](tag-pipeline.md)
 - [The tag scheme](tag-scheme.md)
 - [The X25519 OPRF, and a fault in crypto_mb](tag-x25519.md)
+- [A generated SIMD kernel for the OPRF](oprf-kernel.md)
 
 ## Client
 
@@ -46,6 +53,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [500,000 records per second through the public API](client-throughput.md)
 - [Unique records first](client-unique-first.md)
 - [Record sources](record-sources.md)
+- [What is one record](record-identity.md)
+- [The client's cost per record, without the OPRF](client-record-cost.md)
+- [What the README's loop waits for](trainer-round-trips.md)
 - [Flower: who accepts an update](integrations-flower.md)
 - [Proving the protocol page with a Node.js client](integrations-node-client.md)
 - [When a record counts as trained in PyTorch and Trainer](integrations-pytorch.md)
@@ -53,7 +63,11 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 ## Updates
 
 - [The update store](update-store.md)
+- [One upload, replicated by the stores](blob-replication.md)
+- [Updates of real size](large-updates.md)
 - [Aggregation](aggregation.md)
+- [The `mean` rule](aggregation-rule.md)
+- [Folding large models](aggregation-slices.md)
 
 ## Scale
 
@@ -69,6 +83,8 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 
 - [Placing and moving replicas](placement.md)
 - [Local processes and the audit](operator-tools.md)
+- [Enrolment, and credentials that outlive a run](enrolment.md)
+- [Detecting a restored copy](restore-detection.md)
 - [Command latency and first-use failures](command-latency.md)
 - [Defaults that could give a wrong result](unsafe-defaults.md)
 - [Soak test](soak.md)
@@ -77,3 +93,5 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 
 - [Simulating the whole system](simulation.md)
 - [The independent check](independent-check.md)
+- [Tests that can fail: safety scenarios, power-loss sweeps and the mutation run](mutation-run.md)
+- [Review of the tagging code and the gateways](review-of-tagging-and-gateways.md)
