@@ -33,7 +33,7 @@ from bodega.bench.join_storm import measure_join_storm
 from bodega.bench.load import LoadConfig, SteadyLoad
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import DEFAULT_SESSION_COUNT, BackgroundLoad
-from bodega.bench.preload import write_preloaded_shards
+from bodega.bench.preload import compact_bootstrap_log, write_preloaded_shards
 from bodega.bench.steady import PhaseTotals, run_phase
 from bodega.bench.stranded import measure_stranded
 from bodega.bench.testbed import Testbed
@@ -183,16 +183,17 @@ async def run_reconnection_phase(workers, claims_per_second, duration_seconds):
 async def preload_node(arguments):
     config = read_config_file(layout.get_config_path(arguments.node_directory), NodeConfig)
     topology, shard_count = config.topology, config.manifest.shard_count
-    directories = {
-        shard: ReplicaDirectory(
-            Disk(), layout.get_group_directory(arguments.node_directory, name, group)
-        ).state_path
+    replicas = {
+        shard: ReplicaDirectory(Disk(), layout.get_group_directory(arguments.node_directory, name, group))
         for shard, group in enumerate(map(format_shard_group, range(shard_count)))
         for name in topology.replicas[group]
         if topology.processes[name].node == config.name
     }
     options = BenchOptions(preload_count=arguments.preload)
+    directories = {shard: replica.state_path for shard, replica in replicas.items()}
     await write_preloaded_shards(directories, options, shard_count, arguments.registered)
+    for shard, replica in replicas.items():
+        compact_bootstrap_log(replica, topology.replicas[format_shard_group(shard)])
 
 
 async def run_steady(testbed, arguments):
