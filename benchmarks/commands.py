@@ -78,7 +78,6 @@ def time_default_cluster(record_count: int) -> None:
     time_bodega("model export cluster --output model.safetensors", "1 KB", repeat_count=5)
     time_bodega("audit cluster", size)
     time_bodega("down cluster")
-    time_bodega("status cluster", "cluster down", repeat_count=5)
     time_bodega("up cluster --detach", f"restart with {size}")
 
 

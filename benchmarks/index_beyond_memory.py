@@ -22,13 +22,13 @@ import numpy as np
 import psutil
 import uvloop
 
-from benchmarks.index_cpu import print_results
 from benchmarks.preloaded_runs import list_preloaded_runs, measure_disk_reads, wait_until_loaded
 from benchmarks.registry_cost import (
     COLD_SETTINGS,
     IdCorpus,
     check_model,
     keep_runs_uncached,
+    print_results,
     read_usage,
     train_corpus,
 )

@@ -12,6 +12,7 @@ import asyncio
 import collections
 import concurrent.futures
 import contextlib
+import json
 import mmap
 import multiprocessing
 import time
@@ -24,7 +25,6 @@ import numpy as np
 import psutil
 import uvloop
 
-from benchmarks.index_cpu import print_results
 from benchmarks.preloaded_runs import evict_runs, sum_index_metric, wait_until_loaded
 from bodega import AsyncClient
 from bodega.bench.options import BenchOptions
@@ -42,6 +42,10 @@ COLD_SETTINGS = {
     "shard": {"checkpoint_log_bytes": 2**20},
     "index": {"direct_reads": True, "prefetch_memory_fraction": 0.0, "scrub_interval_seconds": 3600.0},
 }
+
+
+def print_results(results):
+    print(json.dumps({name: round(value, 3) for name, value in results.items()}), flush=True)
 
 
 class IdCorpus:

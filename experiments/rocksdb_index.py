@@ -1,4 +1,4 @@
-"""The `done` map on RocksDB, behind the part of `TagIndex` that benchmarks/index_cpu.py uses.
+"""The `done` map on RocksDB, behind the part of `TagIndex` that experiments/index_cpu.py uses.
 
 It lost because its Python binding takes one bytes object per tag; see journal/index-layout.md.
 
@@ -15,7 +15,7 @@ import click
 import numpy as np
 import rocksdict
 
-from benchmarks.index_cpu import measure_index, print_results
+from experiments.index_cpu import measure_index, print_results
 
 
 class RocksDbIndex:

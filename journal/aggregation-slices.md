@@ -61,5 +61,5 @@ versions and do not repair them: they are a convenience, and the newest version 
 ## Checks
 
 `tests/simulation/test_slices.py` kills the active aggregator, pauses a helper and kills a store after the twelfth slice.
-`benchmarks/aggregator_faults.py` does the same to real processes, with a 128 MiB model, and checks the exact sum. A `mean` run of
+`benchmarks/aggregator_faults.py` at commit e90254b does the same to real processes, with a 128 MiB model, and checks the exact sum. A `mean` run of
 version 0.1.0, with F16 master weights in one blob and two pending updates, continued with the expected values and passed the audit.

@@ -18,8 +18,8 @@ same offset, so one byte per granted offset finds them. A high-water mark is not
 
 ## The window, measured
 
-`benchmarks/client_claim_window.py` varies the size of a claim and the lookahead in virtual time;
-[the table](../docs/performance/client.md#the-claim-window) has the figures.
+`benchmarks/client_claim_window.py` at commit 4c48f5f varies the size of a claim and the lookahead in virtual time;
+[the table](#the-claim-window-sweep) has the figures.
 
 - **Without a window the trainer idles 58 to 60%.** Each batch waits for a refresh and a claim, two round trips of 80 ms.
 - **1,000 tags per claim stays.** Against 100 it sends a seventh to a ninth of the claims, and strands 10 to 23% more. At 4,000 a
@@ -50,3 +50,22 @@ An entry is 24 bytes: tag, record index and offset. At 50 million records that i
 an unlinked file in the state directory. Queues are bytearrays rather than lists of arrays, so a queue's overhead does not depend on how
 small its appends were. The 3 KB reads and writes of the spill file run on the event loop. They are never synced; a stalled disk delays
 claims, but not the lease.
+
+## The claim window sweep
+
+Six clients are 80 ms from three servers, in virtual time, and one server is cut off for 20 s. Three are mirrors; the others share a third of their
+records with them. Updates take 30 s. Each cell is for trainers of 100 / 1,000 records per second, as the mean of three seeds
+(`python benchmarks/client_claim_window.py` at commit 4c48f5f). Untrained claims are the mean per client, and are stranded if it dies.
+
+| `claim_tag_count` | `lookahead_seconds` | Trainer idle, % | Untrained claims | Contested answers per 100 records | Claims per 1,000 records |
+|---|---|---|---|---|---|
+| One batch | None | 60 / 58 | 7 / 74 | 27 / 20 | 323 / 32 |
+| 100 | 10 | 0.46 / 0.45 | 1,090 / 8,980 | 53 / 46 | 30 / 28 |
+| 300 | 10 | 0.24 / 0.14 | 1,130 / 9,470 | 51 / 48 | 11 / 9.7 |
+| **1,000 (default)** | **10 (default)** | 0.05 / 0.09 | 1,340 / 9,840 | 57 / 50 | 4.3 / 3.1 |
+| 4,000 | 10 | 0.79 / 0.05 | 3,170 / 10,680 | 72 / 50 | 2.4 / 0.9 |
+| 16,384 | 10 | 1.11 / 0.25 | 3,430 / 15,740 | 69 / 65 | 2.1 / 0.5 |
+| 1,000 | None | 0.05 / 2.42 | 1,280 / 1,120 | 51 / 30 | 4.2 / 2.8 |
+| 1,000 | 1 | 0.05 / 2.33 | 1,280 / 1,200 | 51 / 28 | 4.2 / 2.8 |
+| 1,000 | 3 | 0.05 / 0.26 | 1,280 / 3,480 | 51 / 27 | 4.2 / 2.8 |
+| 1,000 | 30 | 0.48 / 0.05 | 2,440 / 19,890 | 75 / 66 | 4.8 / 3.3 |

@@ -16,3 +16,15 @@ reads instead, and cost 17 to 23% of the throughput; [client-throughput.md](clie
 
 The order is not uniform: the first claims come from what has been tagged so far, unique records come first, and an update of under 128
 records lies in one or two regions. The effect on a model's loss was not measured.
+
+## Measured cost
+
+Thousands of records per CPU-second with 5 million cached records and `--nodes 1`, in alternating runs. The host was busy.
+
+| | 6 shards | 96 shards |
+|---|---|---|
+| Before shuffling existed | 397, 390, 404, 420 | 249, 203, 297, 233, 296 |
+| `--settings '{"shuffle": false}'` | 367, 362, 345, 500 | 267, 240, 309, 301 |
+| Default | 345, 293, 315, 335 | 221, 208, 280, 253, 212 |
+
+On that host, 50 million records with no cache, 96 shards and shuffling took 394 s, with the first step after 1.1 s and a peak of 361 MiB.

@@ -2,7 +2,7 @@
 
 **Problem.** The target is 2 us of client CPU per cached record, with batches of 32. Measured with `benchmarks/client_scale.py`: 5 million
 records, 6 shards, one core, on a machine with a load average of 20 to 55. Figures are thousands of records per CPU-second. Only the rows of one
-table in `docs/performance/client.md` were alternated; the steps below were measured one after another, so small differences are noise.
+table in `docs/performance/client.md` at commit 4c48f5f were alternated; the steps below were measured one after another, so small differences are noise.
 
 **Roofline.** A Python string per record must be made, checked and decoded: about 0.5 us. A claim of 1,000 tags through TLS and asyncio was
 estimated at 0.2 us per record, and a batch of 32 at 0.1. So about 1,200 at best, and 700 with one system call per record.

@@ -3,7 +3,7 @@
 **Problem.** A record that only one member holds is lost if that member leaves for good; a shared one is not. So unique records should be
 trained first. How much does that gain?
 
-`benchmarks/client_unique_first.py` runs production clients and servers in virtual time: 30 clients of 1,200 records join at once, a
+`benchmarks/client_unique_first.py` at commit 4c48f5f runs production clients and servers in virtual time: 30 clients of 1,200 records join at once, a
 third of each one's records come from a Zipf pool of 3,600, and each leaves at an exponential time. The figure is the share of all distinct
 records in the final model, as the mean of three seeds. The variants share each seed's corpora and lifetimes.
 
@@ -49,3 +49,13 @@ unique queue once the hints name 2% of it, and saves the result with its record 
 The first version lost a third of the gain because members that join together race: both were told "unique", and nobody was told otherwise. The last row also has the bound on
 claims in flight (journal/registry-cost.md). I rejected keeping hints on the shard until the member's next claim there: a slow member visits a shard every six hours, so in a
 sustained storm the leaders would hold gigabytes.
+
+## Records trained under churn
+
+The share of all distinct records that is trained when 30 clients leave for good at exponential times, in virtual time, mean of three seeds
+(`python benchmarks/client_unique_first.py` at commit 4c48f5f). A third of each client's records are shared.
+
+| Mean lifetime / time to train alone | 0.25 | 0.5 | 1 | 2 | 5 |
+|---|---|---|---|---|---|
+| `unique_first=False` | 24.5% | 46.3% | 68.6% | 83.1% | 91.0% |
+| Default | 24.5% | 47.7% | 70.5% | 84.3% | 91.4% |

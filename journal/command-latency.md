@@ -1,6 +1,6 @@
 # Command latency and first-use failures
 
-`benchmarks/commands.py` times each command as a user runs it; docs/performance/commands.md has the current figures.
+`benchmarks/commands.py` times each command as a user runs it; docs/performance/client.md has the current figures.
 
 | Finding | Change | Its own gain |
 |---|---|---|

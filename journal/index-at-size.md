@@ -2,7 +2,7 @@
 
 ## Problem
 
-The index had been measured only by itself. `benchmarks/size_cluster.py` of version 0.1.0 preloads a real cluster, caps its page cache
+The index had been measured only by itself. `benchmarks/size_cluster.py` at commit 4c48f5f preloads a real cluster, caps its page cache
 and kills a node. Figures are for 1 billion tags in six shards, with a quarter of each claim drawn uniformly from them.
 The disk was shared, and its limit varied from 77,000 to 174,000 reads per second, so each run measures it first.
 

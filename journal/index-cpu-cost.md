@@ -1,6 +1,6 @@
 # Index: where the CPU time went
 
-Figures are CPU ns per tag for `done` at 100 million tags (`benchmarks/index_cpu.py`), with each kernel and system call
+Figures are CPU ns per tag for `done` at 100 million tags (`experiments/index_cpu.py`), with each kernel and system call
 timed separately. The machine was shared, and the same code varies by 30% between runs; pairs were run back to back.
 
 The first version cost 132-147 per write on a follower, 75-85 per absent lookup and 419-475 per hit.
@@ -59,7 +59,7 @@ Entries per call into a worker thread, as total cost of a follower's write: 32,7
 
 ## Stalls of the event loop
 
-`benchmarks/index_latency.py` at 1 million tags per second first showed a p99 of 241 ms and a maximum of 337.
+`benchmarks/index_latency.py` at commit 4c48f5f at 1 million tags per second first showed a p99 of 241 ms and a maximum of 337.
 
 1. **Resize on the loop, 257 ms.** A thread takes the page faults of a larger table from a load of 0.625, but inserts
    reached the limit of 0.75 before it finished. The limit is now 0.95 while the thread runs. Maximum: 257 to 77 ms.

@@ -62,7 +62,7 @@ match once in 280 runs.
 
 ## One map or two
 
-`benchmarks/index_merged_map.py`: 50 million registered tags, half of them done, cached, three alternating runs. The
+`experiments/index_merged_map.py`: 50 million registered tags, half of them done, cached, three alternating runs. The
 merged map is modelled in its best case, one entry per tag.
 
 | Per tag | Two maps | One map |

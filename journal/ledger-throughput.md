@@ -1,7 +1,7 @@
 # The ledger's cost per update
 
 At 24 machines the ledger's leader, one core, [limited the cluster](scale-out.md) to 2,000 to 2,700 updates/s.
-`benchmarks/ledger_throughput.py` reproduces that load on four cores: 4,000 sessions, 139 feeds, 24 collectors and five
+`benchmarks/ledger_throughput.py` at commit 4c48f5f reproduces that load on four cores: 4,000 sessions, 139 feeds, 24 collectors and five
 replicas. The host's speed varied up to twofold with other load, so compare only within a row.
 
 | Leader's CPU per update, µs | Before | After, sent to the leader | After, relayed | Ratio |
@@ -51,7 +51,7 @@ What remains is mostly independent of the rate: renewals, feed polls and Raft ba
 
 ## Checkpoints
 
-`benchmarks/ledger_checkpoint.py` saves 24,000 updates and 4,000 sessions, five times.
+`benchmarks/ledger_checkpoint.py` at commit 4c48f5f saves 24,000 updates and 4,000 sessions, five times.
 
 | Longest step of the event loop, ms | 18 shards | 139 shards | Whole checkpoint, 18 shards |
 |---|---|---|---|

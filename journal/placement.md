@@ -65,6 +65,6 @@ growing: a process that stays silent becomes inactive, and one that responds bec
 
 ## Rebuild rate
 
-See docs/performance/rebuild.md. We expected the throttle to trade rate for latency. On shared cores the runs at 64, 96,
+The runs are in docs/performance/rebuild.md at commit 4c48f5f. We expected the throttle to trade rate for latency. On shared cores the runs at 64, 96,
 256 and 1,024 MiB/s did not show that: the noise between runs was larger. The throttle is per receiving replica, so a node
 with 24 replicas is hardly throttled at all; a budget per process or node is the next thing to try on separate machines.

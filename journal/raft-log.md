@@ -6,7 +6,7 @@ by 20% or more and tail latencies mostly show the neighbours.
 
 ## One durable write
 
-`benchmarks/raft_sync.py`: thread CPU / wall time in µs, median of five runs of 200 writes.
+`experiments/raft_sync.py`: thread CPU / wall time in µs, median of five runs of 200 writes.
 
 | Variant | 16 KiB | 64 KiB | 256 KiB |
 |---|---|---|---|
@@ -27,7 +27,7 @@ The floor at eight entries a batch is therefore 3 x 67 / 8 = 25 µs per entry fo
 
 ## The whole path
 
-`benchmarks/raft_replication.py`: three processes on three cores, three groups at 1,000 entries/s each, plain TCP, a
+`experiments/raft_replication.py`: three processes on three cores, three groups at 1,000 entries/s each, plain TCP, a
 state machine that does nothing. The load generator is included. Three alternating runs; µs of CPU per entry.
 
 | Version | Runs | Median | p50 latency |

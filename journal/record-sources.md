@@ -43,7 +43,7 @@ Windows text mode readable. A seeded round trip of random texts through both ter
 
 ## Speed
 
-Current figures are in docs/performance/sources.md. The first CSV reader ran at 284,000 records/s (2 million records,
+Current figures are in docs/performance/client.md. The first CSV reader ran at 284,000 records/s (2 million records,
 load average about 5). Removing a generator layer and testing for blank rows only when the text is empty was not timed
 alone, and the machine's load moved the rate by more than such a change could.
 

@@ -1,6 +1,6 @@
 # Protecting bystanders from races and join storms
 
-The current figures are in [docs/performance/scale.md](../docs/performance/scale.md). Each is one run on virtual machines
+The full figures are in docs/performance/scale.md at commit 4c48f5f. Each is one run on virtual machines
 whose quiet p99 alone varies between 50 and 430 ms, so only factors of two or more mean anything.
 
 ## Priority was not enough

@@ -1,7 +1,7 @@
 # Claim latency with 4,000 clients
 
 At half of peak load the claim p99 was 23 ms with 96 sessions and 90 to 430 ms with 4,000. The current figure is in
-[docs/performance/scale.md](../docs/performance/scale.md).
+docs/performance/scale.md at commit 4c48f5f.
 
 ## Finding the pauses
 

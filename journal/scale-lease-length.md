@@ -1,7 +1,7 @@
 # The default lease
 
 A short lease frees a dead client's records sooner. A long one lets a client survive a longer outage with its
-unsubmitted work. `benchmarks/scale_lease_sweep.py` of version 0.1.0 runs the production client and servers in virtual time: 8 clients
+unsubmitted work. `benchmarks/scale_lease_sweep.py` at commit 4c48f5f runs the production client and servers in virtual time: 8 clients
 submit every 30 s and lose their connection every 120 s on average, for a log-normal time (sigma 1.2), and 4 others are
 killed while a successor waits. Three seeds, 112 to 130 outages per cell. The outage distributions are assumptions; I
 have no trace of real members.

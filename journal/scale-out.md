@@ -1,6 +1,6 @@
 # From 3 to 24 machines
 
-Figures and setup are in [docs/performance/scale.md](../docs/performance/scale.md). At first the rate grew linearly up to 12
+Figures and setup are in docs/performance/scale.md at commit 4c48f5f. At first the rate grew linearly up to 12
 machines. Raft heartbeats and 4,000 connections per process never showed in a profile. At 24 the ledger's leader, one
 core, was the limit, and past that limit the cluster collapsed instead of levelling off.
 

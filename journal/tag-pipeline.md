@@ -63,7 +63,7 @@ directory resets its counts, which only the key service's operator can do.
 
 ## Six runs that never ended
 
-On one kind of virtual machine, six runs of `benchmarks/tagging_end_to_end.py --records 4000000` did not end within 300 s, and
+On one kind of virtual machine, six runs of `benchmarks/tagging_end_to_end.py --records 4000000` at commit 4c48f5f did not end within 300 s, and
 later runs of 2 million did. No logs were kept. Each row is one run of 4 million records with 16 clients, on another machine:
 
 | Suspect | Run | Result |

@@ -30,7 +30,7 @@ These points come from a survey of the papers' abstracts, code and logs made at 
 
 ## Options
 
-CPU microseconds per 500-byte record, from `benchmarks/tagging_overhead.py`. The machine was shared: the same
+CPU microseconds per 500-byte record, from `benchmarks/tagging_overhead.py` at commit 4c48f5f. The machine was shared: the same
 ristretto255 multiplication took 46 to 79 µs at different times, so compare within a row.
 
 | Scheme | Client (bare calls) | Server (bare call) | Who can test guesses offline |

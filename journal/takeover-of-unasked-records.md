@@ -40,7 +40,7 @@ before it drops a tag from the list.
 
 ## What it costs, and what it gives
 
-[The figures](../docs/performance/client.md#takeover-of-records-that-were-never-asked-for) are for one leader and one client. The
+[The figures](#cost-of-the-polls-in-version-010) are for one leader and one client. The
 fixed cost matters most: 267 polls per second take 6 to 8% of each leader's core, which over 139 leaders is 8 to 11 cores, about what
 settling 5 million records per second takes. Every client with queued records also keeps a connection to every leader, and so
 reconnects after each failover. The search of 50 million records took 0.7 CPU-s with blocks of 2,048 entries, and 2.9 on a busier
@@ -54,3 +54,18 @@ ahead of unique ones. `ClientSettings(freed_tag_poll_seconds=...)` trades the de
 
 A member now sees 32 bits of some tags that it does not hold. They are pseudorandom to anyone who cannot tag offline; for those who
 can, see [security.md](../docs/security.md).
+
+## Cost of the polls in version 0.1.0
+
+Each client polls each shard every 15 s for freed tags. `python benchmarks/client_freed_tags.py` at commit 4c48f5f measures one real leader, polled at the
+rate of 4,000 clients over one connection (two runs), and the search of 50 million queued records on 139 shards (one run).
+
+| Tags listed per shard | 0 | 5,000 | 15,000 | 125,000 | 360,000 |
+|---|---|---|---|---|---|
+| Leader CPU per client, µs | 220, 290 | 250, 375 | 280, 390 | 845, 1,175 | 1,875, 2,820 |
+| Client CPU if every shard lists that many, s | 0 | 2.9 | 2.9 | 3.9 | 6.0 |
+| Records claimed early by a false match | 0 | 67 | 168 | 1,471 | 4,104 |
+
+By arithmetic, 4,000 clients take 6 to 8% of each leader's core while nothing is freed. If 400 clients die at once and all of their tags stay listed,
+each survivor downloads 8 MB for 5,000 claims each, and 200 MB for 125,000 each. The second is 800 GB in all, so it would miss the 30 s on
+most networks. Neither was run with 4,000 clients. Tags that no other member has registered, or that are taken over, are not listed.

@@ -1,9 +1,9 @@
 # Why trainers waited
 
 The target is under 1% of a trainer's time, with an 80 ms round trip, 1% loss and a lost machine. The first runs of
-`benchmarks/scale_trainers.py` of version 0.1.0 gave 1.54% and 1.56%, with waits of up to 25 s that I could not explain. I had guessed at new TLS
+`benchmarks/scale_trainers.py` at commit 4c48f5f gave 1.54% and 1.56%, with waits of up to 25 s that I could not explain. I had guessed at new TLS
 handshakes during the failover. That was wrong. The setup and the current figure are in
-[docs/performance/scale.md](../docs/performance/scale.md#trainers-on-a-wide-area-network).
+docs/performance/scale.md at commit 4c48f5f.
 
 ## Measure first
 

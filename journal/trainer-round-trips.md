@@ -11,7 +11,7 @@
 | And the next model is fetched during the submission | 8 | 173 | 16,900 |
 | And a store passes a small update on to the ledger | 20 | 106 | 20,800 |
 
-These runs have 25 updates, so the first second's handshakes weigh on the rate. [The performance page](../docs/performance/trainers.md) has longer ones.
+These runs have 25 updates, so the first second's handshakes weigh on the rate. [The performance page](../docs/performance/client.md#the-training-loop) has longer ones.
 
 ## The prefetch
 

@@ -4,7 +4,7 @@ All tags are registered and half are done. The merged map is modelled by a DONE 
 case, after a full merge: one entry per tag. A third of the tags of a claim are done, and the others
 only registered. Of the tags of a registration, a third are known.
 
-    taskset -c 0 python -m benchmarks.index_merged_map
+    taskset -c 0 python -m experiments.index_merged_map
 """
 
 import asyncio
@@ -15,10 +15,10 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.index_cpu import BATCH_SIZE, derive_tags, print_results
 from bodega.index.tag_index import IndexKind, IndexSettings, TagIndex
 from bodega.index.warmup import compile_kernels
 from bodega.runtime.disk import Disk
+from experiments.index_cpu import BATCH_SIZE, derive_tags, print_results
 
 RUN_COUNT = 5
 BATCH_COUNT = 2000

@@ -1,6 +1,6 @@
 """CPU time per tag of an index that stays in the page cache, kernel time and worker threads included.
 
-taskset -c 0 python -m benchmarks.index_cpu --tag-count 100000000
+taskset -c 0 python -m experiments.index_cpu --tag-count 100000000
 """
 
 import asyncio

@@ -4,7 +4,7 @@ The state machine does nothing and payloads travel over plain loopback TCP, so t
 its log and the sockets, kernel time included. The load generator's own CPU is part of the leader's.
 With --fault, process c restarts as the measurement begins, and prints how long its recovery took.
 
-Usage: python benchmarks/raft_replication.py DIRECTORY [--rate 1000] [--set heartbeat_ticks=1]
+Usage: python experiments/raft_replication.py DIRECTORY [--rate 1000] [--set heartbeat_ticks=1]
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """CPU and wall time of one durable log write, for several ways of syncing it.
 
-Usage: python benchmarks/raft_sync.py DIRECTORY
+Usage: python experiments/raft_sync.py DIRECTORY
 Thread CPU excludes the file system's journal thread and interrupts, which appending also uses.
 """
 
