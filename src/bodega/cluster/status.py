@@ -18,6 +18,7 @@ from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, Pr
 from bodega.transport.router import Router
 
 _POLL_TIMEOUT_SECONDS = 1.5
+_HANDSHAKE_SECONDS = 0.01  # A first poll makes one TLS handshake per process, all on one core.
 _FOLLOW_UP_TIMEOUT_SECONDS = 1.5
 _SETTLE_ATTEMPT_COUNT = 3
 _SETTLE_DELAY_SECONDS = 0.1
@@ -94,6 +95,7 @@ async def observe_cluster(cluster: ClusterDirectory) -> Observation:
 async def poll_cluster(router: Router, timeout_seconds: float = _POLL_TIMEOUT_SECONDS) -> StatusPoll:
     """Ask every process for its status, and bring the router's topology up to date."""
     poll = StatusPoll()
+    timeout_seconds += _HANDSHAKE_SECONDS * len(router.topology.processes)
     await poll.ask_processes(router, router.topology.processes, timeout_seconds)
     versions = {name: status.topology_version for name, status in poll.statuses.items()}
     newest = max(versions, key=versions.__getitem__, default=None)
