@@ -84,9 +84,12 @@ class LedgerLeader:
             while True:
                 await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
                 elapsed_ms += self._clock.take_elapsed_ms(loop.time())
-                if self._lease_requests or self._state.is_tick_due(elapsed_ms):
-                    if self._live.sessions or self._lease_requests or self._feed_cursors:
+                if not self._live.sessions and not self._lease_requests:
+                    elapsed_ms = 0  # No lease is running. No renewal will carry the feed's cursors either.
+                    if self._feed_cursors:
                         await self._commit_tick(elapsed_ms)
+                elif self._lease_requests or self._state.is_tick_due(elapsed_ms):
+                    await self._commit_tick(elapsed_ms)
                     elapsed_ms = 0
         finally:
             self._is_leading = False

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 QUOTA_FILE_NAME = "evaluation-quota"
 _QUEUE_RETRY_SECONDS = 0.1
+_MAX_QUEUE_RETRY_SECONDS = 6.4  # That of a full queue with the default settings.
 _DISK_RETRY_SECONDS = 1.0
 
 _Positive: TypeAlias = Annotated[int, msgspec.Meta(gt=0)]
@@ -174,7 +175,7 @@ class KeyService:
             backlog_ratio = max(1.0, self._admitted_element_count / busy_count)
             raise RequestRefusedError(
                 f"{self._context.process_name} has {self._admitted_element_count} elements queued",
-                retry_after_seconds=_QUEUE_RETRY_SECONDS * backlog_ratio**2,
+                retry_after_seconds=min(_QUEUE_RETRY_SECONDS * backlog_ratio**2, _MAX_QUEUE_RETRY_SECONDS),
             )
 
     async def _charge_member(self, member: Peer, element_count: int) -> None:
