@@ -11,7 +11,7 @@ class StoreSettings(msgspec.Struct, frozen=True):
     max_pending_bytes: int = 0  # 0 for 16 GiB, or 32 updates if that is more.
     max_buffered_bytes: int = 256 * 2**20  # No upload starts while chunks of this size wait for the disk.
     segment_bytes: int = 16 * 2**20
-    commit_interval_seconds: float = 0.03  # Between fsyncs of the log, while uploads overlap.
+    commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
     partial_timeout_seconds: float = 300.0
     collection_interval_seconds: float = 1.0
     # A blob is accepted with two copies. It gets a third if it is still needed after this long.

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from bodega.aggregation.settings import StoreSettings
 from bodega.aggregation.store.blob_format import BlobInfo, StoredBlob, compute_checksum, encode_record_prefix
 from bodega.aggregation.store.blob_index import BlobIndex
+from bodega.aggregation.store.group_commit import delay_next_batch
 from bodega.runtime.disk import Disk
 
 logger = logging.getLogger(__name__)
@@ -68,9 +69,7 @@ class BlobLog:
                     append.committed.set_result(None)
                 else:
                     append.committed.set_exception(failure)
-            # A lone uploader never waits; overlapping ones share the cost of the next fsync.
-            if len(batch) + len(self._queue) > 1:
-                await asyncio.sleep(self._settings.commit_interval_seconds)
+            await delay_next_batch(len(batch) + len(self._queue), self._settings)
 
     async def _commit_batch(self, batch: list[_Append]) -> OSError | None:
         if self.active_path is None or self.active_path is self._damaged_path:

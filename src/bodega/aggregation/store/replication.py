@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from bodega.aggregation.settings import StoreSettings
 from bodega.aggregation.store.blob_format import BlobInfo
 from bodega.aggregation.store.blob_storage import BlobStorage
+from bodega.aggregation.store.group_commit import delay_next_batch
 from bodega.protocol.blobs import BlobReceipt
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
@@ -103,8 +104,8 @@ class Replicator:
             if not (is_full := bool(self._small_blobs)):
                 self._has_small_blobs.clear()
             await self._send_batch(batch)
-            if not is_full and batch_size + len(self._small_blobs) > 1:
-                await asyncio.sleep(self._settings.commit_interval_seconds)
+            if not is_full:
+                await delay_next_batch(batch_size + len(self._small_blobs), self._settings)
 
     async def _send_batch(self, batch: list[tuple[tuple[int, UploadChunk], asyncio.Future[Outcome]]]) -> None:
         reason = "no other store is active"
