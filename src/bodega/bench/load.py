@@ -175,7 +175,10 @@ class _LoadSession:
         result.settled_record_count += int(np.count_nonzero(outcome.states == TagState.DONE.value))
         won_ids = record_ids[outcome.states == TagState.WON.value]
         # A popular record may be drawn again while this session holds it. It then waits like a contested one.
-        is_new = outcome.offsets >= self._next_offsets[shard]
+        # A retry may also name one record twice, which repeats its offset.
+        is_new = np.zeros(len(won_ids), np.bool_)
+        is_new[np.unique(outcome.offsets, return_index=True)[1]] = True
+        is_new &= outcome.offsets >= self._next_offsets[shard]
         if new_count := int(np.count_nonzero(is_new)):
             self._grants.append(_Grant(shard, outcome.offsets[is_new], won_ids[is_new]))
             self._granted_count += new_count
