@@ -89,13 +89,18 @@ def test_shares_follow_the_records_in_any_order_and_timing(ledger, order, publis
     assert [weight.ends_round for weight in ledger.list_weights()] == [False, False, True]
 
 
-def test_one_trainer_among_idle_sessions_gets_full_steps(ledger):
+@pytest.mark.parametrize(("idle_count", "large_norm"), [(47, 1e4), (0, 1e9)])
+def test_one_trainer_gets_full_steps(ledger, idle_count, large_norm):
+    for member in range(4 + idle_count, 51):
+        ledger.apply_command(commands.CloseCommand(member, member))
     ledger.start_tasks([2, 3])
     ledger.apply_command(commands.TaskCommand(2, 2, ledger.update_ids[2], 0))
     ledger.apply_command(commands.CloseCommand(3, 3))
-    for version, norm in enumerate([1.0, 1e9, 1e-9]):
+    if not idle_count:
+        ledger.apply_command(commands.CloseCommand(2, 2))
+    for version, norm in enumerate([1.0, large_norm, 1e-9]):
         ledger.start_tasks([1], 4096)
-        verdict = ledger.submit_update(1, 7 + version, norm, base_version=version)
+        verdict = ledger.submit_update(1, 7 + version, norm, 1e9, base_version=version)
         assert (verdict.share, verdict.is_deferred) == (1, False)
         ledger.publish_model()
     assert not any(weight.is_clipped for weight in ledger.list_weights())
@@ -182,6 +187,43 @@ def test_huge_update_is_clipped_in_any_position(ledger, outlier, field):
     assert clipped_members == [outlier]
 
 
+@pytest.mark.parametrize("field", ["norm", "buffer_norm"])
+@pytest.mark.parametrize("outlier_count", [1, 16])
+def test_harmful_first_updates_are_clipped_however_early(ledger, field, outlier_count):
+    ledger.start_tasks([2, 3])
+    for _ in range(outlier_count):
+        ledger.submit_update(1, **{field: 100.0})
+        ledger.advance_time(30)
+    for member in (2, 3):
+        ledger.submit_update(member, **{field: 0.1})
+    assert [weight.is_clipped for weight in ledger.list_weights()] == [True] * outlier_count + [False] * 2
+
+
+def test_huge_first_update_waits_for_members_that_have_not_started_a_task(ledger):
+    ledger.submit_update(1, norm=1e30)
+    ledger.advance_time(300)
+    ledger.submit_update(2)
+    assert [weight.is_clipped for weight in ledger.list_weights()] == [True, False]
+
+
+@pytest.mark.parametrize("order", [(1, 2, 3), (2, 1, 3)])
+def test_zero_delta_does_not_end_the_deferral_of_a_harmful_update(ledger, order):
+    ledger.start_tasks(order)
+    for member in order:
+        ledger.submit_update(member, norm={1: 100.0, 2: 0.0, 3: 0.1}[member])
+        ledger.advance_time(30)
+    assert [weight.is_clipped for weight in ledger.list_weights()] == [member == 1 for member in order]
+
+
+@pytest.mark.parametrize("norm", [1.0, 1e30])
+def test_deferral_ends_when_the_other_sessions_expire(ledger, norm):
+    ledger.start_tasks([2])
+    assert ledger.submit_update(1, norm=norm).is_deferred
+    ledger.advance_time(500, [commands.Renewal(1, 1, 1)])
+    ledger.advance_time(200)
+    assert [weight.clip_factor for weight in ledger.list_weights()] == [1]
+
+
 def test_tiny_first_update_does_not_clip_the_others(ledger):
     ledger.start_tasks([1, 2, 3])
     for member, norm in ((1, 1e-9), (2, 1.0), (3, 1.0)):
@@ -191,7 +233,7 @@ def test_tiny_first_update_does_not_clip_the_others(ledger):
 
 def test_slow_member_delays_only_the_first_and_the_unusual_updates_of_a_fast_one(ledger):
     ledger.start_tasks([2])
-    for norm, is_deferred in ((1.0, True), (2.0, False), (1.0, False), (100.0, True)):
+    for norm, is_deferred in [(1.0, True)] * 16 + [(1.0, False), (2.0, False), (1.0, False), (100.0, True)]:
         assert ledger.submit_update(1, norm=norm).is_deferred == is_deferred
         ledger.advance_time(10)
 
@@ -231,7 +273,7 @@ def test_deferred_update_survives_a_restart_and_is_published_only_once_final(led
         assert restarted.live == ledger.live
         assert restarted.state.find_verdict(1, 1, update_id) == verdict
         assert len(restarted.state.updates.read_updates(range(1, 2))) == 1
-        restarted.advance_time(10)
+        restarted.submit_update(2)
         assert restarted.publish_model(1).last_update_number == 1
         assert restarted.state.find_verdict(1, 1, update_id) == msgspec.structs.replace(
             verdict, is_deferred=False

@@ -80,7 +80,8 @@ async def download_final_model(
     model, data = await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
     if model.last_update_number < accepted_count:
         logger.warning(
-            "model version %d has only %d of the %d accepted updates; `bodega status` shows why",
+            "model version %d has only %d of the %d accepted updates; the others may be deferred until a "
+            "second member submits, and `bodega status` shows any other cause",
             model.version,
             model.last_update_number,
             accepted_count,

@@ -17,7 +17,10 @@ from bodega.protocol.weights import UpdateWeight
 
 _MAX_DEFERRAL_MS = 10_000
 _MAX_DEFERRED_COUNT = 256
-# An update with a larger root mean square is deferred, without a timeout, until a second member submits.
+# The limit on deferred updates while no second member has submitted. Members' speeds may differ tenfold.
+# A higher limit wastes training: a member's deferred updates all start from the same version.
+_MAX_UNCOMPARED_COUNT = 16
+# An update with a larger root mean square waits for a second member up to _MAX_DEFERRED_COUNT.
 _MAX_PLAUSIBLE_ELEMENT = 1e3
 
 
@@ -90,12 +93,23 @@ class UpdateRecorder:
         live = self._live
         if deferred.is_usual:  # Otherwise one slow member would delay every update of a fast one.
             return False
-        if not live.weighting.expects_more_samples() or len(live.deferred_updates) > _MAX_DEFERRED_COUNT:
+        if len(live.deferred_updates) > _MAX_DEFERRED_COUNT:
             return False
+        sample, member_number = deferred.sample, deferred.entry.update.member_number
         is_recent = live.time_ms - deferred.time_ms < _MAX_DEFERRAL_MS
-        if len(live.weighting.samples) > 1:
-            return is_recent and weight.is_clipped  # The other of the two may be the outlier.
-        return is_recent or max(deferred.sample.norm, deferred.sample.buffer_norm) > self._max_plausible_norm
+        if live.weighting.has_comparable_sample(member_number, sample):
+            # The other of two members may be the outlier.
+            return is_recent and weight.is_clipped and live.weighting.expects_more_samples()
+        if any(task.member_number != member_number for task in live.weighting.tasks.values()):
+            return (
+                is_recent
+                or len(live.deferred_updates) <= _MAX_UNCOMPARED_COUNT
+                or max(sample.norm, sample.buffer_norm) > self._max_plausible_norm
+            )
+        # A member with a session may still be tagging. Buffers are exempt: a valid variance has any size.
+        return sample.norm > self._max_plausible_norm and any(
+            session.member_number != member_number for session in live.sessions.values()
+        )
 
     def _find_last_update(self, version: int) -> AcceptedUpdate | None:
         """Return the last update that `version` contains. A future version counts as the newest."""

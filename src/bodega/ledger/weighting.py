@@ -155,6 +155,13 @@ class Weighting(msgspec.Struct):
             sample.buffer_norm, buffer_norms
         )
 
+    def has_comparable_sample(self, member_number: int, sample: Sample) -> bool:
+        """Whether another member's norm is in the median that `sample` is clipped against."""
+        return any(
+            number != member_number and (other.norm or not sample.norm)
+            for number, other in self.samples.items()
+        )
+
     def expects_more_samples(self) -> bool:
         """Whether the median rests on too few members, and another member is training."""
         return len(self.samples) < MIN_SAMPLE_COUNT and any(
