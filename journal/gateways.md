@@ -46,6 +46,11 @@ of the two relays were deleted without a successor. Its gain was not measured al
 
 **No cache of done answers.** It would make the gateway decode every claim, and put stale answers one restore away from a skipped record.
 
+**Mass reconnection.** The first failover run with 4,000 sessions lost leases: reconnecting took 28 s. Two causes, found by reading the phases' times against the cost of a
+handshake (2.6 ms on each side). Members never came back after a fault, so six faults had piled them up on one gateway. And a member whose handshake had queued for 3 s probed the
+other gateways, as did one that waited for its second connection, which multiplied the handshakes. Members now return to their first choice within 30 s, and wait 10 s for
+a handshake with the gateway in use. The price is that a member which first connects to a paused gateway waits those 10 s.
+
 ## What stayed
 
 The ledger's followers still relay a shard's feed when the shard cannot reach the leader. Without it, `cut_ledger_leader_from_shard` misses P4 for as long as the partition

@@ -29,7 +29,8 @@ TEXTS = create_texts("record", 20)
 
 def use_gateway(member, node):
     gateways = member.router.gateways
-    gateways.select_link(next(link for link in gateways.links if link.process.node == node))
+    gateways._first_link = next(link for link in gateways.links if link.process.node == node)
+    gateways.select_link(gateways._first_link)
 
 
 async def measure_longest_claim(cluster, member, seconds):
@@ -68,6 +69,42 @@ def test_member_stalls_under_three_seconds_and_keeps_its_lease(fault, scope):
         await member.router.close()
 
     check_scenario(run_faults, lease_seconds=6.0)
+
+
+def test_member_returns_to_its_first_gateway():
+    async def run_faults(cluster):
+        member = await ScriptedMember(cluster).open_session()
+        gateways = member.router.gateways
+        gateway = cluster.servers[gateways.current.process.name]
+        async with member.keep_renewing():
+            gateway.kill()
+            await asyncio.sleep(40)
+            assert gateways.current.process.name != gateway.name
+            gateway.start()
+            await cluster.wait_until(lambda: gateways.current.process.name == gateway.name, 35)
+        assert await count_lost_leases(cluster) == 0
+
+    check_scenario(run_faults)
+
+
+@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(8, 1), (1000, 2)])
+def test_slow_handshake_causes_another_only_after_ten_seconds(handshake_seconds, expected_dial_count):
+    async def run_faults(cluster):
+        member, dials = ScriptedMember(cluster), []
+        network = member.router.runtime.network
+        connect = network.connect
+
+        async def connect_slowly(*arguments):
+            dials.append(arguments)
+            await asyncio.sleep(handshake_seconds if len(dials) == 1 else 0)
+            await connect(*arguments)
+
+        network.connect = connect_slowly
+        await asyncio.wait_for(member.open_session(), 12)
+        assert len(dials) == expected_dial_count
+        await member.router.close()
+
+    check_scenario(run_faults)
 
 
 def test_all_members_reconnect_without_losing_a_lease_or_delaying_an_expiry():

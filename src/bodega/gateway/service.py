@@ -6,7 +6,7 @@ from bodega.gateway.forwarding import Forwarder
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
-from bodega.protocol.errors import BodegaError
+from bodega.protocol.errors import BodegaError, UnreachableError
 from bodega.protocol.gateway_messages import PingGateway, WatchGroups, WatchRecords
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
@@ -102,4 +102,6 @@ class GatewayService:
         return await self._router.call_leader(CertifyMember(peer, request), CALL_TIMEOUT_SECONDS)
 
     async def _answer_ping(self, peer: Peer, request: PingGateway) -> int:
+        if self._leaders.is_isolated():
+            raise UnreachableError("this gateway reaches no leader")
         return self._router.topology.version

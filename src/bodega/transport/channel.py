@@ -77,6 +77,7 @@ class Channel(FramedConnection):
         super().__init__(limits.MAX_SERVER_FRAME_BYTES)
         self.loop = asyncio.get_running_loop()
         self.process = process
+        self.open_time = self.loop.time()
         self.is_closed = False
         self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
         self._calls: dict[int, PendingCall] = {}

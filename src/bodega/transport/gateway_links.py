@@ -2,6 +2,7 @@
 
 The member stays with a gateway until that one fails, says that it cannot reach a leader, or is silent
 while another answers. Silence alone moves nothing, because on a slow or lossy link every gateway is silent.
+It returns to its first choice once that answers again, or failures would leave all members on one gateway.
 """
 
 import asyncio
@@ -17,8 +18,10 @@ from bodega.transport.channel import Channel
 # A working gateway answers a call, or reports progress on it, within 0.75 s.
 _SILENCE_SECONDS = 1.25
 _PROBE_INTERVAL_SECONDS = 0.75  # The next gateway may have failed together with this one.
-# Replaces both before a link is connected. When thousands reconnect, each further handshake delays all.
-_HANDSHAKE_SECONDS = 3.0
+_HANDSHAKE_SECONDS = 3.0  # Replaces both for a gateway that is being tried.
+# For the gateway in use. When thousands reconnect they queue for seconds, and each probe would delay all.
+_CURRENT_HANDSHAKE_SECONDS = 10.0
+_MIN_RETURN_SECONDS, _MAX_RETURN_SECONDS = 3.0, 30.0
 
 
 class GatewayLink:
@@ -57,7 +60,10 @@ class GatewayLinks:
         self._on_topology_version = on_topology_version
         self._probes: dict[GatewayLink, asyncio.Future[int]] = {}
         self._probe_time = -math.inf
+        self._return_timer: asyncio.TimerHandle | None = None
+        self._return_ping: asyncio.Future[int] | None = None
         self.update_topology(topology)
+        self._first_link = next(iter(self.links), None)
 
     @property
     def current(self) -> GatewayLink:
@@ -86,6 +92,7 @@ class GatewayLinks:
             index = self.links.index(link)
             self.links = self.links[index:] + self.links[:index]
             self._stop_probes()
+            self._schedule_return()
 
     def leave_link(self, link: GatewayLink) -> None:
         if link is self.current:
@@ -96,8 +103,12 @@ class GatewayLinks:
         if link is self.current:
             self._start_probe(link, asyncio.get_running_loop().time(), is_silent=False)
 
-    def check_silence(self, link: GatewayLink, due_time: float, now: float) -> None:
+    def check_silence(self, link: GatewayLink, channel: Channel, due_time: float, now: float) -> None:
         """Look for another gateway if `link` has owed an answer since `due_time` and has sent nothing."""
+        if link is self.current and channel.transport is None:
+            if now - channel.open_time < _CURRENT_HANDSHAKE_SECONDS:
+                return
+            due_time = channel.open_time
         silent_seconds = now - max(due_time, link.receive_time)
         if silent_seconds < (_SILENCE_SECONDS if link.is_connected else _HANDSHAKE_SECONDS):
             return
@@ -112,8 +123,31 @@ class GatewayLinks:
 
     def close(self, error: BodegaError) -> None:
         self._stop_probes()
+        self._cancel_return()
         for link in self.links:
             link.close(error)
+
+    def _schedule_return(self) -> None:
+        self._cancel_return()
+        if (link := self._first_link) is not None and link in self.links[1:]:
+            delay_seconds = self._runtime.random.uniform(_MIN_RETURN_SECONDS, _MAX_RETURN_SECONDS)
+            self._return_timer = asyncio.get_running_loop().call_later(delay_seconds, self._ping_link, link)
+
+    def _ping_link(self, link: GatewayLink) -> None:
+        def finish_ping(ping: asyncio.Future[int]) -> None:
+            if not ping.cancelled() and ping.exception() is None and ping is self._return_ping:
+                self.select_link(link)
+
+        self._schedule_return()
+        if link in self.links:
+            self._return_ping = link.get_channel(is_bulk=False).start_call(PingGateway())
+            self._return_ping.add_done_callback(finish_ping)
+
+    def _cancel_return(self) -> None:
+        for pending in (self._return_timer, self._return_ping):
+            if pending is not None:
+                pending.cancel()
+        self._return_timer = self._return_ping = None
 
     def _start_probe(self, old_link: GatewayLink, now: float, is_silent: bool) -> None:
         """Ping the next gateway that has no ping outstanding, or else the one that has had it longest."""

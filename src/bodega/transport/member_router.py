@@ -226,4 +226,4 @@ class MemberRouter(Router):
         elif attempt.link is not None:
             interval_seconds = compute_progress_interval(call.progress_time - attempt.start_time)
             report_time = call.progress_time + interval_seconds - MIN_PROGRESS_INTERVAL_SECONDS
-            self.gateways.check_silence(attempt.link, max(attempt.due_time, report_time), now)
+            self.gateways.check_silence(attempt.link, channel, max(attempt.due_time, report_time), now)
