@@ -3,6 +3,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from bodega.client import model_cache
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.protocol.ledger_messages import GetModelVersion, ReportTask
 from bodega.protocol.manifest import Aggregation
@@ -92,6 +93,30 @@ async def test_late_prefetch_is_skipped_once_but_not_twice(harness):
         assert not load.done()
         harness.reconnect_all()
         await load
+
+
+@simulate(lease_seconds=120.0)
+async def test_download_longer_than_a_task_is_not_skipped(harness, monkeypatch):
+    fetch_model = model_cache.fetch_model
+    request_times = []  # Of the finished downloads.
+    loop = asyncio.get_running_loop()
+
+    async def fetch_model_slowly(*arguments):
+        request_time = loop.time()
+        model = await fetch_model(*arguments)
+        await asyncio.sleep(18.0)
+        request_times.append(request_time)
+        return model
+
+    monkeypatch.setattr(model_cache, "fetch_model", fetch_model_slowly)
+    version_ages = []
+    async with harness.create_client(create_texts(60)) as client:
+        async for task in client.iter_tasks(12):
+            await task.load_model()
+            version_ages.append(loop.time() - request_times[-1])
+            texts = await harness.train_task(task, batch_size=1, step_seconds=1.0)
+            await task.submit(harness.compute_delta(texts))
+    assert version_ages == pytest.approx([18.0] * 5, abs=1.0)
 
 
 @simulate()

@@ -104,7 +104,8 @@ class ModelCache:
 
     async def _prefetch_before_task_end(self, task_seconds: float) -> None:
         loop = asyncio.get_running_loop()
-        lead_seconds = min(_PREFETCH_LEAD_SECONDS + self._download_seconds, task_seconds)
+        # This may exceed task_seconds. The next task then waits, or versions would be several tasks old.
+        lead_seconds = _PREFETCH_LEAD_SECONDS + self._download_seconds
         await asyncio.sleep(self._task_start_time + task_seconds - lead_seconds - loop.time())
         self._start_prefetch(loop.time() + lead_seconds)
 
