@@ -52,8 +52,20 @@ L is the fraction of an earlier round that the update's base version lacks. The 
 
 The first update cannot be compared with anything. Rather than change a recorded weight later, the ledger *defers* it: the update is accepted
 and its records are done, but it joins the history only when its clip factor is final. Waiting for three members without a timeout would stall
-a fast member beside a slow one, so the wait ends after 10 s, unless the root mean square is over 1,000. A moderately harmful first update
-that is 10 s ahead of all others therefore passes.
+a fast member beside a slow one, so at first the wait ended after 10 s, unless the root mean square was over 1,000. Three things then passed unclipped:
+
+- A root mean square up to 1,000, 10 s ahead of the others. Real tasks end minutes apart, so this was the normal case.
+- Any size, while the others had sessions but no task, as they do while they tag.
+- Any size, if the second member's delta was zero: it counted as a second member, but is not in the median.
+
+Now the deferral also lasts until 17 updates are deferred, so a member must be over 16 times as fast as all others to pass. A zero delta
+is no comparison, and an implausible delta waits for any other member's session. The cost is that the deferred updates share one base version.
+On text, with two members whose speeds differ tenfold, that is 2.077 instead of 2.070 after 64 tasks (FedAvg 2.062), and 1.928 instead of 1.927
+after 256 (1.925). `simulate.py` does not defer; for these figures I held its version back.
+
+Not built: an unlimited deferral, which wastes all of a fast member's work beside one very slow member; making the fast member wait, which idles
+it as long; and rescaling the model afterwards, which cannot repair the tasks that started from it. A member with no other session present
+cannot be told from a member alone, so its updates pass at any size. The operator guide lists the limits.
 
 The threshold is 4 times the median, because members' learning rates differ. The factor is squared, so 1e30 counts for nearly nothing instead
 of for four updates. Buffers have their own norm, since huge inputs ruin `running_var` while the gradients stay normal.
@@ -71,5 +83,12 @@ timeline entry, which only this release writes. Updates that were pending then a
   four rounds of 256 members, and the BatchNorm regression 0.04. For the LSTM, momentum 0 or 0.4, and a smaller penalty, did not help. A member that restarts at once works from half a round
   of progress less than one that waits at a barrier, and only the look-ahead gets that back: over three rounds it closed both
   gaps, but raised the rebound at 32 members to 0.15. Neither problem chose a constant, but I saw these figures before the last change.
-- If every task starts from a version that is a whole task old, four rounds of 256 members end 0.08 behind on text.
+  With more rounds both gaps close, so the rule stays. The LSTM is 0.04 ahead after 8 rounds of 64 records. With tasks of 32 records it is 0.24
+  behind after 4 rounds and level after 16; with 128, 0.01 behind after 4. The regression, on the same records in smaller tasks, is 0.18 ahead after 8 rounds
+  and 0.14 after 16. If all members start at once, it is 0.10 behind after 4.
+- If every task starts from a version that is a whole task old, 256 members end 0.079, 0.054 and 0.025 behind on text after 4, 8 and 16 rounds.
+  The production client reaches that. In the deterministic simulator, with tasks of 10 s and downloads of 0, 5 and 10 s, its versions were 0.2, 0.7 and 1.0
+  tasks old. With downloads of 15 s they were 2 to 3 tasks old: the prefetch lead was capped at the task's duration, so every download counted as
+  late and the cached version was reused. At 2.5 tasks, text ends 0.20 behind after 4 rounds, and least squares at 0.091 instead of 0.019.
+  The cap is removed. The age is now 1.0, and that trainer idles for a third of the time. A prefetch that is unexpectedly late is still skipped once.
 - DiLoCo is 0.03 to 0.08 ahead on text. Its momentum of 0.9 needs a barrier.
