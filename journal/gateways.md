@@ -51,6 +51,9 @@ handshake (2.6 ms on each side). Members never came back after a fault, so six f
 other gateways, as did one that waited for its second connection, which multiplied the handshakes. Members now return to their first choice within 30 s, and wait 10 s for
 a handshake with the gateway in use. The price is that a member which first connects to a paused gateway waits those 10 s.
 
+The next run lost no lease, but 53 handshakes timed out after 45 s. We had deleted the old acceptor's duplicated listening sockets, expecting libuv's one accept per
+iteration to pace a storm nicely. On a gateway that is saturated, iterations are long and that is a few connections a second. It now accepts 32 per iteration.
+
 ## What stayed
 
 The ledger's followers still relay a shard's feed when the shard cannot reach the leader. Without it, `cut_ledger_leader_from_shard` misses P4 for as long as the partition

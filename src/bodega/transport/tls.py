@@ -1,6 +1,8 @@
 """The production network: TCP with mutually authenticated TLS 1.3."""
 
 import asyncio
+import contextlib
+import functools
 import random
 import socket
 import ssl
@@ -19,6 +21,9 @@ from bodega.runtime.network import Listener, ProtocolFactory
 from bodega.runtime.temporary_files import explain_temporary_file_errors
 
 _LISTEN_BACKLOG = 4096
+# libuv accepts one connection per descriptor and iteration. On a gateway at peak load that was a few per
+# second, and handshakes timed out after 45 s. This many lengthen an iteration by at most about 0.1 s.
+_ACCEPTS_PER_ITERATION = 32
 # Between servers. Without it, TCP's backoff keeps a connection silent for about as long again as a
 # partition lasted. It also ends a connection whose peer is slow to read, so members do not use it.
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
@@ -95,15 +100,20 @@ class TlsNetwork:
             ) from error
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
-        """libuv accepts one connection per iteration, so a burst of handshakes delays a call by few."""
+        create_server = functools.partial(
+            asyncio.get_running_loop().create_server,
+            protocol_factory,
+            ssl=self._server_context,
+            backlog=_LISTEN_BACKLOG,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        )
         try:
-            return await asyncio.get_running_loop().create_server(
-                protocol_factory,
-                *split_address(address),
-                ssl=self._server_context,
-                backlog=_LISTEN_BACKLOG,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
-            )
+            with contextlib.ExitStack() as servers:
+                server = await create_server(*split_address(address))
+                servers.callback(server.close)
+                for listening_socket in (_ACCEPTS_PER_ITERATION - 1) * list(server.sockets):
+                    servers.callback((await create_server(sock=listening_socket.dup())).close)
+                return servers.pop_all()
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
