@@ -26,7 +26,7 @@ before it repeats the receipt, so it rewrites a corrupt copy instead of vouching
 A large blob is a segment with a single record, so scan, read, scrub and deletion are written once. Reads check
 XXH3 per chunk; SHA-256 is computed once, on arrival.
 
-Group commit waits 30 ms between fsyncs, but only while uploads overlap, so a lone client never waits. The table is from
+Group commit waits [up to](main-job-throughput.md) 30 ms between fsyncs, but only while uploads overlap, so a lone client never waits. The table is from
 the first choice, 10 ms; going to 30 ms [cut the stores' CPU by another quarter](claim-path-roofline.md).
 
 | `commit_interval_seconds` | Store CPU per update at 3,000/s | at 280/s | Submit p50 at 280/s |

@@ -59,31 +59,3 @@ def test_added_and_extended_files_are_named(tmp_path, caplog, monkeypatch, patte
     assert added_message.endswith("a.jsonl")
     assert "were added" in added_message
     assert changed_message.endswith("a.csv")
-
-
-def test_a_prefetch_serves_only_its_own_indexes_and_hides_no_change(tmp_path):
-    path = tmp_path / "a.jsonl"
-    replace_file(path, TEXTS)
-    with closing(open_corpus(path, tmp_path / "state")) as corpus:
-        collect_tags(corpus)
-        corpus.prefetch_records(np.array([29, 0]))
-        assert corpus.read_records(np.array([0, 29])).texts == [TEXTS[0], TEXTS[29]]
-        corpus.prefetch_records(np.array([29, 0]))
-        os.truncate(path, len(ENCODERS[path.name](TEXTS[:-1])))
-        batch = corpus.read_records(np.array([29, 0]))
-        assert batch.texts == [TEXTS[29], TEXTS[0]]
-        with pytest.raises(InputError, match=":30: the file has changed"):
-            batch.check_records(slice(2))
-        corpus.prefetch_records(np.array([29, 0]))
-        with pytest.raises(InputError, match=":30: the file has changed"):
-            corpus.read_records(np.array([29, 0]))
-
-
-def test_a_sequence_that_changes_after_a_prefetch_is_refused(tmp_path):
-    rows = [{"text": text} for text in TEXTS]
-    with closing(open_corpus(rows, tmp_path / "state")) as corpus:
-        collect_tags(corpus)
-        corpus.prefetch_records(np.array([0]))
-        rows[0]["text"] = "edited"
-        with pytest.raises(InputError, match="has changed"):
-            corpus.read_records(np.array([0]))

@@ -88,7 +88,6 @@ class AsyncClient:
                 member.state_directory,
                 use_renewal_process=True,
                 record_filter=record_filter,
-                prefetch_records=member.corpus.prefetch_records,
             )
 
         self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine

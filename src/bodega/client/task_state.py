@@ -62,7 +62,6 @@ class TaskState:
         self._max_records = max_records
         self._expected_count = expected_count
         self._initial_step_count = initial_step_count
-        self._first_chunk_count = 0
         self._is_exhausted = False
         self._has_ended_batches = False  # The trainer has asked for a batch and got none.
         self._is_abandoned = False
@@ -222,7 +221,6 @@ class TaskState:
             await engine.close()
             raise
         records.set_chunk(task_indexes, chunk)
-        self._first_chunk_count = self._first_chunk_count or unread_count
         engine.read_record_count = min(
             engine.settings.max_read_record_count,
             engine.settings.max_read_character_count * unread_count // (character_count + 1),
@@ -265,8 +263,6 @@ class TaskState:
         model = model or await engine.call_service(engine.models.fetch_newest_model())
         update = await asyncio.to_thread(encode_change, change, model, self.manifest.aggregation)
         self._is_encoded = True
-        if len(trained) == self._max_records:  # So no entries return to the front of the hot queue.
-            engine.start_prefetch(self._first_chunk_count)
         engine.changed.notify_waiters()
         offsets = {shard: entries["offset"] for shard, entries in split_by_shard(trained, engine.shard_count)}
         is_model_needed = self.model is not None and not (self._is_abandoned or engine.is_stopping)

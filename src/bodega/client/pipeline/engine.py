@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numpy as np
-import numpy.typing as npt
 
 from bodega.client.corpus import Corpus
 from bodega.client.history import HistoryVerifier
@@ -31,7 +30,7 @@ from bodega.protocol.ledger_messages import ReportTask
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.tags import TagArray, decode_tags
-from bodega.runtime.tasks import cancel_tasks, list_leaf_errors, run_blocking
+from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
 from bodega.transport.member_router import MemberRouter
 
@@ -53,7 +52,6 @@ class Engine:
         state_directory: Path | None,
         use_renewal_process: bool,
         record_filter: RecordFilter | None = None,
-        prefetch_records: Callable[[npt.NDArray[np.int64]], None] | None = None,
     ) -> None:
         self.corpus = corpus
         self.manifest = credentials.manifest
@@ -62,8 +60,6 @@ class Engine:
         self.history = HistoryVerifier(router)
         self._router = router
         self._record_filter = record_filter
-        self._prefetch_records = prefetch_records
-        self._prefetch: asyncio.Task[None] | None = None
         self._outage_monitor = OutageMonitor(router, tagger, self._describe_outage)
         # The tagger checks every batch against this tag, and the ledger checks it against the run's. So a
         # client whose tags are all cached needs no key service.
@@ -240,15 +236,6 @@ class Engine:
         self._submissions.append(task)
         return task
 
-    def start_prefetch(self, record_count: int) -> None:
-        """Read the next task's first chunk while a verdict is awaited. The records stay in the hot queue."""
-        if not (self._prefetch_records and self._claimer and self.is_running) or self.is_stopping:
-            return
-        hot_queue = self._claimer.hot_queue
-        if 0 < record_count <= len(hot_queue) and (self._prefetch is None or self._prefetch.done()):
-            record_indexes = hot_queue.peek_entries(record_count)["record_index"].astype(np.int64)
-            self._prefetch = asyncio.create_task(run_blocking(self._prefetch_records, record_indexes))
-
     def record_acceptance(self, record_count: int, shards: Iterable[int], ledger_position: int) -> None:
         self._trained_record_count += record_count
         self._accepted_update_count += 1
@@ -335,7 +322,7 @@ class Engine:
             lambda: not self._submissions and not self.declining_update_ids,
             self.settings.close_timeout_seconds,
         )
-        await cancel_tasks([*self._submissions, *filter(None, [self._pipeline, self._prefetch])])
+        await cancel_tasks([*self._submissions, *([self._pipeline] if self._pipeline else [])])
         self._backlog.store.close()
         if self._states:
             await self._states.save()

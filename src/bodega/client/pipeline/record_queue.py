@@ -103,11 +103,6 @@ class RecordQueue:
     def prepend_entries(self, entries: Entries) -> None:
         self._head[:0] = entries.tobytes()
 
-    def peek_entries(self, max_count: int) -> Entries:
-        entries = self.pop_entries(max_count)
-        self.prepend_entries(entries)
-        return entries
-
     def pop_entries(self, max_count: int) -> Entries:
         byte_count = max_count * ENTRY_BYTES
         for blocks in (self._unsearched_blocks, self._blocks):

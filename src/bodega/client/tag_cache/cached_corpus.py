@@ -7,7 +7,7 @@ import logging
 import os
 import threading
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -15,7 +15,6 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
-from bodega.client.sources.file_source import FileSource
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import IndexEntries, RecordSource, SourceBatch
 from bodega.client.sources.source import Source, open_source
@@ -98,7 +97,6 @@ class CachedCorpus:
         self._yielded_record_count = 0
         self._progress_signal = ChangeSignal()
         self._read_lock = threading.Lock()
-        self._prefetched: tuple[npt.NDArray[np.integer[Any]], RecordBatch] | None = None
         with ExitStack() as stack:
             self._source = stack.enter_context(
                 closing(open_source(source, options, tag_manifest.normalization, state_root))
@@ -231,25 +229,10 @@ class CachedCorpus:
         return self._index.read_entries(indexes)
 
     def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> RecordBatch:
-        with self._read_lock:
-            prefetched, self._prefetched = self._prefetched, None
-            if prefetched and np.array_equal(prefetched[0], record_indexes):
-                return prefetched[1]
-            return self._read_batch(record_indexes)
-
-    def prefetch_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> None:
-        """Speed up the next `read_records`, if it has the same indexes. That call reports any error.
-
-        A sequence is not prefetched, because only reading it detects a change.
-        """
-        if isinstance(self._source, FileSource):
-            with self._read_lock, suppress(Exception):
-                self._prefetched = record_indexes, self._read_batch(record_indexes)
-
-    def _read_batch(self, record_indexes: npt.NDArray[np.integer[Any]]) -> RecordBatch:
         order = np.argsort(record_indexes)  # Ascending reads can be merged.
-        entries, spool_offsets = self._read_entries(np.take(record_indexes, order))
-        batch = self._source.read_batch(entries, self._index.get_spool_descriptor(), spool_offsets)
+        with self._read_lock:
+            entries, spool_offsets = self._read_entries(np.take(record_indexes, order))
+            batch = self._source.read_batch(entries, self._index.get_spool_descriptor(), spool_offsets)
         return _ReorderedBatch(self._source, batch, entries, order)
 
     def locate_records(self, record_indexes: npt.ArrayLike) -> list[tuple[str, int]]:
