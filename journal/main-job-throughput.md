@@ -29,6 +29,7 @@ The machine was shared, and the same code took from 13.8 to 21.4 s depending on 
 
 On a nearly idle machine, the job without the early read took 13.3 s: 901,000 records/s, with 16.5 CPU-s per million on the clients and 6.7 on the servers.
 With it, 908,000, 17.1 and 6.9. A CPU-second buys more on an idle machine, so the fall from 20.1 and 8.1 is mostly not due to these changes.
+With other jobs filling the machine (load average 42 and 50), the final code gave 375,000 and 379,000 records/s, 18.9 and 19.6 on the clients, and 9.03 and 8.92 on the servers.
 
 Those CPU times alone fill 32 cores for 8.7 of the 12 s that the goal allows. The start and the final phase take about 2.5 s with little useful work.
 Two things remain to try: loading the tagging kernel while the session opens, and an idle client asking the shards to save at once.
