@@ -7,6 +7,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 
 - [The main job and the number to optimize](main-job-and-target.md)
 - [The whole job as the main benchmark](whole-job-benchmark.md)
+- [Where a member's wall time goes in the main job](main-job-throughput.md)
 - [A ledger and shards, not two-phase commit](ledger-and-shards.md)
 - [Transport](transport.md)
 - [Gateways](gateways.md)
@@ -75,6 +76,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Claim latency with 4,000 clients](scale-latency.md)
 - [The default lease](scale-lease-length.md)
 - [From 3 to 24 machines](scale-out.md)
+- [80 billion tags on separate machines](full-size-run.md)
 - [The ledger's cost per update](ledger-throughput.md)
 - [Why trainers waited](trainer-idle-time.md)
 - [Failover and mass reconnection with 4,000 clients](scale-reconnection.md)

@@ -1,6 +1,7 @@
 """Real stores and aggregators on loopback TLS, around an in-memory ledger."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import hashlib
 import shutil
@@ -126,6 +127,8 @@ class FakeLedger:
 
 class StoreCluster:
     def __init__(self, directory, element_count, dtype, store_count, store_settings):
+        self._executor = None
+        self._replace_executor()
         self.directory = directory
         self.stores = [f"store-{number}" for number in range(store_count)]
         processes = [
@@ -191,8 +194,14 @@ class StoreCluster:
 
     async def stop_process(self, name, wipe=False):
         await self._stacks.pop(name).aclose()
-        if wipe:
+        if wipe:  # A real process's worker threads would have ended with it.
+            await asyncio.to_thread(self._replace_executor().shutdown)
             shutil.rmtree(self.directory / name)
+
+    def _replace_executor(self):
+        previous, self._executor = self._executor, concurrent.futures.ThreadPoolExecutor()
+        asyncio.get_running_loop().set_default_executor(self._executor)
+        return previous
 
     def change_topology(self, **changes):
         topology = self.ledger.topology

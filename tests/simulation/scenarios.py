@@ -314,6 +314,18 @@ async def compact_ledger_while_shard_is_down(cluster):
 
 
 @register_scenario()
+async def join_with_records_that_are_done_and_flushed(cluster):
+    texts = create_texts("record", 300)
+    first = start_client(cluster, texts, delay_seconds_per_record=0.01)
+    await cluster.wait_until(lambda: first.has_settled)
+    await cluster.wait_until(
+        lambda: any(cluster.find_leader(SHARD_GROUP).data_directory.glob("**/done-*.run"))
+    )
+    await fail_over(cluster, SHARD_GROUP)  # The new leader's claim table has no recently done tags.
+    start_client(cluster, texts, delay_seconds_per_record=0.01)
+
+
+@register_scenario()
 async def kill_inside_apply_flush_merge_and_snapshot(cluster):
     start_load(cluster, seconds=60)
     server = get_replicas(cluster, SHARD_GROUP)[1]

@@ -125,7 +125,7 @@ PLANTED_BUGS = [
     (skip_the_fence, "submit_prepared_update_after_takeover", "P2"),
     (read_without_confirming_leadership, "read_from_deposed_leader", "P5"),
     (vote_with_an_old_disk, "restart_old_disk_while_peer_is_down", "P1"),
-    (forget_flushed_tags, "stall_leader_in_fsync", "P2"),
+    (forget_flushed_tags, "join_with_records_that_are_done_and_flushed", "P2"),
     (forget_claims_on_election, "claim_across_failover", "P6"),
     (cut_leases_short, "race_requests_against_expiry", "P5"),
     (restart_leases_on_election, "elect_more_often_than_the_lease", "P4"),
