@@ -93,9 +93,12 @@ class MemberRouter(Router):
             except RetryableError as error:
                 self.last_error = error
                 failure_count += 1
-                if not link.is_connected and failure_count > len(self.gateways.links):
+                # Only this call's connection tells: an idle one stays open after the gateway's power loss.
+                channel = link.channels.get(request.is_bulk)
+                is_connected = channel is not None and channel.transport is not None
+                if not is_connected and failure_count > len(self.gateways.links):
                     self.schedule_topology_refresh()
-                if isinstance(error, UnreachableError) or (asked_count and not link.is_connected):
+                if isinstance(error, UnreachableError) or (asked_count and not is_connected):
                     asked_count += 1
                     link = await self._choose_next_link(link, asked_count)
                 else:
