@@ -83,3 +83,45 @@ change of topology: a topology written offline could lose against one that the c
 
 The polls were not the whole cost, as we had guessed. What remained was the fixed cost of 950 small claims and as many event entries per second, each with its own
 sends, thread wake-ups and syncs on three replicas.
+
+## The crowd with and without gateways
+
+`bodega bench --scenario crowd` against `python -m experiments.direct_members`, in which a member connects to leaders and stores on demand and holds one merged
+long poll per registry process. Commit fcad7c1, an otherwise idle 32-core machine, 4,000 clients, 139 shards, one run each. Both trained the full 200,000 records/s without a violation.
+
+| | With gateways | Without |
+|---|---|---|
+| Server cores | 5.05 | 10.2 |
+| Of those: registries, gateways, stores | 4.07, 0.67, 0.29 | 9.62, 0.06 (unused), 0.49 |
+| Claim p50, p99 | 7 ms, 34 ms | 648 ms, 2,110 ms |
+| Until 99% of the records are registered; the clients join over 90 s | 95 s | 179 s |
+| Cores of the load processes | 4.05 | 8.48 |
+
+The hop costs 0.67 cores and saves the registries 5.5. We did not profile the direct run, and any handshakes in it cost this host 3 to 9 times the usual.
+
+## What the hop costs under steady load
+
+`bodega bench --server-cpus 0-5 --client-cpus 8-19`, three alternating runs on the same kind of machine.
+
+| | Commit 4c48f5f | Commit 416e5a5 |
+|---|---|---|
+| Million records/s | 4.01, 4.92, 4.51 | 3.94, 3.86, 4.26 |
+| Server CPU-s per million | 1.34, 1.05, 1.15 | 1.39, 1.40, 1.26 |
+| Of that, gateways | | 0.26, 0.26, 0.24 |
+| Claim p99 at half load, ms | 21, 19, 21 | 23, 24, 22 |
+
+Join storms became worse for bystanders: a p99 of 340 and 699 ms at fcad7c1, against 128 and 136 ms recorded for 4c48f5f on another day. The cause is not known.
+
+## Failover at peak load
+
+`bodega bench --scenario failover --server-cpus 0-5 --client-cpus 8-23`. Both later commits precede the two reconnection fixes above.
+
+| Commit, machine | Result |
+|---|---|
+| 4c48f5f, idle | Stalls of 2.9 to 12.3 s; reconnecting took 61 s; no lease lost |
+| 416e5a5, idle | A load process crashed. A reproduction showed the load generator submitting one offset twice, which is fixed. |
+| fcad7c1, shared | Stalls of 1.8 to 11.5 s; reconnecting took 50 s; all 3,999 bystanders' sessions ended |
+| fcad7c1, idle | Reconnecting took about 19 s; the load had not settled 165 s later, with 30,740 retry warnings. Not explained. |
+
+A load process closes all its sessions and cancels its submissions once one lease expires. The shared run therefore does not tell how many leases expired. Its check also
+reported a model and done counts that differed from the clients' logs, as cancelled submissions would cause; we did not confirm that.
