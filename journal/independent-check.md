@@ -279,3 +279,49 @@ process gets SIGKILL, and the changelog's steps follow. The model has I64, F32 a
 Under `sum` and `mean`, on one host and on five network namespaces, the model was exact after the pending updates and at the end, the old
 credentials worked, every tag came from the old cache, and the audit passed. Both killed runs are test fixtures of 39 KB. Their certificates were
 issued for a century, or the test would fail in two years.
+
+### Three zones (commit 23e0e68, seeds 91531 and 91532)
+
+Ten virtual machines: five servers in zones of 2, 2 and 1, two with a key service and an aggregator each, and three for members, 80 ms from
+the others. A `sum` and a `mean` cluster ran side by side under the same faults, each with 6 shards, 18 clients and 150 idle sessions, for 730 s.
+Settings were the defaults, except checkpoints every 4 MB. The load was far below peak. A power loss also erased the marks in memory, as a reboot does.
+
+| | `sum` | `mean` |
+|---|---|---|
+| Jobs; kills; pauses | 297; 73; 29 | 233; 38; 25 |
+| Record occurrences; distinct | 54,066,594; 30,271,502 | 43,712,430; 26,171,206 |
+| Updates accepted; not accepted | 2,349; 21 | 1,929; 22 |
+| Takeover of a contested tag: median, maximum | 0.56 s, 6.8 s | 0.46 s, 7.8 s |
+| Takeover of a registered tag | 0.54 s, 29.2 s | 0.57 s, 10.4 s |
+| Tags sent by members that rejoined, of their records | 5,258 of 10.6 million | 57 of 8.2 million |
+| Violations; audit findings; leaks in 8.9 GB | 0; 0; 0 | 0; 0; 0 |
+
+The 29.2 s is an artifact: the winner was paused for 27 s as it claimed. Running clients lost 113 leases, all on the machine that was
+cut off with a minority for 45 s, as they must. Nothing stalled over 3 s for a server's power loss or pause, killed gateways, corruption of half of a server's files,
+a wipe, a full disk, a disk restored from a running copy, 3% packet loss, or the power loss of a zone. These did:
+
+| Stall | Fault | Cause |
+|---|---|---|
+| Submits, 3.3 to 4.5 s | A zone is cut off; a gateway is paused | **Misses the 3 s target**, for updates of 1.1 MB (median 0.46 s). Leaving a silent gateway takes 1.25 s, and 0.75 s per further silent one. New connections and the upload follow; uploads were not recorded, so that part is inferred. |
+| One submit, 3.5 s | The ledger's leader is cut off one way | **Misses it too.** The election took 1.1 s; the rest was not traced. |
+| Claims 4.3 s, submits 5.1 s | Members reach one gateway of five | Silent gateways are tried 0.75 s apart. No lease was lost. |
+| 45.7 s | Members and one server are cut off for 45 s | No majority |
+| 14.7 s | Power loss everywhere, restarted after 7 s | Processes start in up to 5 s, and groups elect in 2 s |
+| Three shards, 6.6 s | One server dead, another's processes restarted | No majority until those had started |
+| **Claims of two clients, 25 s** | The same | **A bug**; see below |
+| Three shards, 28.4 s | One server dead for 22 s more, another rebooted | The documented wait for the dead one |
+
+**The bug.** After `unreachable`, a call tries the next gateways, and left a dead one only if it had no connection to it. A power loss closes
+nothing, so an idle bulk connection still counted, and the call was refused there until the machine returned. The probe saw nothing;
+the members' own waits showed it. Now only the call's own connection counts. The cause follows from the recorded refusals and the code. A unit test
+reproduces it. The fix (commit aaadcb4) was not run on machines.
+
+The simulator ran 19,938 fresh seeds at that commit, from 8,000,000 up with gaps; batches that had not ended in time were stopped. **Seed 8107232 violated P4**
+through the same bug: one client's claim was refused by a dead gateway 963 times in 109 s. With the fix alone it passes, though its faults then differ. The other seeds
+passed, and were not repeated after the fix.
+
+Left out: a destroyed server and healing, clock skew, peak load, captured traffic, and the later changes to the client and to `transport/tls.py`.
+
+Three later changes to tests were reviewed, and none is weaker. `forget_flushed_tags` must still violate P2, in a scenario that always reaches a flushed tag.
+The audit's test waits for the copy that it damages. In `test_weighting.py`, a lone trainer's norm of 1e9 among idle sessions and a deferral that ended after 10 s
+were replaced, because the rule now defers both on purpose; four new tests cover that.
