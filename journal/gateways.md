@@ -125,3 +125,13 @@ Join storms became worse for bystanders: a p99 of 340 and 699 ms at fcad7c1, aga
 
 A load process closes all its sessions and cancels its submissions once one lease expires. The shared run therefore does not tell how many leases expired. Its check also
 reported a model and done counts that differed from the clients' logs, as cancelled submissions would cause; we did not confirm that.
+
+With both fixes, every run ended without a violation and without a lost lease. Other cores of the machine were busy in all of them.
+
+| Server cores | Stalls in the six faults | Reconnecting, rebalancing included | Longest claim meanwhile |
+|---|---|---|---|
+| 9, beside the test suite | 2.4 to 7.7 s | 22 s | 2.2 s |
+| 6, commit 9a78e64 | 2.3 to 8.4 s | 17 s | 10.1 s |
+
+The load is an open loop at the measured peak, so a fault's backlog never drains and each later fault starts with a longer queue. That probably explains why the stalls grow
+from one fault to the next; we did not test it.
