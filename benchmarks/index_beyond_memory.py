@@ -54,7 +54,7 @@ def create_client(credentials, corpus, calls, **options):
 
         def record_outcome(outcome):
             if isinstance(request, ClaimTags | RegisterTags):
-                is_new_claim = isinstance(request, ClaimTags) and request.may_defer
+                is_new_claim = isinstance(request, ClaimTags) and request.skip_disk_reads
                 tag_count = len(request.tags) // TAG_BYTES
                 calls.append((start_time, time.monotonic() - start_time, is_new_claim, tag_count))
 

@@ -29,7 +29,7 @@ def list_preloaded_runs(options):
     pattern = f"preload-{options.preload_count}-*-{int(options.register)}/*/{CHECKPOINT_FILE_NAME}"
     for path in Path(options.preload_directory).glob(pattern):
         checkpoint = read_checked_file(path, Checkpoint, FORMAT_VERSION)
-        for manifest in (checkpoint.done, checkpoint.holders):
+        for manifest in (checkpoint.done, checkpoint.registrants):
             for name, run in zip(manifest.file_names, manifest.runs, strict=True):
                 runs[path.parent / name] = compute_line_offset(run.bucket_count + 1) & -mmap.PAGESIZE
     return runs
@@ -88,4 +88,4 @@ async def wait_until_loaded(testbed):
 
 
 def sum_index_metric(metrics, name):
-    return metrics[f"done_index_{name}"] + metrics[f"holders_index_{name}"]
+    return metrics[f"done_index_{name}"] + metrics[f"registrants_index_{name}"]

@@ -114,7 +114,7 @@ async def measure_server_cpu(testbed, start_time, end_time):
     for name, value in cores.items():
         roles.setdefault(testbed.router.topology.processes[name].role.value, []).append(value)
     metrics = testbed.sum_shard_metrics(last) - testbed.sum_shard_metrics(first)
-    read_count = metrics["done_index_disk_read_count"] + metrics["holders_index_disk_read_count"]
+    read_count = metrics["done_index_disk_read_count"] + metrics["registrants_index_disk_read_count"]
     ledger_leader = last.find_leader("ledger")
     return {
         **{role: [round(float(np.sum(values)), 2), max(values)] for role, values in roles.items()},

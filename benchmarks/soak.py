@@ -46,7 +46,7 @@ ABANDONMENT_INTERVAL_SECONDS = 0.5
 SAMPLE_INTERVAL_SECONDS = 10.0
 GAUGES = (
     *("session_count", "retained_event_count", "open_claim_count", "watcher_count", "claim_table_bytes"),
-    *("blob_count", "done_index_run_count", "done_index_filter_bytes", "holders_index_filter_bytes"),
+    *("blob_count", "done_index_run_count", "done_index_filter_bytes", "registrants_index_filter_bytes"),
     *("done_tag_count", "accepted_updates_total", "timed_out_sessions_total"),
 )
 

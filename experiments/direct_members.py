@@ -100,12 +100,12 @@ class DirectRouter(MemberRouter):
                 continue
             terms = poll.result().terms
             positions = np.frombuffer(self._watch.freed_positions, "<u8").tolist()
-            for shard, news in poll.result().shards.items():
-                if positions and news.freed_position > positions[shard]:
+            for shard, events in poll.result().shards.items():
+                if positions and events.freed_position > positions[shard]:
                     with contextlib.suppress(RetryableError):
                         freed = await self.start_call(name, ListFreedTags(shard, positions[shard]), 30.0)
                         self._notices.freed_tags[shard] = freed
-                if claim_ids := news.expired_claim_ids + news.done_claim_ids:
+                if claim_ids := events.expired_claim_ids + events.done_claim_ids:
                     self._notices.ended_claim_ids[shard] = claim_ids
             self._changed.notify_waiters()
             await asyncio.sleep(0.05)  # Lets the watcher drop the ended claims.

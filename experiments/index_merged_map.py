@@ -1,4 +1,4 @@
-"""Separate `done` and `holders` maps against one exact map that holds both, on a leader.
+"""Separate `done` and `registrants` maps against one exact map that holds both, on a leader.
 
 All tags are registered and half are done. The merged map is modelled by a DONE index in its best
 case, after a full merge: one entry per tag. A third of the tags of a claim are done, and the others
@@ -28,7 +28,7 @@ async def build_index(directory, kind, tag_count):
     index = await TagIndex.open(directory, kind, None, Disk(), IndexSettings(large_run_entry_count=1))
     await index.enable_lookups()
     for numbers in np.array_split(np.arange(tag_count), RUN_COUNT):
-        await index.preload_tags([derive_tags(numbers)], 60_000 if kind is IndexKind.HOLDERS else 2**23)
+        await index.preload_tags([derive_tags(numbers)], 60_000 if kind is IndexKind.REGISTRANTS else 2**23)
     while index.get_metrics()["unloaded_filter_count"]:
         await index.flush_memtable()
     return index
@@ -56,16 +56,16 @@ async def measure_operation(indexes, known_end, other_start, other_end):
 def main(tag_count):
     async def run_benchmark(directory):
         done = await build_index(directory / "done", IndexKind.DONE, tag_count // 2)
-        holders = await build_index(directory / "holders", IndexKind.HOLDERS, tag_count)
+        registrants = await build_index(directory / "registrants", IndexKind.REGISTRANTS, tag_count)
         merged = await build_index(directory / "merged", IndexKind.DONE, tag_count)
-        for indexes in [[done, holders], [merged]] * 3:
+        for indexes in [[done, registrants], [merged]] * 3:
             claim = await measure_operation(indexes[:1], tag_count // 2, tag_count // 2, tag_count)
             registration = await measure_operation(indexes, tag_count, 2**40, 2**62)
             results = {"map_count": len(indexes)}
             results |= dict(zip(["claim_ns", "claim_reads"], claim, strict=True))
             results |= dict(zip(["registration_ns", "registration_reads"], registration, strict=True))
             print_results(results)
-        for index in (done, holders, merged):
+        for index in (done, registrants, merged):
             print_results({"disk_bytes_per_entry": index.get_metrics()["disk_bytes"] / index.tag_count})
             await index.close()
 

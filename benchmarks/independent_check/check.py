@@ -197,8 +197,10 @@ class Checker:
     def _check_holders(self) -> None:
         zones = self.history.run.ledger["zones"]
         for update_id, entry in self.history.accepted.items():
-            zone_count = len({zones[name] for name in entry["holders"]})
-            self._require(zone_count >= 2, "P1: an update is held in one zone", update_id, entry["holders"])
+            zone_count = len({zones[name] for name in entry["receipt_stores"]})
+            self._require(
+                zone_count >= 2, "P1: an update is held in one zone", update_id, entry["receipt_stores"]
+            )
             self._require(not entry["is_lost"], "P1: an update is lost", update_id)
 
     def _check_rejoins(self) -> None:
@@ -214,7 +216,7 @@ class Checker:
     def _check_sessions(self) -> None:
         for call, error in self.history.error_counts:
             self._require(error != "HistoryLostError", "P1: the cluster has lost history", call)
-        self._require(not self.history.unrequested_deferrals, "P5: deferred without may_defer")
+        self._require(not self.history.unrequested_unread_answers, "P5: unread without skip_disk_reads")
         for session_id, session in self.history.sessions.items():
             self._require(session.ended_time >= session.earliest_expiry, "P5: lease cut short", session_id)
             if session.ended_time < session.close_time:

@@ -58,7 +58,7 @@ def aggregate_update_twice(history: History) -> None:
 
 
 def keep_one_copy(history: History) -> None:
-    del next(iter(history.accepted.values()))["holders"][1:]
+    del next(iter(history.accepted.values()))["receipt_stores"][1:]
 
 
 def skip_record(history: History) -> None:

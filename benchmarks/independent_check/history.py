@@ -12,7 +12,7 @@ import safetensors.numpy
 from recorder import decode_events
 from workload import Job
 
-UNCLAIMED, WON, CONTESTED, DONE, DEFERRED = range(5)
+UNCLAIMED, WON, CONTESTED, DONE, UNREAD = range(5)
 NOT_DONE = 5  # A registration's UNIQUE or SHARED.
 
 
@@ -102,7 +102,7 @@ class History:
         self.version_reads = []  # (start, end, machine, ModelVersion)
         self.probe_times = collections.defaultdict(list)  # (machine, shard or "ledger") -> reply times.
         self.notices = []  # (stream, end, the request's positions, the sampled reply)
-        self.unrequested_deferrals = []  # Claims that were deferred without `may_defer`.
+        self.unrequested_unread_answers = []  # Claims that were unread without `skip_disk_reads`.
         self.counts = collections.Counter()  # For the report.
         self.waits = []  # (kind, start, end, stream) of a member's claims and submissions.
         self.registering_jobs = collections.defaultdict(set)  # By tag, answered or not.
@@ -199,9 +199,9 @@ class History:
             offsets = iter(np.frombuffer(response.get("offsets", b""), "<u4").tolist())
             session_id, position = request.get("session_id", 0), response.get("ledger_position", 0)
             for tag_bytes, state in zip(split_tags(request["tags"]), response["states"], strict=True):
-                if state == DEFERRED:  # The answer states nothing about the tag.
-                    self.counts["sampled deferred answers"] += 1
-                    self.unrequested_deferrals += [] if request.get("may_defer") else [event]
+                if state == UNREAD:  # The answer states nothing about the tag.
+                    self.counts["sampled unread answers"] += 1
+                    self.unrequested_unread_answers += [] if request.get("skip_disk_reads") else [event]
                     continue
                 if call == "RegisterTags" and state != DONE:
                     state = NOT_DONE

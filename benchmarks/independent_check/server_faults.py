@@ -31,7 +31,7 @@ def corrupt_files(directory: Path, generator: random.Random) -> None:
 
 
 def evict_index_files(cluster: str) -> None:
-    """Keep the index out of the page cache, so that claims are deferred as with an index beyond RAM."""
+    """Keep the index out of the page cache, so that claims are unread as with an index beyond RAM."""
     while True:
         with contextlib.suppress(FileNotFoundError):
             for path in Path(cluster).rglob("*.run"):

@@ -16,9 +16,9 @@ export function downloadNewestModel(router, minUpdateNumber) {
     const model = await router.callGateway(request);
     if (model === null) throw new CallError({ code: "not_found", message: "no model version is published" });
     const slices = [];
-    for (const [digest, , holders] of model.slices ?? [[model.digest, 0, []]]) {
+    for (const [digest, , receiptStores] of model.slices ?? [[model.digest, 0, []]]) {
       const blobName = `model.${model.version}.${Buffer.from(digest).toString("hex")}`;
-      slices.push(await downloadBlob(router, blobName, digest, holders));
+      slices.push(await downloadBlob(router, blobName, digest, receiptStores));
     }
     return { version: model.version, data: Buffer.concat(slices) };
   }, ["not_found"]);
@@ -43,8 +43,8 @@ export function uploadBlob(router, blobName, data) {
   });
 }
 
-async function downloadBlob(router, blobName, digest, holders) {
-  const stores = [...new Set([...holders, ...router.listProcesses("store")])];
+async function downloadBlob(router, blobName, digest, receiptStores) {
+  const stores = [...new Set([...receiptStores, ...router.listProcesses("store")])];
   const chunks = [];
   for (let offset = 0, byteCount = 1; offset < byteCount; ) {
     try {

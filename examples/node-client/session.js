@@ -95,7 +95,7 @@ export class Session {
       ["conflict"],
     );
     if (!verdict.accepted) throw new CallError({ code: verdict.rejection, message: `update ${updateId} was rejected` });
-    if (verdict.share > 0.1 && !verdict.is_deferred) this.awaitedUpdateNumber = verdict.update_number;
+    if (verdict.share > 0.1 && !verdict.is_unread) this.awaitedUpdateNumber = verdict.update_number;
     const request = { type: "WaitUntilSaved", ledger_position: verdict.ledger_position, wait_seconds: WAIT_SECONDS };
     while ((await this.#callShard(shard, request)).ledger_position < verdict.ledger_position);
   }

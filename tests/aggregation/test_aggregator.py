@@ -7,7 +7,7 @@ import numpy as np
 
 from bodega.protocol.tensors import encode_update
 from bodega.transport.blobs import upload_blob
-from tests.aggregation.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks
+from tests.store.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks
 from tests.waiting import wait_until
 
 
@@ -45,7 +45,7 @@ def test_master_weights_outlive_the_aggregator_and_every_original_copy(tmp_path)
             await cluster.stop_process(store, wipe=True)
             await cluster.start_store(store)
             for key in cluster.ledger.model.blob_keys:
-                await cluster.wait_for_holders(key, cluster.stores)
+                await cluster.wait_for_stores(key, cluster.stores)
         assert (weights.dtype, weights.tolist()) == (np.float16, [2**-10, 1 + 2**-10])
         await wait_until(lambda: all(cluster.get_metric(name, "blob_count") == 2 for name in cluster.stores))
 

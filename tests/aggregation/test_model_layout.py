@@ -11,7 +11,7 @@ from bodega.protocol.slices import MAX_SLICE_COUNT, ModelLayout
 from bodega.protocol.tensors import describe_tensors, encode_update, get_dtype
 from bodega.transport.blobs import upload_blob
 from bodega.transport.tensors import TensorReader
-from tests.aggregation.store_cluster import run_scenario
+from tests.store.store_cluster import run_scenario
 
 
 def create_tensors(generator, max_element_count):
@@ -54,7 +54,7 @@ def test_ranges_of_an_update_in_another_order_and_dtype_are_read_across_chunks(t
         cluster.config.model_schema.update(layout.schema)
         await cluster.start_store("store-0")
         blob = await upload_blob(cluster.member, "update.1.a", encode_update(delta, b"salt"))
-        cluster.ledger.accept_update("a", blob.digest, holders=blob.holders)
+        cluster.ledger.accept_update("a", blob.digest, receipt_stores=blob.receipt_stores)
         reader = TensorReader(cluster.node)
         for index, ranges in enumerate(layout.slices):
             values = await reader.read_ranges(cluster.ledger.updates[0].location, ranges)

@@ -18,7 +18,7 @@ def cold_page_cache(monkeypatch):
 
 @pytest.mark.parametrize("unique_first", [True, False])
 @simulate(settings=SETTINGS)
-async def test_deferred_records_are_trained_once(harness, unique_first):
+async def test_unread_records_are_trained_once(harness, unique_first):
     texts = create_texts(3000)
     async with harness.create_client(texts[1000:] + texts[2500:], unique_first=unique_first) as client:
         await harness.wait_until(lambda: client.get_statistics().registered_record_count == 2500)
@@ -27,7 +27,7 @@ async def test_deferred_records_are_trained_once(harness, unique_first):
         await harness.train_all(client, max_records=200, batch_size=200)
     claims = harness.list_requests(client, ClaimTags)
     first_tags, later_tags = (
-        b"".join(c.tags for c in claims if c.may_defer == flag) for flag in (True, False)
+        b"".join(c.tags for c in claims if c.skip_disk_reads == flag) for flag in (True, False)
     )
     assert first_tags[-16:] in later_tags
     await harness.check_model(texts)

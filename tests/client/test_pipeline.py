@@ -65,7 +65,7 @@ async def test_unique_records_precede_shared_ones(harness, unique_first):
 
 
 @simulate()
-async def test_records_that_a_later_member_shares_are_deferred(harness):
+async def test_records_that_a_later_member_shares_are_unread(harness):
     texts = create_texts(300)
     async with harness.create_client(texts) as client:
         await harness.wait_until(lambda: client.get_statistics().unique_record_count == 300)

@@ -16,7 +16,7 @@ from bodega.cluster.directory import ClusterDirectory, Member
 from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile, find_tag_key
 from bodega.protocol.config import Credentials, NodeConfig
-from bodega.protocol.identity import get_holder_value
+from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.manifest import Aggregation
 from bodega.runtime.config_file import read_config_file, write_config_file
@@ -203,14 +203,14 @@ def test_concurrent_additions_get_distinct_numbers(create_cluster, tmp_path):
     cluster = create_cluster()
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda index: cluster.add_member(f"m{index}", tmp_path / f"{index}.toml"), range(32)))
-    assert len({get_holder_value(member.number) for member in cluster.list_members()}) == 32
+    assert len({get_registrant_value(member.number) for member in cluster.list_members()}) == 32
 
 
 def test_a_new_member_gets_an_unused_holder_value(create_cluster, tmp_path):
     cluster = create_cluster()
     cluster.write_members([Member(number, f"m{number}") for number in range(1, MAX_MEMBER_COUNT)])
     cluster.add_member("last", tmp_path / "last.toml")
-    assert get_holder_value(cluster.get_member("last").number) == MAX_MEMBER_COUNT
+    assert get_registrant_value(cluster.get_member("last").number) == MAX_MEMBER_COUNT
 
 
 def test_a_run_of_the_first_release_keeps_16_bit_member_numbers(create_cluster, tmp_path):

@@ -6,11 +6,11 @@ import hashlib
 
 import pytest
 
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.blob_format import BlobInfo
-from bodega.aggregation.store.blob_storage import BlobStorage
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.runtime.tasks import cancel_tasks
+from bodega.store.blob_format import BlobInfo
+from bodega.store.blob_storage import BlobStorage
+from bodega.store.settings import StoreSettings
 
 both_sizes = pytest.mark.parametrize("byte_count", [2000, MAX_BLOB_CHUNK_BYTES + 2000])
 

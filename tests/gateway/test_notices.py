@@ -1,4 +1,4 @@
-"""When a gateway answers a member's poll, with scripted news from one shard."""
+"""When a gateway answers a member's poll, with scripted events from one shard."""
 
 import asyncio
 import contextlib
@@ -9,18 +9,18 @@ import numpy as np
 
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
-from bodega.protocol.gateway_messages import GroupNews, ShardNews, WatchRecords
+from bodega.protocol.gateway_messages import GroupEvents, ShardEvents, WatchRecords
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.shard_messages import FreedTags
 from tests.gateway.test_queues import run_in_virtual_time
 
-LEADER_NEWS = GroupNews({"ledger": 1, "shard-0": 1}, {})
+LEADER_EVENTS = GroupEvents({"ledger": 1, "shard-0": 1}, {})
 
 
 class ScriptedGateway:
     def __init__(self):
         self.leaders = LeaderTable(lambda group: list("abc"))
-        self.leaders.record_news("a", LEADER_NEWS)
+        self.leaders.record_events("a", LEADER_EVENTS)
         router = types.SimpleNamespace(
             topology=types.SimpleNamespace(version=1),
             runtime=types.SimpleNamespace(random=random.Random(0)),
@@ -42,7 +42,7 @@ class ScriptedGateway:
         """A shard reports only the claims that the gateway asks about."""
         watched_ids = np.frombuffer(self.notices.encode_watched_claims(0), "<u8").tolist()
         ended_ids = [[number for number in ids if number in watched_ids] for ids in (expired_ids, done_ids)]
-        self.notices.record_news(0, ShardNews(0, 0, *ended_ids))
+        self.notices.record_events(0, ShardEvents(0, 0, *ended_ids))
 
 
 def run_with_gateway(scenario):
@@ -101,10 +101,10 @@ def test_tags_that_were_freed_just_before_an_election_are_reported_just_after_it
     async def run_scenario(gateway):
         polling = asyncio.create_task(poll_until_tags_are_freed(gateway))
         await asyncio.sleep(1)
-        gateway.notices.record_news(0, ShardNews(0, 1, [], []))
+        gateway.notices.record_events(0, ShardEvents(0, 1, [], []))
         gateway.leaders.record_loss("a")
         await asyncio.sleep(1.5)
-        gateway.leaders.record_news("b", LEADER_NEWS)
+        gateway.leaders.record_events("b", LEADER_EVENTS)
         await asyncio.wait_for(polling, 1)
 
     run_with_gateway(run_scenario)

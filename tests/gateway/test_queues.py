@@ -7,7 +7,7 @@ from bodega.gateway.fair_queue import FairQueue, PacedQueue
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.wakeups import StagedWakeups
 from bodega.node.claim_backoff import ClaimBackoff
-from bodega.protocol.gateway_messages import GroupNews
+from bodega.protocol.gateway_messages import GroupEvents
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimResult
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 
@@ -104,9 +104,9 @@ def test_highest_term_leads_until_its_process_is_lost():
     async def check_leaders():
         table, changes = LeaderTable(lambda group: ["a", "b", "c"]), []
         table.on_change = lambda group: changes.append(table.get_leader(group))
-        table.record_news("a", GroupNews({"ledger": 2}, {}))
-        table.record_news("b", GroupNews({"ledger": 3}, {}))
-        table.record_news("a", GroupNews({}, {}))
+        table.record_events("a", GroupEvents({"ledger": 2}, {}))
+        table.record_events("b", GroupEvents({"ledger": 3}, {}))
+        table.record_events("a", GroupEvents({}, {}))
         table.record_loss("b")
         assert changes == ["a", "b", None]
         await asyncio.sleep(2)

@@ -76,10 +76,10 @@ def test_random_damage_is_detected(tmp_path, kind, filter_step_bytes):
 
 
 def test_every_flipped_bit_is_detected(tmp_path):
-    manifest, path = write_run(tmp_path, IndexKind.HOLDERS, run_count=6)
+    manifest, path = write_run(tmp_path, IndexKind.REGISTRANTS, run_count=6)
     original = path.read_bytes()
     manifest = msgspec.structs.replace(manifest, runs=manifest.runs[:1])
-    index = asyncio.run(open_index(tmp_path, IndexKind.HOLDERS, manifest))
+    index = asyncio.run(open_index(tmp_path, IndexKind.REGISTRANTS, manifest))
     for offset in range(64, len(original) - PADDING_BYTES):
         for bit in range(8):
             overwrite_bytes(path, offset, bytes([original[offset] ^ 1 << bit]))

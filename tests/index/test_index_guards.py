@@ -18,7 +18,7 @@ from tests.index.test_damaged_runs import TAGS, write_run
 
 
 def test_manifest_of_the_other_kind_is_corruption(tmp_path):
-    manifest, _ = write_run(tmp_path, IndexKind.HOLDERS)
+    manifest, _ = write_run(tmp_path, IndexKind.REGISTRANTS)
     with pytest.raises(CorruptionError, match="expected"):
         asyncio.run(open_index(tmp_path, IndexKind.DONE, manifest))
 

@@ -20,7 +20,7 @@ def test_operations_match_a_dict(distribution, pool_size, monkeypatch):
     monkeypatch.setattr(memtable_module, "_MIN_ROW_COUNT", 8)
     generator = np.random.default_rng(pool_size)
     pool = generate_tags(distribution, pool_size, generator)
-    memtable, expected = memtable_module.Memtable(IndexKind.HOLDERS, seed=7), {}
+    memtable, expected = memtable_module.Memtable(IndexKind.REGISTRANTS, seed=7), {}
     for _ in range(300):
         tags = view_unaligned(pool[generator.integers(pool_size, size=generator.integers(pool_size // 3))])
         operation = int(generator.integers(12))

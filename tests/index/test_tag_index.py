@@ -14,7 +14,7 @@ from tests.index.index_harness import SMALL_SETTINGS, UnsyncedDisk, maintain_ind
 from tests.index.tag_samples import generate_tags
 
 TAGS = generate_tags("uniform", 200_000, np.random.default_rng(0))
-DONE, HOLDERS = IndexKind.DONE, IndexKind.HOLDERS
+DONE, REGISTRANTS = IndexKind.DONE, IndexKind.REGISTRANTS
 
 
 class LimitedDisk(UnsyncedDisk):
@@ -246,7 +246,7 @@ def test_tags_added_while_the_table_grows_are_found(tmp_path):
 
 def test_one_tag_repeated_by_many_members_becomes_one_shared_entry(tmp_path):
     async def run_scenario():
-        index = await open_index(tmp_path, HOLDERS)
+        index = await open_index(tmp_path, REGISTRANTS)
         for member_number in range(1, 101):
             index.add_tags(np.zeros((1000, 2), np.uint64), member_number)
         await index.flush_memtable()
@@ -303,7 +303,7 @@ def test_digest_depends_on_content_alone(tmp_path, kind):
     ("kind", "tags", "value", "message"),
     [
         (DONE, TAGS[:1], 0, "value=0"),
-        (HOLDERS, TAGS[:1], 65536, "value=65536"),
+        (REGISTRANTS, TAGS[:1], 65536, "value=65536"),
         (DONE, TAGS[0], 1, "shape"),
         (DONE, np.zeros((1, 2), np.uint32), 1, "uint32"),
     ],

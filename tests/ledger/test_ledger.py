@@ -341,7 +341,7 @@ def test_master_weights_need_a_majority_of_stores(with_ledger):
         with pytest.raises(errors.ConflictError, match="no quorum"):
             await ledger.call(request, NODE)
         request.blob_receipts[-1] = upload_slice(0, b"m" * 32).receipts
-        with pytest.raises(errors.InputError, match="not those of its holders"):
+        with pytest.raises(errors.InputError, match="not those of its stores"):
             await ledger.call(request, NODE)
         request = create_publication(0, 0, weights, [None, upload_slice(0, b"m" * 32)])
         assert await ledger.call(request, NODE) == request.model

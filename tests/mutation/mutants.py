@@ -19,7 +19,7 @@ SOURCES = [
     "ledger/*",
     "shard/*",
     "index/*",
-    "aggregation/store/*",
+    "store/*",
     "runtime/disk.py",
     "runtime/checked_file.py",
 ]

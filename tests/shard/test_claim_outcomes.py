@@ -11,8 +11,8 @@ async def create_claim(harness, numbers):
 
 
 def find_ended_claims(harness, claim_ids):
-    news = harness.leader.collect_news(claim_ids)
-    return news.expired_claim_ids, news.done_claim_ids
+    events = harness.leader.collect_events(claim_ids)
+    return events.expired_claim_ids, events.done_claim_ids
 
 
 def test_claim_ends_when_all_of_its_tags_are_done_or_its_session_expires(tmp_path):

@@ -1,4 +1,4 @@
-"""The first holder of a tag is told of the second."""
+"""The first registrant of a tag is told of the second."""
 
 import asyncio
 

@@ -196,8 +196,8 @@ def test_takeover_is_noticed_although_the_gateway_cannot_reach_the_shard():
             ]
             leader = cluster.find_leader(SHARD_GROUP).name
             gateway.server.service._leaders.record_loss(leader)
-            gateway.server.service._leaders.record_news = lambda name, news: None
-            gateway.server.service._notices.record_news = lambda shard, news: None
+            gateway.server.service._leaders.record_events = lambda name, events: None
+            gateway.server.service._notices.record_events = lambda shard, events: None
         await cluster.wait_until(lambda: waiter.has_settled, cluster.shape.lease_seconds + 30)
         gateway.kill()
 

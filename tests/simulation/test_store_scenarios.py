@@ -103,7 +103,7 @@ def test_receipts_from_one_zone_are_refused():
             await member.router.call_leader(msgspec.structs.replace(request, blob_receipts=receipts))
         assert (await member.router.call_leader(request)).accepted
         [update] = await cluster.router.call_leader(ListUpdates(0))
-        assert len({cluster.router.topology.processes[store].zone for store in update.holders}) == 2
+        assert len({cluster.router.topology.processes[store].zone for store in update.receipt_stores}) == 2
 
     check_scenario(scenario, ZONED_SHAPE)
 
@@ -130,7 +130,7 @@ def test_store_that_is_cut_off_from_the_ledger_leader_delays_no_update():
                     name, data = f"update.{new_member.session_id}.{index}", create_update(cluster, [node])
                     start_time = cluster.scheduler.now
                     blob = await upload_blob(new_member.router, name, data)
-                    assert store.name not in blob.holders
+                    assert store.name not in blob.receipt_stores
                     assert cluster.scheduler.now - start_time < 0.2
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=5))
@@ -188,7 +188,7 @@ def test_operator_lets_aggregation_pass_an_update_with_no_copy():
         assert await find_lost_updates(cluster.router) == ([], [])
         stores = [cluster.servers[f"{node}-store"] for node in cluster.nodes]
         [update] = await cluster.router.call_leader(ListUpdates(0))
-        kept_store = next(store for store in stores if store.name not in update.holders)
+        kept_store = next(store for store in stores if store.name not in update.receipt_stores)
         await asyncio.sleep(15)  # The third copies are made.
         for store in stores:
             store.kill()

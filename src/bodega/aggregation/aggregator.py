@@ -13,11 +13,11 @@ import contextlib
 import logging
 import math
 
-from bodega.aggregation.accepted_updates import estimate_update_bytes, estimate_version_bytes, list_updates
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.aggregator_messages import CheckActivity, FoldedSlice, FoldSlice
+from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.errors import (
     BodegaError,
     ConflictError,
@@ -30,6 +30,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, Lis
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.topology import ProcessRole
+from bodega.transport.accepted_updates import list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext

@@ -14,8 +14,7 @@ It holds F32 master weights of the F16 and BF16 tensors, the rounding remainders
 round's sum and momentum. A tensor that is absent is zero.
 """
 
-import math
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -23,7 +22,7 @@ from numpy.typing import NDArray
 
 from bodega.aggregation import outer_step
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Aggregation, TensorSpec
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.tensors import Tensors
 from bodega.protocol.weights import UpdateWeight
 
@@ -40,17 +39,6 @@ _REMAINDER_PREFIX = "bodega.remainder."
 class SliceUpdate(NamedTuple):
     tensors: Tensors  # Empty if the update is lost.
     buffer_names: Collection[str]  # These tensors hold values instead of deltas.
-
-
-def count_state_bytes(schema: Mapping[str, TensorSpec], aggregation: Aggregation) -> int:
-    """Return an upper bound."""
-    byte_count = 0
-    for spec in schema.values():
-        element_bytes = 4 if spec.dtype in ("F16", "BF16") else 0
-        if aggregation == Aggregation.MEAN:
-            element_bytes += 16 if spec.dtype == "F64" else 8
-        byte_count += element_bytes * math.prod(spec.shape)
-    return byte_count
 
 
 def list_weights(updates: Sequence[AcceptedUpdate], aggregation: Aggregation) -> list[UpdateWeight | None]:

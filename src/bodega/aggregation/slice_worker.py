@@ -6,9 +6,9 @@ import mmap
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from bodega.aggregation.accepted_updates import compute_batch_size, estimate_update_bytes
 from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
 from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
+from bodega.protocol.blob_sizes import compute_batch_size, estimate_update_bytes
 from bodega.protocol.blobs import UploadedBlob, format_model_blob_name
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import InputError

@@ -103,7 +103,7 @@ class _Contender(Session):
         self._lease_seconds = credentials.manifest.lease_seconds
         # These clients do not register, so that all of them ask in the same order.
         settings = msgspec.structs.replace(options.client, unique_first=False)
-        self._backlog.is_shared_claimable = True  # Deferred tags are queued as shared.
+        self._backlog.is_shared_claimable = True  # Unread tags are queued as shared.
         self._watcher = ClaimWatcher(self.router, self._backlog, uses_sharing_hints=False)
         self._claimer = Claimer(self, self.router, self._backlog, self._watcher, settings)
         self._claimer.max_update_records = options.update_size
@@ -112,13 +112,13 @@ class _Contender(Session):
         self._pipeline = asyncio.gather(self._watcher.run(), self._claimer.run())
 
     async def claim(
-        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, may_defer: bool = False
+        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, skip_disk_reads: bool = False
     ) -> ClaimOutcome:
         send_time = time.monotonic()
-        outcome = await super().claim(shard, tags, timeout_seconds, may_defer)
+        outcome = await super().claim(shard, tags, timeout_seconds, skip_disk_reads)
         indexes = get_record_indexes(tags)
         for state in np.flatnonzero(np.bincount(outcome.states)).tolist():
-            if state != TagState.DEFERRED:
+            if state != TagState.UNREAD:
                 self._record_answer(Outcome(state), send_time, indexes[outcome.states == state])
         return outcome
 

@@ -47,7 +47,7 @@ class JoinPlan(msgspec.Struct):
 class JoinResult(msgspec.Struct):
     tag_count: int = 0
     wrong_answer_count: int = 0
-    false_shared_count: int = 0  # Allowed: the index of holders stores fingerprints.
+    false_shared_count: int = 0  # Allowed: the index of registrants stores fingerprints.
     refusal_count: int = 0
 
 

@@ -36,7 +36,7 @@ _LARGE_RUN_TAG_COUNT = IndexSettings().large_run_entry_count
 _SNAPSHOT_INDEX = 1  # Of the only entry of a bootstrapped log, whose term is 1.
 _UPDATE_NUMBER = 2**23  # Three bytes per value, as after 80 billion records.
 _MEMORY_BYTES_PER_TAG = 18  # While a run is written.
-_DISK_BYTES_PER_TAG = {False: 20, True: 30}  # Without and with `holders`.
+_DISK_BYTES_PER_TAG = {False: 20, True: 30}  # Without and with `registrants`.
 _CHUNK_TAG_COUNT = 2**16  # Its temporary arrays stay in the CPU cache.
 _ARRAY_TAG_COUNT = 2**22
 
@@ -91,9 +91,9 @@ async def write_preloaded_shards(
     logger.info("preloading %d tags", row_count * len(directories))
     max_tag_count = psutil.virtual_memory().available * 3 // 4 // _MEMORY_BYTES_PER_TAG
     done_runs = _split_rows(range(row_count), max_tag_count)
-    holder_runs = _split_rows(range(registered_count // shard_count), max_tag_count)
+    registrant_runs = _split_rows(range(registered_count // shard_count), max_tag_count)
     writer_slots = asyncio.Semaphore(
-        max(1, max_tag_count // max(map(len, done_runs + holder_runs), default=1))
+        max(1, max_tag_count // max(map(len, done_runs + registrant_runs), default=1))
     )
 
     async def write_shard(shard: int) -> None:
@@ -107,8 +107,8 @@ async def write_preloaded_shards(
             )
             for rows in done_runs:
                 await storage.done.preload_tags(_iter_tags(rows, shard, shard_count), _UPDATE_NUMBER)
-            for rows in holder_runs:
-                await storage.holders.preload_tags(_iter_tags(rows, shard, shard_count), MAX_MEMBER_COUNT)
+            for rows in registrant_runs:
+                await storage.registrants.preload_tags(_iter_tags(rows, shard, shard_count), MAX_MEMBER_COUNT)
             storage.state.progress.applied_index = _SNAPSHOT_INDEX
             await storage.save_checkpoint()
             await storage.close()
@@ -121,7 +121,7 @@ def _split_rows(rows: range, max_tag_count: int) -> list[range]:
     runs = []
     while rows:
         run_count = max(1, min(len(rows), max_tag_count) // _LARGE_RUN_TAG_COUNT)
-        # The margin keeps a run of holders in its tier although a few fingerprints repeat.
+        # The margin keeps a run of registrants in its tier although a few fingerprints repeat.
         tag_count = (_LARGE_RUN_TAG_COUNT + 2**10) << (run_count.bit_length() - 1)
         runs.append(rows[:tag_count])
         rows = rows[tag_count:]

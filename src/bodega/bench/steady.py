@@ -155,7 +155,7 @@ async def run_steady(options: BenchOptions) -> dict[str, object]:
             "open_loop_records_per_second": half.sum_field("settled_record_count") / half.elapsed_seconds,
             "peak_claim_p99_ms": peak.compute_latency_ms(99),
             "record_count": int(record_count),
-            "index_merge_count": metrics["done_index_merge_count"] + metrics["holders_index_merge_count"],
+            "index_merge_count": metrics["done_index_merge_count"] + metrics["registrants_index_merge_count"],
             "session_count": session_count,
             "shard_count": len(testbed.shard_groups),
             "filesystem": testbed.get_filesystem_type(),

@@ -121,7 +121,7 @@ def list_updates(
 def skip_lost_updates(cluster: ClusterDirectory, accept_data_loss: bool) -> None:
     """Let aggregation pass the accepted updates that no store has. A last resort.
 
-    Their records stay done, so the model will lack them for good. Every store must answer: start one
+    Their records stay done, so the model will lack them permanently. Every store must answer: start one
     whose disk is lost with an empty disk, or remove its node.
     """
     cluster.check_started()
@@ -138,7 +138,8 @@ async def _skip_lost_updates(cluster: ClusterDirectory, accept_data_loss: bool) 
         for update in updates:
             print_progress(
                 f"Update {update.update_number} of member {names.get(update.member_number)!r}, with "
-                f"{update.record_count} records, was on {', '.join(update.holders) or 'unrecorded stores'}."
+                f"{update.record_count} records, was on "
+                f"{', '.join(update.receipt_stores) or 'unrecorded stores'}."
             )
         if silent_stores:
             raise click.ClickException(

@@ -80,7 +80,7 @@ async def renew_lease(
     on_change: Callable[[], None],
     observe_mark: Callable[[HistoryMark], None] = lambda _: None,
 ) -> BodegaError:
-    """Renew until the ledger refuses for good, and return that refusal.
+    """Renew until the ledger refuses permanently, and return that refusal.
 
     A renewal is due at `renewal_fraction` of the lease, and is skipped if `prepare_renewal` returns
     False. Unanswered attempts overlap instead of timing out early, so that neither a lost message nor a

@@ -121,7 +121,7 @@ class Session:
         return self._end_cause
 
     async def claim(
-        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, may_defer: bool = False
+        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, skip_disk_reads: bool = False
     ) -> ClaimOutcome:
         """Raise SessionExpiredError, or OutcomeUnknownError after `timeout_seconds`.
 
@@ -129,7 +129,7 @@ class Session:
         """
         granted_count = self._receipts[shard].granted_count if shard in self._receipts else 0
         try:
-            request = ClaimTags(shard, self.session_id, tags.tobytes(), granted_count, may_defer)
+            request = ClaimTags(shard, self.session_id, tags.tobytes(), granted_count, skip_disk_reads)
             result = await self._router.call_leader(request, timeout_seconds)
         except SessionExpiredError as error:
             self._mark_ended(error)

@@ -194,7 +194,7 @@ class TaskState:
             if records.taken_count >= batch_stop:
                 return
             await engine.wait_until(
-                lambda: hot_queue or has_ended() or not engine.are_records_imminent(),
+                lambda: hot_queue or has_ended() or not engine.has_pending_records(),
                 engine.settings.linger_seconds,
             )
             self._is_exhausted = not hot_queue

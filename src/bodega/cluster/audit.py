@@ -227,8 +227,8 @@ class _Audit:
 
     async def _check_blobs(self) -> None:
         model = await self._router.call_leader(GetModelVersion(), _CALL_TIMEOUT_SECONDS)
-        for blob_name, digest, holders in model.blob_locations if model else ():
-            for store in self._router.topology.get_blob_stores(blob_name, holders):
+        for blob_name, digest, receipt_stores in model.blob_locations if model else ():
+            for store in self._router.topology.get_blob_stores(blob_name, receipt_stores):
                 try:
                     if await self._compute_blob_digest(store, blob_name, digest) != digest:
                         self._report.findings.append(f"{blob_name} on {store} does not match its digest")

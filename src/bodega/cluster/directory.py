@@ -22,7 +22,7 @@ from bodega.node import layout
 from bodega.node.supervisor import LocalProcess
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
 from bodega.protocol.errors import InputError, QuotaExceededError, RequestRefusedError
-from bodega.protocol.identity import Peer, Role, TlsIdentity, get_holder_value
+from bodega.protocol.identity import Peer, Role, TlsIdentity, get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
@@ -166,7 +166,7 @@ class ClusterDirectory:
             if len(members) + len(names) > MAX_MEMBER_COUNT:
                 raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_COUNT} members")
             used_names = {_normalize_name(member.name) for member in members if not member.revoked}
-            used_values = {get_holder_value(member.number) for member in members}
+            used_values = {get_registrant_value(member.number) for member in members}
             new_members = []
             for name in names:
                 _validate_member_name(name)
@@ -237,9 +237,9 @@ def _normalize_name(name: str) -> str:
 
 def _choose_member_number(used_values: set[int], max_number: int) -> int:
     """Numbers are random, because a members.toml from a backup lacks the numbers issued since."""
-    while get_holder_value(number := 1 + secrets.randbelow(max_number)) in used_values:
+    while get_registrant_value(number := 1 + secrets.randbelow(max_number)) in used_values:
         pass
-    used_values.add(get_holder_value(number))
+    used_values.add(get_registrant_value(number))
     return number
 
 

@@ -1,4 +1,4 @@
-"""Adds, removes and replaces nodes of a running cluster. bodega.node.healing moves the data."""
+"""Adds, removes and replaces nodes of a running cluster. bodega.node.topology_controller moves the data."""
 
 import asyncio
 import contextlib

@@ -8,13 +8,13 @@ from bodega.protocol.errors import InputError
 # Imported by name, because some of these modules load Numba.
 _SETTINGS_TYPES = {
     "aggregator": "bodega.aggregation.settings:AggregatorSettings",
-    "healing": "bodega.node.healing:HealingSettings",
+    "healing": "bodega.node.topology_controller:TopologyControllerSettings",
     "index": "bodega.index.manifest:IndexSettings",
     "key_service": "bodega.tagging.key_service:KeyServiceSettings",
     "ledger": "bodega.ledger.settings:LedgerSettings",
     "raft": "bodega.raft.settings:RaftSettings",
     "shard": "bodega.shard.settings:ShardSettings",
-    "store": "bodega.aggregation.settings:StoreSettings",
+    "store": "bodega.store.settings:StoreSettings",
 }
 
 

@@ -4,10 +4,10 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
-from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListUpdates
+from bodega.transport.accepted_updates import LIST_PAGE_UPDATES
 
 _LEDGER_TIMEOUT_SECONDS = 10.0
 

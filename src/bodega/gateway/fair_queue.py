@@ -91,12 +91,12 @@ class PacedQueue(FairQueue[ItemT]):
         self.cost_per_second = math.inf
         self._loop = asyncio.get_running_loop()
         self._claim_time = -math.inf
-        self._paid_time = -math.inf  # When the paced work so far is paid for.
+        self._next_start_time = -math.inf  # When the paced work so far is paid for.
         self._timer: asyncio.TimerHandle | None = None
 
     def record_claim(self, cost: int) -> None:
         self._claim_time = self._loop.time()
-        self._paid_time -= cost / self.cost_per_second
+        self._next_start_time -= cost / self.cost_per_second
 
     def _reserve_capacity(self, cost: int) -> bool:
         if not super()._reserve_capacity(cost):
@@ -104,11 +104,13 @@ class PacedQueue(FairQueue[ItemT]):
         now = self._loop.time()
         if now - self._claim_time >= _ACTIVITY_SECONDS:
             return True
-        if self._paid_time <= now:
-            self._paid_time = max(self._paid_time, now - _ACTIVITY_SECONDS) + cost / self.cost_per_second
+        if self._next_start_time <= now:
+            self._next_start_time = (
+                max(self._next_start_time, now - _ACTIVITY_SECONDS) + cost / self.cost_per_second
+            )
             return True
         if self._timer is None:
-            delay_seconds = min(max(self._paid_time - now, 0.001), _ACTIVITY_SECONDS)
+            delay_seconds = min(max(self._next_start_time - now, 0.001), _ACTIVITY_SECONDS)
             self._timer = self._loop.call_later(delay_seconds, self._end_delay)
         return False
 

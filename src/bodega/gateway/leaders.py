@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from bodega.protocol.gateway_messages import GroupNews
+from bodega.protocol.gateway_messages import GroupEvents
 
 # Longer than an election, and short enough that a member has moved within 3 s of a partition.
 _UNREACHABLE_SECONDS = 2.25
@@ -49,11 +49,11 @@ class LeaderTable:
             not self._leaders and bool(self._loss_times) and all(map(self.is_unreachable, self._loss_times))
         )
 
-    def record_news(self, process_name: str, news: GroupNews) -> None:
-        for shard, shard_news in news.shards.items():
-            self._positions[shard] = shard_news.ledger_position
+    def record_events(self, process_name: str, events: GroupEvents) -> None:
+        for shard, shard_events in events.shards.items():
+            self._positions[shard] = shard_events.ledger_position
         self._lost_processes.discard(process_name)
-        self._record_terms(process_name, news.terms, self._loop.time())
+        self._record_terms(process_name, events.terms, self._loop.time())
 
     def record_loss(self, process_name: str, silent_seconds: float = 0.0) -> None:
         self._lost_processes.add(process_name)

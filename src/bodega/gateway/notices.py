@@ -17,8 +17,8 @@ from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.wakeups import StagedWakeups
 from bodega.protocol import limits
 from bodega.protocol.errors import BodegaError, InputError, RequestRefusedError
-from bodega.protocol.gateway_messages import RecordNotices, ShardNews, WatchRecords
-from bodega.protocol.identity import Peer, get_holder_value
+from bodega.protocol.gateway_messages import RecordNotices, ShardEvents, WatchRecords
+from bodega.protocol.identity import Peer, get_registrant_value
 from bodega.protocol.shard_messages import FreedTags, ListFreedTags
 from bodega.protocol.tags import SHARING_HINT_DTYPE
 from bodega.protocol.topology import format_shard_group
@@ -106,20 +106,20 @@ class Notices:
     def encode_watched_claims(self, shard: int) -> bytes:
         return np.fromiter(self._claim_watchers[shard], "<u8").tobytes()
 
-    def record_news(self, shard: int, news: ShardNews) -> None:
-        for claim_id in news.done_claim_ids:
+    def record_events(self, shard: int, events: ShardEvents) -> None:
+        for claim_id in events.done_claim_ids:
             for watcher in self._end_claim(shard, claim_id):
                 watcher.changed.notify_waiters()
-        for claim_id in news.expired_claim_ids:
+        for claim_id in events.expired_claim_ids:
             for index, watcher in enumerate(self._end_claim(shard, claim_id)):
                 # The first watcher of a claim wins its tags, so it passes those that will lose.
                 self._expiry_wakeups.add_item(watcher, is_first=not index)
-        self.hint_positions[shard] = news.hint_position
-        if news.sharing_hints:
-            self._unsorted_hints.append(news.sharing_hints)
+        self.hint_positions[shard] = events.hint_position
+        if events.sharing_hints:
+            self._unsorted_hints.append(events.sharing_hints)
             self._hint_signal.notify_waiters()
-        has_advanced = news.freed_position > self._freed_positions[shard]
-        self._freed_positions[shard] = news.freed_position
+        has_advanced = events.freed_position > self._freed_positions[shard]
+        self._freed_positions[shard] = events.freed_position
         if has_advanced:
             for watchers in self._watchers.values():
                 for watcher in watchers.values():
@@ -172,15 +172,15 @@ class Notices:
                 np.frombuffer(b"".join(self._unsorted_hints), SHARING_HINT_DTYPE),
                 [],
             )
-            hints = hints.take(hints["holder"].argsort(kind="stable"))
-            holders = np.fromiter(map(get_holder_value, self._watchers), np.int64)
-            starts, stops = hints["holder"].searchsorted([holders, holders + 1]).tolist()
+            hints = hints.take(hints["registrant"].argsort(kind="stable"))
+            registrants = np.fromiter(map(get_registrant_value, self._watchers), np.int64)
+            starts, stops = hints["registrant"].searchsorted([registrants, registrants + 1]).tolist()
             for watchers, start, stop in zip(self._watchers.values(), starts, stops, strict=True):
                 for watcher in watchers.values() if start < stop else ():
                     data = watcher.sharing_hints + hints[start:stop].tobytes()
                     watcher.sharing_hints = data[:_MAX_HINT_BYTES]
                     self._hint_wakeups.add_item(watcher)
-            await asyncio.sleep(max(_HINT_INTERVAL_SECONDS, len(holders) / 1000))
+            await asyncio.sleep(max(_HINT_INTERVAL_SECONDS, len(registrants) / 1000))
 
     def _validate_request(self, request: WatchRecords) -> None:
         shard_count = len(self._claim_watchers)

@@ -16,7 +16,7 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
-# A poll returns at once on an expiry or a change of leader. Its wait only delays the news of done claims,
+# A poll returns at once on an expiry or a change of leader. Its wait only delays the events of done claims,
 # of claims that are watched from now on, and of a process that has gone silent.
 _MIN_WAIT_SECONDS = 0.25
 _MAX_WAIT_SECONDS = 1.0
@@ -83,7 +83,7 @@ class GatewayService:
         channel = self._router.get_channel(name) if name in self._router.topology.processes else None
         try:
             request = WatchGroups(terms, claims, wait_seconds, hint_positions)
-            news = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
+            events = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
         except BodegaError:
             if channel is None or channel.is_closed:
                 self._leaders.record_loss(name)
@@ -91,9 +91,9 @@ class GatewayService:
                 self._leaders.record_loss(name, _POLL_TIMEOUT_SECONDS)
             await asyncio.sleep(_RETRY_SECONDS)
             return
-        self._leaders.record_news(name, news)
-        for shard, shard_news in news.shards.items():
-            self._notices.record_news(shard, shard_news)
+        self._leaders.record_events(name, events)
+        for shard, shard_events in events.shards.items():
+            self._notices.record_events(shard, shard_events)
 
     async def _describe_run(self, peer: Peer, request: DescribeRun) -> RunDescription:
         return RunDescription(self._manifest, self._router.topology)

@@ -29,7 +29,7 @@ def iter_entries(
         entries = np.vstack([source.read_entries(first_prefix, end_prefix) for source in (reader, memtable)])
         prefixes = entries[:, 0] >> np.uint64(32)
         keys, second_words, values = entries[(first_prefix <= prefixes) & (prefixes < end_prefix)].T
-        if directory.kind is IndexKind.HOLDERS:
+        if directory.kind is IndexKind.REGISTRANTS:
             keys, first_rows, groups = np.unique(keys, return_index=True, return_inverse=True)
             conflicts = groups[values != values[first_rows][groups]]
             values, second_words = values[first_rows], np.zeros_like(keys)

@@ -10,11 +10,11 @@ SHARED_VALUE = 65535
 
 class IndexKind(enum.Enum):
     DONE = "done"  # Exact tags. The caller adds a tag at most once.
-    HOLDERS = "holders"  # 56-bit fingerprints. Different values of one tag combine to SHARED_VALUE.
+    REGISTRANTS = "holders"  # 56-bit fingerprints. Different values of one tag combine to SHARED_VALUE.
 
     @property
     def max_value(self) -> int:
-        return SHARED_VALUE if self is IndexKind.HOLDERS else 2**63 - 1
+        return SHARED_VALUE if self is IndexKind.REGISTRANTS else 2**63 - 1
 
 
 class IndexSettings(msgspec.Struct, frozen=True):

@@ -69,7 +69,7 @@ class Memtable:
                 return False
             tags, value = self.chunks[self._hashed_chunk_count]
             values = np.zeros(len(tags), np.uint64)
-            if self._kind is IndexKind.HOLDERS:
+            if self._kind is IndexKind.REGISTRANTS:
                 table.lookup_values(tags, values)
             start = table.append_rows(tags, value)
             table.values[start : table.row_count][(values != 0) & (values != value)] = SHARED_VALUE
@@ -104,8 +104,8 @@ class Memtable:
         self._table, self._hashed_chunk_count = table, 0
 
 
-def combine_holders(values: WordArray, other_values: WordArray) -> WordArray:
-    """Return the value that two sources of HOLDERS give together for each tag."""
+def combine_registrants(values: WordArray, other_values: WordArray) -> WordArray:
+    """Return the value that two sources of REGISTRANTS give together for each tag."""
     is_conflict = (values != other_values) & (np.minimum(values, other_values) != 0)
     return np.where(is_conflict, np.uint64(SHARED_VALUE), np.maximum(values, other_values))
 
@@ -189,7 +189,7 @@ class PartitionedChunks:
         rows = [(tags.__array_interface__["data"][0], len(tags), value) for tags, value in chunks]
         self._table = table = np.array(rows, np.int64).reshape(-1, 3)
         self.entry_count = int(table[:, 1].sum())
-        max_value = SHARED_VALUE if kind is IndexKind.HOLDERS else int(table[:, 2].max(initial=1))
+        max_value = SHARED_VALUE if kind is IndexKind.REGISTRANTS else int(table[:, 2].max(initial=1))
         self.value_bytes = (max_value.bit_length() + 7) // 8
         self._chunks = chunks  # Keeps the addresses valid.
         self._seed = np.uint64(seed)

@@ -17,7 +17,7 @@ from bodega.index.cold_reader import ColdReader
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.manifest import FORMAT_VERSION, SHARED_VALUE, IndexKind, IndexManifest, IndexSettings
-from bodega.index.memtable import Chunk, Memtable, combine_holders, sort_by_partition
+from bodega.index.memtable import Chunk, Memtable, combine_registrants, sort_by_partition
 from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import Run, RunDirectory, RunReader
 from bodega.index.run_set import RunSet
@@ -89,7 +89,7 @@ class TagIndex:
 
     @property
     def tag_count(self) -> int:
-        """Exact for DONE. For HOLDERS, a repeated tag may count several times."""
+        """Exact for DONE. For REGISTRANTS, a repeated tag may count several times."""
         run_entry_count = sum(run.descriptor.entry_count for run in self._store.run_set.runs)
         return run_entry_count + self._memtable.tag_count
 
@@ -217,7 +217,7 @@ class TagIndex:
     def iter_entries(self) -> Iterator[tuple[TagArray, WordArray]]:
         """Stream the content as of this call in (tags, values) chunks. Iteration blocks, in any thread.
 
-        HOLDERS keeps only fingerprints, so it yields for each one a substitute tag that has it.
+        REGISTRANTS keeps only fingerprints, so it yields for each one a substitute tag that has it.
         """
         chunks = list(self._memtable.chunks)
         return audit.iter_entries(self._directory, RunReader(self._store.run_set.runs), chunks)
@@ -281,8 +281,8 @@ class TagIndex:
             new_runs = [run for run in self._store.run_set.runs if run not in searched_runs]
             run_set = RunSet(new_runs, self._store.filters, self._directory.seed)
         recent = self.lookup_recent(tags)
-        if self._directory.kind is IndexKind.HOLDERS:
-            return combine_holders(values, recent)
+        if self._directory.kind is IndexKind.REGISTRANTS:
+            return combine_registrants(values, recent)
         return np.maximum(values, recent, out=values)
 
     async def _hash_memtable(self) -> None:

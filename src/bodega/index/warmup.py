@@ -12,7 +12,7 @@ from bodega.index.scratch_buffer import ScratchBuffer
 
 def compile_kernels() -> None:
     """Call every kernel with its one signature, on inputs too small to touch a file."""
-    memtable = Memtable(IndexKind.HOLDERS, seed=0)
+    memtable = Memtable(IndexKind.REGISTRANTS, seed=0)
     memtable.append_chunk(view_read_only(np.zeros((1, 2), np.uint64)), 1)
     memtable.hash_chunks(1)
     PartitionedChunks(IndexKind.DONE, seed=0, chunks=memtable.chunks, buffer=ScratchBuffer()).read_entries(

@@ -47,7 +47,7 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     shard_ranges: dict[int, bytes]
     norm: float = 0.0
     buffer_norm: float = 0.0
-    holders: tuple[str, ...] = ()
+    receipt_stores: tuple[str, ...] = ()
 
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):

@@ -32,7 +32,7 @@ class DeferredUpdate(msgspec.Struct, array_like=True, frozen=True):
     weight: UpdateWeight  # Without its clip factors.
     sample: Sample
     time_ms: int
-    is_usual: bool  # Its norms are like those of its member's previous update.
+    matches_previous_norms: bool  # Its norms are like those of its member's previous update.
 
 
 class LiveState(msgspec.Struct):

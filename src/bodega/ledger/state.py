@@ -314,7 +314,7 @@ class LedgerState:
             record_count=command.record_count,
             digest=command.digest,
             norm=command.norm,
-            holders=command.holders,
+            receipt_stores=command.receipt_stores,
         )
         entry = UpdateEntry(update, live.position, live.get_mark())
         if self._is_mean and live.has_left_format_1:

@@ -41,9 +41,9 @@ class Submissions:
 
     async def publish_model(self, request: PublishModelVersion) -> object:
         locations = request.model.blob_locations
-        holder_lists = [tuple(receipt.store for receipt in receipts) for receipts in request.blob_receipts]
-        if holder_lists != [location.holders for location in locations]:
-            return InputError(f"the receipts of version {request.model.version} are not those of its holders")
+        store_lists = [tuple(receipt.store for receipt in receipts) for receipts in request.blob_receipts]
+        if store_lists != [location.receipt_stores for location in locations]:
+            return InputError(f"the receipts of version {request.model.version} are not those of its stores")
         blobs = []
         for location, receipts in zip(locations, request.blob_receipts, strict=True):
             copies = verify_receipts(self._config, location.key, receipts)

@@ -51,7 +51,7 @@ class UpdateRecorder:
         live, update = self._live, entry.update
         sample = Sample(update.record_count, update.norm, buffer_norm)
         previous = live.weighting.samples.get(update.member_number)
-        is_usual = (
+        matches_previous_norms = (
             previous is not None
             and sample.norm <= CLIP_RATIO * previous.norm
             and sample.buffer_norm <= CLIP_RATIO * previous.buffer_norm
@@ -67,7 +67,9 @@ class UpdateRecorder:
             base_weight=base.weight if base else None,
         )
         live.count_update(update)
-        live.deferred_updates.append(DeferredUpdate(entry, update.weight, sample, live.time_ms, is_usual))
+        live.deferred_updates.append(
+            DeferredUpdate(entry, update.weight, sample, live.time_ms, matches_previous_norms)
+        )
         self.finalize_updates()
 
     def finalize_updates(self) -> None:
@@ -91,7 +93,9 @@ class UpdateRecorder:
 
     def _must_defer(self, deferred: DeferredUpdate, weight: UpdateWeight) -> bool:
         live = self._live
-        if deferred.is_usual:  # Otherwise one slow member would delay every update of a fast one.
+        if (
+            deferred.matches_previous_norms
+        ):  # Otherwise one slow member would delay every update of a fast one.
             return False
         if len(live.deferred_updates) > _MAX_DEFERRED_COUNT:
             return False

@@ -38,7 +38,7 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         shard_ranges=shard_ranges,
         norm=max((receipt.norm for receipt in request.blob_receipts), default=0.0),
         buffer_norm=max((receipt.buffer_norm for receipt in request.blob_receipts), default=0.0),
-        holders=tuple(dict.fromkeys(receipt.store for receipt in request.blob_receipts)),
+        receipt_stores=tuple(dict.fromkeys(receipt.store for receipt in request.blob_receipts)),
     )
 
 

@@ -47,7 +47,7 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
         if not update.is_lost:
             blobs.append((update.location, update.update_number))
     retiring_stores = [store for store in topology.retiring_stores if store in topology.retiring_processes]
-    assignments = [topology.get_blob_stores(location.name, location.holders) for location, _ in blobs]
+    assignments = [topology.get_blob_stores(location.name, location.receipt_stores) for location, _ in blobs]
     keys_by_store: dict[str, list[BlobKey]] = {}
     for (location, _), stores in zip(blobs, assignments, strict=True):
         for store in stores + retiring_stores:
@@ -63,10 +63,10 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
     for (location, update_number), stores in zip(blobs, assignments, strict=True):
         if update_number > model.last_update_number or (not update_number and model == before.model):
             key = location.key
-            holders = [store for store in stores if key in found_keys[store]]
+            receipt_stores = [store for store in stores if key in found_keys[store]]
             is_retiring = any(key in found_keys[store] for store in retiring_stores)
-            has_quorum = topology.is_blob_quorum(holders)
-            copies.append(BlobCopies(key, len(holders), len(stores), has_quorum, is_retiring))
+            has_quorum = topology.is_blob_quorum(receipt_stores)
+            copies.append(BlobCopies(key, len(receipt_stores), len(stores), has_quorum, is_retiring))
     return copies
 
 

@@ -19,15 +19,15 @@ class ClaimBackoff:
     def __init__(self) -> None:
         self.backoff_count = 0
         self._win_time = -math.inf
-        self._paid_time = -math.inf  # When the losing claims so far are paid for.
+        self._next_start_time = -math.inf  # When the losing claims so far are paid for.
 
     def record_result(self, result: ClaimResult, now: float) -> None:
         """Set `result.backoff_seconds`."""
         if result.offsets:
             self._win_time = now
         elif now - self._win_time <= _ACTIVITY_SECONDS:
-            wait_seconds = min(max(0.0, self._paid_time - now), _MAX_BACKOFF_SECONDS)
-            self._paid_time = (
+            wait_seconds = min(max(0.0, self._next_start_time - now), _MAX_BACKOFF_SECONDS)
+            self._next_start_time = (
                 now + wait_seconds + (_REQUEST_COST + len(result.states)) / _LOSING_COST_PER_SECOND
             )
             if wait_seconds >= _MIN_BACKOFF_SECONDS:

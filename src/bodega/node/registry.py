@@ -9,9 +9,9 @@ import msgspec
 
 from bodega.ledger import service as ledger_service
 from bodega.node.claim_backoff import ClaimBackoff
-from bodega.node.group_news import watch_groups
-from bodega.node.healing import HealingSettings, TopologyController
+from bodega.node.group_events import watch_groups
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
+from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
 from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
@@ -57,7 +57,7 @@ class RegistryService:
         )
         self._topology_controller = TopologyController(
             context.router,
-            context.config.get_settings("healing", HealingSettings),
+            context.config.get_settings("healing", TopologyControllerSettings),
             lambda: self.host.get_leader(LEDGER_GROUP) == context.process_name,
         )
 

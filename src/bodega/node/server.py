@@ -26,7 +26,7 @@ if TYPE_CHECKING:
 # Imported by name, so that a process loads only the code of its own role.
 _SERVICE_CLASSES = {
     ProcessRole.REGISTRY: "bodega.node.registry:RegistryService",
-    ProcessRole.STORE: "bodega.aggregation.store.service:StoreService",
+    ProcessRole.STORE: "bodega.store.service:StoreService",
     ProcessRole.AGGREGATOR: "bodega.aggregation.aggregator:Aggregator",
     ProcessRole.KEY_SERVICE: "bodega.tagging.key_service:KeyService",
     ProcessRole.GATEWAY: "bodega.gateway.service:GatewayService",

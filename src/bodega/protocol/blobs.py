@@ -33,14 +33,16 @@ class UploadedBlob(msgspec.Struct, frozen=True):
     receipts: list[BlobReceipt]
 
     @property
-    def holders(self) -> tuple[str, ...]:
+    def receipt_stores(self) -> tuple[str, ...]:
         return tuple(receipt.store for receipt in self.receipts)
 
 
 class BlobLocation(NamedTuple):
     name: str
     digest: bytes
-    holders: tuple[str, ...] = ()  # The stores whose receipts the ledger took. Its format 1 records none.
+    receipt_stores: tuple[
+        str, ...
+    ] = ()  # The stores whose receipts the ledger took. Its format 1 records none.
 
     @property
     def key(self) -> tuple[str, bytes]:

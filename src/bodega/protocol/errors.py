@@ -43,7 +43,7 @@ class QuotaExceededError(BodegaError):
 
 
 class SessionExpiredError(BodegaError):
-    """The session has ended for good; its unaccepted claims are lost."""
+    """The session has ended permanently; its unaccepted claims are lost."""
 
     code = "session_expired"
 

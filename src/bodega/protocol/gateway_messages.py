@@ -40,7 +40,7 @@ class WatchRecords(Request[RecordNotices]):
     wait_seconds: WaitSeconds
 
 
-class ShardNews(msgspec.Struct, array_like=True):
+class ShardEvents(msgspec.Struct, array_like=True):
     ledger_position: int
     freed_position: int  # The end of the list of freed tags.
     expired_claim_ids: list[int]  # Also those whose outcome the leader does not know.
@@ -49,12 +49,12 @@ class ShardNews(msgspec.Struct, array_like=True):
     hint_position: int = 0  # For the next poll.
 
 
-class GroupNews(msgspec.Struct):
+class GroupEvents(msgspec.Struct):
     terms: dict[str, int]  # Of each group that the process leads.
-    shards: dict[int, ShardNews]
+    shards: dict[int, ShardEvents]
 
 
-class WatchGroups(Request[GroupNews]):
+class WatchGroups(Request[GroupEvents]):
     """Wait until the process leads other groups than `known_terms`, or one of `claims` has expired."""
 
     roles = GATEWAYS

@@ -27,8 +27,8 @@ class Peer(msgspec.Struct, frozen=True):
     member_number: int = 0  # Positive for members and applicants. Never reused.
 
 
-def get_holder_value(member_number: int) -> int:
-    """Return the member's value in the holders index. It only tells shared records from unique ones."""
+def get_registrant_value(member_number: int) -> int:
+    """Return the member's value in the registrants index. It only tells shared records from unique ones."""
     return (member_number - 1) % MAX_MEMBER_COUNT + 1
 
 

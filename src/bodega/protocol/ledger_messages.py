@@ -164,13 +164,13 @@ class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
     digest: bytes
     norm: float = 0.0
     weight: UpdateWeight | None = None  # None in a `sum` run, and if the update was accepted under format 1.
-    holders: tuple[str, ...] = ()
+    receipt_stores: tuple[str, ...] = ()
     is_lost: bool = False  # See DiscardUpdate. Only ListUpdates sets it.
 
     @property
     def location(self) -> BlobLocation:
         return BlobLocation(
-            format_update_blob_name(self.session_id, self.update_id), self.digest, self.holders
+            format_update_blob_name(self.session_id, self.update_id), self.digest, self.receipt_stores
         )
 
     @property
@@ -206,10 +206,10 @@ class DiscardUpdate(LedgerRequest[None]):
 class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
     byte_count: Count
-    holders: tuple[str, ...]
+    receipt_stores: tuple[str, ...]
     # Of a second blob, with master weights and optimizer state. Only aggregators read it.
     state_digest: Digest | None = None
-    state_holders: tuple[str, ...] = ()
+    state_stores: tuple[str, ...] = ()
 
 
 class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
@@ -222,12 +222,12 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
     @functools.cached_property
     def weight_locations(self) -> list[BlobLocation]:
-        return [self._locate_blob(part.digest, part.holders) for part in self._get_slices()]
+        return [self._locate_blob(part.digest, part.receipt_stores) for part in self._get_slices()]
 
     @functools.cached_property
     def state_locations(self) -> list[BlobLocation | None]:
         return [
-            self._locate_blob(part.state_digest, part.state_holders) if part.state_digest else None
+            self._locate_blob(part.state_digest, part.state_stores) if part.state_digest else None
             for part in self._get_slices()
         ]
 
@@ -242,8 +242,8 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     def _get_slices(self) -> tuple[ModelSlice, ...]:
         return self.slices or (ModelSlice(self.digest, 0, (), self.master_digest),)
 
-    def _locate_blob(self, digest: bytes, holders: tuple[str, ...]) -> BlobLocation:
-        return BlobLocation(format_model_blob_name(self.version, digest), digest, holders)
+    def _locate_blob(self, digest: bytes, receipt_stores: tuple[str, ...]) -> BlobLocation:
+        return BlobLocation(format_model_blob_name(self.version, digest), digest, receipt_stores)
 
 
 class GetModelVersion(LedgerRequest[ModelVersion | None]):
@@ -272,7 +272,7 @@ class PublishModelVersion(LedgerRequest[ModelVersion]):
 
     roles = NODES
     model: ModelVersion
-    blob_receipts: list[list[BlobReceipt]]  # For each of `model.blob_locations`, from its holders.
+    blob_receipts: list[list[BlobReceipt]]  # For each of `model.blob_locations`, from its stores.
 
 
 class BlobRetention(msgspec.Struct):

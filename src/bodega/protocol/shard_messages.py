@@ -17,7 +17,9 @@ class TagState(enum.IntEnum):
     WON = 1  # Only from ClaimTags: held by the asking session.
     CONTESTED = 2  # Held by another session; from LookUpTags, by any session.
     DONE = 3
-    DEFERRED = 4  # Only with `may_defer`: probably done, but only the disk can tell. Claim it again without.
+    UNREAD = (
+        4  # Only with `skip_disk_reads`: probably done, but only the disk can tell. Claim it again without.
+    )
 
 
 class Sharing(enum.IntEnum):
@@ -56,7 +58,7 @@ class ClaimTags(ShardRequest[ClaimResult]):
     session_id: Count
     tags: bytes
     granted_count: Count = 0  # Of the caller's newest receipt. HistoryLostError if the shard has fewer.
-    may_defer: bool = False  # Answer without waiting for the disk.
+    skip_disk_reads: bool = False  # Answer without waiting for the disk.
 
 
 class LookupResult(msgspec.Struct):

@@ -9,8 +9,8 @@ from bodega.protocol.errors import InputError
 
 TAG_BYTES = 16
 FINGERPRINT_DTYPE = np.dtype("<u4")
-# A second member has registered the tag with this shard and fingerprint. `holder` is the first one's value.
-SHARING_HINT_DTYPE = np.dtype([("holder", "<u2"), ("shard", "<u2"), ("fingerprint", FINGERPRINT_DTYPE)])
+# A second member has registered the tag with this shard and fingerprint. `registrant` is the first one.
+SHARING_HINT_DTYPE = np.dtype([("registrant", "<u2"), ("shard", "<u2"), ("fingerprint", FINGERPRINT_DTYPE)])
 
 # Shape (tag_count, 2), C-contiguous: each tag's 16 bytes read as two little-endian words.
 TagArray: TypeAlias = npt.NDArray[np.uint64]

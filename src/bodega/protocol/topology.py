@@ -78,9 +78,9 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
             self.active_stores, key=lambda store: hashlib.sha256(f"{store}/{placement_key}".encode()).digest()
         )
 
-    def get_blob_stores(self, blob_name: str, holders: Iterable[str] = ()) -> list[str]:
-        """Return the stores that should keep a blob: its active `holders`, then others, spread over zones."""
-        chosen = [self.processes[store] for store in holders if store in self._failure_domains]
+    def get_blob_stores(self, blob_name: str, receipt_stores: Iterable[str] = ()) -> list[str]:
+        """Return the stores that should keep a blob: active `receipt_stores`, then others across zones."""
+        chosen = [self.processes[store] for store in receipt_stores if store in self._failure_domains]
         candidates = [self.processes[store] for store in self.rank_stores(blob_name)]
         while len(chosen) < BLOB_REPLICA_COUNT and (
             candidates := [store for store in candidates if all(store.node != other.node for other in chosen)]

@@ -183,7 +183,7 @@ class ReplicaHost:
         return {group: supervisor.get_status() for group, supervisor in self._supervisors.items()}
 
     async def hand_over_leadership(self) -> None:
-        """Stop leading for good. Waits up to two election timeouts for other voters to take over."""
+        """Stop leading permanently. Waits up to two election timeouts for other voters to take over."""
         settings, loop = self._settings, asyncio.get_running_loop()
         self._is_retiring = True
         for supervisor in self._supervisors.values():

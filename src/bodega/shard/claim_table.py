@@ -187,7 +187,7 @@ class ClaimTable:
         claim_id: int,
         tags: TagArray,
         known_values: WordArray,
-        deferred_indexes: npt.NDArray[np.int64],
+        skipped_indexes: npt.NDArray[np.int64],
         propose_grant: Callable[[memoryview], None],
     ) -> Decision:
         """Give the unclaimed tags to `claim_id`. If `propose_grant` raises, they stay unclaimed."""
@@ -195,9 +195,9 @@ class ClaimTable:
         own_claims = np.array(
             [*tail.first_offsets, claim_id, *tail.first_offsets.values(), tail.granted_count], np.uint64
         )
-        known_values[deferred_indexes] = DONE_VALUE  # The kernel skips them.
+        known_values[skipped_indexes] = DONE_VALUE  # The kernel skips them.
         states, offsets, contested_ids, new_tag_count = claim_tags(table, tags, known_values, own_claims)
-        states[deferred_indexes] = TagState.DEFERRED.value
+        states[skipped_indexes] = TagState.UNREAD.value
         if new_tag_count:
             try:
                 propose_grant(table.tags[start : table.row_count].data)

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from bodega.index.tag_index import TagIndex
-from bodega.protocol.identity import get_holder_value
+from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
 from bodega.protocol.shard_messages import FreedTags, TagState
 from bodega.protocol.tags import TAG_BYTES, TagArray, compute_fingerprints, decode_tags
@@ -77,20 +77,24 @@ class ExpiryLog:
         del self.expiries[: max(old_count, excess_count)]
 
     def read_tags(self, position: int, max_count: int) -> tuple[TagArray, np.typing.NDArray[np.uint64], int]:
-        """Return the tags from `position`, the holder value of each one's session, and the next position."""
-        parts, holder_values, counts = [], [], []
+        """Return the tags from `position`, each one's holder as a registrant value, and the next position."""
+        parts, registrant_values, counts = [], [], []
         index = bisect.bisect_right(self.expiries, position, key=_get_stop_position)
         while max_count and index < len(self.expiries):
             expiry = self.expiries[index]
             start = max(0, position - expiry.start_position)
             part = expiry.tags[start * TAG_BYTES : (start + max_count) * TAG_BYTES]
             parts.append(part)
-            holder_values.append(get_holder_value(expiry.member_number))
+            registrant_values.append(get_registrant_value(expiry.member_number))
             counts.append(len(part) // TAG_BYTES)
             position = expiry.start_position + start + counts[-1]
             max_count -= counts[-1]
             index += 1
-        return decode_tags(b"".join(parts)), np.repeat(np.array(holder_values, np.uint64), counts), position
+        return (
+            decode_tags(b"".join(parts)),
+            np.repeat(np.array(registrant_values, np.uint64), counts),
+            position,
+        )
 
 
 @dataclasses.dataclass(slots=True)
@@ -107,13 +111,13 @@ class FreedTagFeed:
     def __init__(
         self,
         log: ExpiryLog,
-        holders: TagIndex,
+        registrants: TagIndex,
         claim_table: ClaimTable,
         leadership: Leadership,
         settings: ShardSettings,
     ) -> None:
         self._log = log
-        self._holders = holders
+        self._registrants = registrants
         self._claim_table = claim_table
         self._leadership = leadership
         self._settings = settings
@@ -143,11 +147,13 @@ class FreedTagFeed:
         async with self._filter_lock:
             if self._filtered_position > position or self._log.stop_position <= position:
                 return
-            tags, holder_values, stop_position = self._log.read_tags(position, _PAGE_TAG_COUNT)
+            tags, registrant_values, stop_position = self._log.read_tags(position, _PAGE_TAG_COUNT)
             is_unclaimed = await self._find_unclaimed_tags(tags)
             tags = tags.compress(is_unclaimed, axis=0)
-            holders = await self._holders.lookup_values(tags)
-            tags = tags.compress((holders != 0) & (holders != holder_values[is_unclaimed]), axis=0)
+            registrants = await self._registrants.lookup_values(tags)
+            tags = tags.compress(
+                (registrants != 0) & (registrants != registrant_values[is_unclaimed]), axis=0
+            )
             if len(tags):
                 now = asyncio.get_running_loop().time()
                 self._pages.append(_Page(stop_position, tags, compute_fingerprints(tags).tobytes(), now))

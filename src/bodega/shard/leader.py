@@ -15,7 +15,7 @@ import numpy as np
 
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, view_read_only
-from bodega.index.memtable import Memtable, combine_holders
+from bodega.index.memtable import Memtable, combine_registrants
 from bodega.index.tag_index import SHARED_VALUE, IndexKind
 from bodega.protocol import limits
 from bodega.protocol.errors import (
@@ -30,7 +30,7 @@ from bodega.protocol.errors import (
     SessionExpiredError,
 )
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.identity import Peer, get_holder_value
+from bodega.protocol.identity import Peer, get_registrant_value
 from bodega.protocol.receipts import sign_claims
 from bodega.protocol.shard_messages import (
     ClaimReceipt,
@@ -57,7 +57,7 @@ from bodega.shard.feed import LedgerFeed
 from bodega.shard.freed_tags import FreedTagFeed
 from bodega.shard.settings import ShardSettings
 from bodega.shard.sharing_hints import SharingHints
-from bodega.shard.state import AddHolder, EventEffects, GrantTags, encode_command
+from bodega.shard.state import AddRegistrant, EventEffects, GrantTags, encode_command
 from bodega.shard.storage import ShardStorage
 from bodega.transport.service import ServiceContext
 
@@ -91,11 +91,11 @@ class ShardLeader:
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
         self.outcomes = ClaimOutcomes(self._state)
         self.freed_tags = FreedTagFeed(
-            storage.expiry_log, storage.holders, self.claim_table, leadership, settings
+            storage.expiry_log, storage.registrants, self.claim_table, leadership, settings
         )
         self.sharing_hints = SharingHints(shard)
         # Registrations that are not applied yet. Otherwise two that race would both be answered UNIQUE.
-        self._proposed_holders = Memtable(IndexKind.HOLDERS, seed)
+        self._proposed_registrants = Memtable(IndexKind.REGISTRANTS, seed)
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False
@@ -115,7 +115,7 @@ class ShardLeader:
             start_time = asyncio.get_running_loop().time()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._storage.done.enable_lookups(includes_memtable=False))
-                tasks.create_task(self._storage.holders.enable_lookups())
+                tasks.create_task(self._storage.registrants.enable_lookups())
                 await self.claim_table.restore_claims()  # Nothing is applied: only this leader proposes.
             logger.info(
                 "shard %d serves after loading %d claimed or recent tags in %.2f s",
@@ -135,7 +135,7 @@ class ShardLeader:
             self.claim_table.close()
             self._progress_signal.notify_waiters()
             self._storage.done.disable_lookups()
-            self._storage.holders.disable_lookups()
+            self._storage.registrants.disable_lookups()
 
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)
@@ -179,25 +179,27 @@ class ShardLeader:
         self._check_term()
         is_undone = self.claim_table.lookup_states(tags, done_values) != TagState.DONE.value
         undone_tags = tags.compress(is_undone, axis=0)
-        holders = await self._storage.holders.lookup_values(undone_tags, is_bulk=True)
-        if self._proposed_holders.tag_count:
-            holders = combine_holders(holders, self._proposed_holders.lookup_values(undone_tags))
+        registrants = await self._storage.registrants.lookup_values(undone_tags, is_bulk=True)
+        if self._proposed_registrants.tag_count:
+            registrants = combine_registrants(
+                registrants, self._proposed_registrants.lookup_values(undone_tags)
+            )
         self._events.join_round()
-        holder_value = get_holder_value(peer.member_number)
-        is_foreign = holders != holder_value
-        is_new = is_foreign & (holders != SHARED_VALUE)
+        registrant_value = get_registrant_value(peer.member_number)
+        is_foreign = registrants != registrant_value
+        is_new = is_foreign & (registrants != SHARED_VALUE)
         new_tags = undone_tags.compress(is_new, axis=0)
         sharing = np.full(len(tags), Sharing.DONE, np.uint8)
-        sharing[is_undone] = is_foreign & (holders != 0)
+        sharing[is_undone] = is_foreign & (registrants != 0)
         if len(new_tags):
             self._check_disk_space()
-            command = AddHolder(peer.member_number, new_tags.tobytes(), int((holders == 0).sum()))
+            command = AddRegistrant(peer.member_number, new_tags.tobytes(), int((registrants == 0).sum()))
             commit = self._leadership.propose_command(encode_command(command))
-            self._proposed_holders.append_chunk(view_read_only(new_tags), holder_value)
-            commit.add_done_callback(lambda _: self._proposed_holders.remove_oldest_chunks(1))
+            self._proposed_registrants.append_chunk(view_read_only(new_tags), registrant_value)
+            commit.add_done_callback(lambda _: self._proposed_registrants.remove_oldest_chunks(1))
             await commit
-            is_second = is_new & (holders != 0)
-            self.sharing_hints.add_hints(undone_tags.compress(is_second, axis=0), holders[is_second])
+            is_second = is_new & (registrants != 0)
+            self.sharing_hints.add_hints(undone_tags.compress(is_second, axis=0), registrants[is_second])
         else:
             await self._leadership.confirm_leadership()
         self._counters["registered_tags_total"] += len(tags)
@@ -225,9 +227,9 @@ class ShardLeader:
         stop = 0
         for claim in claims:
             start, stop = stop, stop + len(claim.request.tags) // TAG_BYTES
-            values, deferred_indexes = known_values[start:stop], unread_indexes
+            values, skipped_indexes = known_values[start:stop], unread_indexes
             if len(unread_indexes):
-                deferred_indexes = unread_indexes[slice(*unread_indexes.searchsorted([start, stop]))] - start
+                skipped_indexes = unread_indexes[slice(*unread_indexes.searchsorted([start, stop]))] - start
             try:
                 if has_foreign_tags:
                     self._check_own_tags(tags[start:stop])
@@ -236,12 +238,12 @@ class ShardLeader:
                     and claim.lookup.flushed_chunk_count == self._storage.done.flushed_chunk_count
                 ):
                     values[claim.lookup.values != 0] = DONE_VALUE
-                    deferred_indexes = deferred_indexes[:0]
-                if len(deferred_indexes) and not claim.request.may_defer:
+                    skipped_indexes = skipped_indexes[:0]
+                if len(skipped_indexes) and not claim.request.skip_disk_reads:
                     _answer_claim(claim, None)
                     outcomes.append(None)
                 else:
-                    outcomes.append(self._evaluate_claim(claim, tags[start:stop], values, deferred_indexes))
+                    outcomes.append(self._evaluate_claim(claim, tags[start:stop], values, skipped_indexes))
             except (InputError, QuotaExceededError, RetryableError) as error:
                 fail_claim(claim, error)
                 outcomes.append(error)
@@ -253,7 +255,7 @@ class ShardLeader:
         barrier.add_done_callback(functools.partial(_answer_claims, claims, outcomes))
 
     def _evaluate_claim(
-        self, claim: PendingClaim, tags: TagArray, known_values: WordArray, deferred_indexes: IntegerArray
+        self, claim: PendingClaim, tags: TagArray, known_values: WordArray, skipped_indexes: IntegerArray
     ) -> ClaimResult:
         session_id = claim.request.session_id
         claim_id = self._leadership.next_index
@@ -275,14 +277,14 @@ class ShardLeader:
             )
 
         decision = self.claim_table.claim_tags(
-            tail, claim_id, tags, known_values, deferred_indexes, propose_grant
+            tail, claim_id, tags, known_values, skipped_indexes, propose_grant
         )
         contested_count = len(decision.claim_ids) // 8
         self._counters["claim_requests_total"] += 1
         self._counters["won_tags_total"] += decision.new_tag_count
         self._counters["contested_tags_total"] += contested_count
         self._counters["done_answers_total"] += decision.states.count(TagState.DONE)
-        self._counters["deferred_tags_total"] += len(deferred_indexes)
+        self._counters["unread_tags_total"] += len(skipped_indexes)
         mac = sign_claims(self._context.config.receipt_key, session_id, self._shard, tail.granted_count)
         return ClaimResult(
             decision.states,

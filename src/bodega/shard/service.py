@@ -16,7 +16,7 @@ from bodega.protocol.errors import (
     NotLeaderError,
     RequestRefusedError,
 )
-from bodega.protocol.gateway_messages import ShardNews
+from bodega.protocol.gateway_messages import ShardEvents
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.shard_messages import (
@@ -53,7 +53,7 @@ _COUNTER_NAMES = (
     "won_tags_total",
     "contested_tags_total",
     "done_answers_total",
-    "deferred_tags_total",
+    "unread_tags_total",
     "registered_tags_total",
     "refused_requests_total",
     "claim_table_compactions_total",
@@ -99,12 +99,12 @@ class ShardService:
     def is_leading(self) -> bool:
         return self._leader is not None
 
-    def collect_news(self, claim_ids: list[int]) -> ShardNews:
+    def collect_events(self, claim_ids: list[int]) -> ShardEvents:
         storage = self._storage
         expired_ids, done_ids = (
             self._leader.outcomes.find_ended_claims(claim_ids) if self._leader else ([], [])
         )
-        return ShardNews(
+        return ShardEvents(
             storage.state.progress.ledger_position, storage.expiry_log.stop_position, expired_ids, done_ids
         )
 
@@ -138,7 +138,7 @@ class ShardService:
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._storage.done.run_maintenance())
-                tasks.create_task(self._storage.holders.run_maintenance())
+                tasks.create_task(self._storage.registrants.run_maintenance())
 
     async def run_leader(self, leadership: Leadership) -> None:
         self._leader = ShardLeader(
@@ -207,7 +207,10 @@ class ShardService:
             "claim_table_bytes": self._leader.claim_table.memory_bytes if self._leader else 0,
             **self._counters,
             **{f"done_index_{name}": value for name, value in storage.done.get_metrics().items()},
-            **{f"holders_index_{name}": value for name, value in storage.holders.get_metrics().items()},
+            **{
+                f"registrants_index_{name}": value
+                for name, value in storage.registrants.get_metrics().items()
+            },
         }
 
     async def compute_state_digest(self) -> tuple[int, bytes]:

@@ -1,7 +1,7 @@
-"""Tells the first holder of a tag that a second member has registered it.
+"""Tells the first registrant of a tag that a second member has registered it.
 
-The first holder was answered UNIQUE, and would train the record ahead of those that nobody else has. A hint
-only orders its work, so the leader keeps hints in memory, just long enough for every gateway to read them.
+The first registrant was answered UNIQUE, and would train the record ahead of those that nobody else has.
+A hint only orders its work, so the leader keeps hints in memory just long enough for gateways to read them.
 """
 
 import asyncio
@@ -24,11 +24,11 @@ class SharingHints:
         self._shard = shard
         self._chunks: collections.deque[tuple[int, float, bytes]] = collections.deque()  # Position, deadline.
 
-    def add_hints(self, tags: TagArray, holder_values: WordArray) -> None:
+    def add_hints(self, tags: TagArray, registrant_values: WordArray) -> None:
         now = self._drop_old_chunks()
         if len(tags):
             hints = np.empty(len(tags), SHARING_HINT_DTYPE)
-            hints["holder"], hints["shard"] = holder_values, self._shard
+            hints["registrant"], hints["shard"] = registrant_values, self._shard
             hints["fingerprint"] = compute_fingerprints(tags)
             self._chunks.append((self.position, now + _RETENTION_SECONDS, hints.tobytes()))
             self.position += 1

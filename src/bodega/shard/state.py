@@ -16,7 +16,7 @@ import numpy as np
 
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.history import START_MARK, HistoryMark
-from bodega.protocol.identity import get_holder_value
+from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionOpened, UpdateAccepted
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 
@@ -30,13 +30,13 @@ class ApplyEvents(msgspec.Struct, array_like=True, tag=1):
     batch: EventBatch
 
 
-class AddHolder(msgspec.Struct, array_like=True, tag=2):
+class AddRegistrant(msgspec.Struct, array_like=True, tag=2):
     member_number: int
     tags: bytes
     first_seen_count: int = 0  # Of `tags`, those that no member had registered.
 
 
-Command = GrantTags | ApplyEvents | AddHolder
+Command = GrantTags | ApplyEvents | AddRegistrant
 
 encode_command = msgspec.msgpack.Encoder().encode
 decode_command = msgspec.msgpack.Decoder(Command).decode
@@ -88,10 +88,10 @@ class TagMap(Protocol):
 
 class ShardState:
     def __init__(
-        self, done: TagMap, holders: TagMap, progress: Progress, sessions: dict[int, Session]
+        self, done: TagMap, registrants: TagMap, progress: Progress, sessions: dict[int, Session]
     ) -> None:
         self._done = done
-        self._holders = holders
+        self._registrants = registrants
         self.progress = progress
         self.sessions = sessions  # The unexpired ones.
         self.claim_owners = {  # Open claim id -> session id.
@@ -110,8 +110,8 @@ class ShardState:
         effects = None
         if isinstance(command, GrantTags):
             self._grant_tags(index, command)
-        elif isinstance(command, AddHolder):
-            self._holders.add_tags(decode_tags(command.tags), get_holder_value(command.member_number))
+        elif isinstance(command, AddRegistrant):
+            self._registrants.add_tags(decode_tags(command.tags), get_registrant_value(command.member_number))
             self.progress.registered_tag_count += command.first_seen_count
         else:
             effects = self._apply_events(command.batch)

@@ -44,7 +44,7 @@ class Checkpoint(msgspec.Struct):
     progress: Progress
     sessions: dict[int, Session]
     done: IndexManifest | None
-    holders: IndexManifest | None
+    registrants: IndexManifest | None = msgspec.field(name="holders")
 
 
 class ShardStorage:
@@ -55,15 +55,15 @@ class ShardStorage:
         settings: ShardSettings,
         checkpoint: Checkpoint,
         done: TagIndex,
-        holders: TagIndex,
+        registrants: TagIndex,
         expiries: list[Expiry],
     ) -> None:
         self._directory = directory
         self._disk = disk
         self._settings = settings
         self.done = done
-        self.holders = holders
-        self.state = ShardState(done, holders, checkpoint.progress, checkpoint.sessions)
+        self.registrants = registrants
+        self.state = ShardState(done, registrants, checkpoint.progress, checkpoint.sessions)
         self.expiry_log = ExpiryLog(settings, expiries)
         self._saved_expiry_positions = (self.expiry_log.start_position, self.expiry_log.stop_position)
         self._record_checkpoint(checkpoint, self.state.open_tag_count)
@@ -77,10 +77,10 @@ class ShardStorage:
         checkpoint = await run_blocking(_load_checkpoint, directory, disk)
         expiries = await run_blocking(_load_expiries, directory)
         done = await TagIndex.open(directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed)
-        holders = await TagIndex.open(
-            directory, IndexKind.HOLDERS, checkpoint.holders, disk, index_settings, seed
+        registrants = await TagIndex.open(
+            directory, IndexKind.REGISTRANTS, checkpoint.registrants, disk, index_settings, seed
         )
-        return cls(directory, disk, settings, checkpoint, done, holders, expiries)
+        return cls(directory, disk, settings, checkpoint, done, registrants, expiries)
 
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes(self._directory)
@@ -88,13 +88,13 @@ class ShardStorage:
     def is_checkpoint_due(self, log_byte_count: int) -> bool:
         """A checkpoint rewrites the open claims, so it waits for their size in new data, or for idleness."""
         now = asyncio.get_running_loop().time()
-        memtable_bytes = TAG_BYTES * (self.done.memtable_tag_count + self.holders.memtable_tag_count)
+        memtable_bytes = TAG_BYTES * (self.done.memtable_tag_count + self.registrants.memtable_tag_count)
         if memtable_bytes != self._memtable_bytes:
             self._memtable_bytes, self._change_time = memtable_bytes, now
         min_byte_count = max(self._settings.checkpoint_log_bytes, self._saved_claim_bytes)
         return max(log_byte_count, memtable_bytes) >= min_byte_count or (
             now - self._change_time >= self._settings.idle_checkpoint_seconds
-            and (memtable_bytes > 0 or self.done.needs_checkpoint or self.holders.needs_checkpoint)
+            and (memtable_bytes > 0 or self.done.needs_checkpoint or self.registrants.needs_checkpoint)
         )
 
     async def save_checkpoint(self) -> int:
@@ -102,15 +102,15 @@ class ShardStorage:
         sessions, open_tag_count = self.state.copy_sessions(), self.state.open_tag_count
         with (
             contextlib.closing(self.done.flush_memtable()) as done_flush,
-            contextlib.closing(self.holders.flush_memtable()) as holders_flush,
+            contextlib.closing(self.registrants.flush_memtable()) as registrants_flush,
         ):
-            done_manifest, holders_manifest = await done_flush, await holders_flush
-        checkpoint = Checkpoint(progress, sessions, done_manifest, holders_manifest)
+            done_manifest, registrants_manifest = await done_flush, await registrants_flush
+        checkpoint = Checkpoint(progress, sessions, done_manifest, registrants_manifest)
         await self._save_expiries()
         await self._write_file(CHECKPOINT_FILE_NAME, _iter_checkpoint_items(checkpoint), FORMAT_VERSION)
         self._record_checkpoint(checkpoint, open_tag_count)
         self.done.delete_retired_files(done_manifest)
-        self.holders.delete_retired_files(holders_manifest)
+        self.registrants.delete_retired_files(registrants_manifest)
         return progress.applied_index
 
     async def export_snapshot(self, directory: Path) -> int:
@@ -120,7 +120,7 @@ class ShardStorage:
         for name in (CHECKPOINT_FILE_NAME, EXPIRIES_FILE_NAME):
             if name == CHECKPOINT_FILE_NAME or (self._directory / name).exists():
                 await run_blocking(link_or_copy_file, self._directory / name, directory / name)
-        for index, manifest in zip((self.done, self.holders), self._saved_manifests, strict=True):
+        for index, manifest in zip((self.done, self.registrants), self._saved_manifests, strict=True):
             if manifest is not None:
                 await run_blocking(index.link_files, manifest, directory)
                 await index.verify_files(manifest)
@@ -133,10 +133,10 @@ class ShardStorage:
         sessions = self.state.copy_sessions()
         with (
             contextlib.closing(self.done.compute_digest()) as done_digest,
-            contextlib.closing(self.holders.compute_digest()) as holders_digest,
+            contextlib.closing(self.registrants.compute_digest()) as registrants_digest,
         ):
             digest = xxhash.xxh3_128(
-                msgspec.msgpack.encode((progress, await done_digest, await holders_digest))
+                msgspec.msgpack.encode((progress, await done_digest, await registrants_digest))
             )
         for item in sessions.items():  # In ledger order on every replica.
             digest.update(msgspec.msgpack.encode(item))
@@ -155,7 +155,7 @@ class ShardStorage:
         if self._write is not None:
             await asyncio.wait([self._write])  # Its thread outlives a cancelled save.
         await self.done.close()
-        await self.holders.close()
+        await self.registrants.close()
 
     async def _save_expiries(self) -> None:
         log = self.expiry_log
@@ -174,7 +174,7 @@ class ShardStorage:
 
     def _record_checkpoint(self, checkpoint: Checkpoint, open_tag_count: int) -> None:
         self._saved_index = checkpoint.progress.applied_index
-        self._saved_manifests = (checkpoint.done, checkpoint.holders)
+        self._saved_manifests = (checkpoint.done, checkpoint.registrants)
         self._saved_claim_bytes = TAG_BYTES * open_tag_count
         self._change_time = asyncio.get_running_loop().time()
 
@@ -182,7 +182,7 @@ class ShardStorage:
 def _iter_checkpoint_items(checkpoint: Checkpoint) -> Iterator[bytes]:
     """Yield the MessagePack encoding of `checkpoint` claim by claim, and remove its sessions meanwhile."""
     encode = msgspec.msgpack.Encoder().encode
-    fields = msgspec.structs.asdict(checkpoint)
+    fields = {f.encode_name: getattr(checkpoint, f.name) for f in msgspec.structs.fields(checkpoint)}
     sessions = fields.pop("sessions")
     # A container that is the last item of its parent can be encoded as its header, and continued later.
     yield encode(fields | {"sessions": msgspec.Raw(_CONTAINER_HEADER.pack(_MAP_TYPE, len(sessions)))})

@@ -72,7 +72,7 @@ class KeyClient:
                 replica.call_count -= 1
 
     def exclude_process(self, name: str, error: BodegaError, duration_seconds: float = math.inf) -> None:
-        """Stop using a process, by default for good. Once every process is excluded, calls raise `error`."""
+        """Stop using a process, by default permanently. Once all are excluded, calls raise `error`."""
         replica = self._replicas[name]
         now = asyncio.get_running_loop().time()
         if replica.retry_time <= now:

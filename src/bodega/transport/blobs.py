@@ -70,10 +70,12 @@ async def upload_blob(
     return await _Upload(router, blob_name, digest or await compute_digest(data), wrap_buffer(data)).run()
 
 
-async def download_blob(router: Router, blob_name: str, digest: bytes, holders: Sequence[str] = ()) -> bytes:
+async def download_blob(
+    router: Router, blob_name: str, digest: bytes, receipt_stores: Sequence[str] = ()
+) -> bytes:
     """Outages are retried for ever. See `BlobReader.iter_chunks` for NotFoundError."""
     buffer = io.BytesIO()
-    location = BlobLocation(blob_name, digest, tuple(holders))
+    location = BlobLocation(blob_name, digest, tuple(receipt_stores))
     await BlobReader(router).copy_blob(location, lambda _offset, chunk: buffer.write(chunk.data))
     return buffer.getvalue()
 
@@ -125,7 +127,7 @@ class _Upload:
         self._blob_name = blob_name
         self._digest = digest
         self._data = data
-        self._partial_holders: list[str] = []  # The store that took the last chunk, and its replica.
+        self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
         self._may_restart = True  # At a store that has no part of the blob.
 
     async def run(self) -> UploadedBlob:
@@ -155,15 +157,15 @@ class _Upload:
                 backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     async def _choose_store(self, failed_stores: list[str]) -> str:
-        if holders := [store for store in self._partial_holders if store not in failed_stores]:
-            return holders[0]
+        if receipt_stores := [store for store in self._partial_upload_stores if store not in failed_stores]:
+            return receipt_stores[0]
         stores = rank_upload_stores(self._router.topology, self._blob_name, len(self._data))
         return await self._caller.choose_store(
             [store for store in stores if store not in failed_stores] or stores
         )
 
     async def _send_blob(self, store: str) -> UploadProgress | None:
-        """Return None if the partial holders should be asked once more."""
+        """Return None if the partial stores should be asked once more."""
         byte_count = len(self._data)
 
         async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
@@ -172,12 +174,12 @@ class _Upload:
             return self._caller.start_call(store, request)
 
         def record_progress(progress: UploadProgress) -> None:
-            self._partial_holders = list(filter(None, (store, progress.replica)))
+            self._partial_upload_stores = list(filter(None, (store, progress.replica)))
             self._may_restart = False
 
         progress = await (await start_chunk(byte_count if byte_count > MAX_BLOB_CHUNK_BYTES else 0))
         if not progress.next_offset and not self._may_restart:
-            self._may_restart = True  # The holders may have failed only because this side was offline.
+            self._may_restart = True  # The stores may have failed only because this side was offline.
             return None
         return await send_chunks(
             byte_count, progress, start_chunk, record_progress, self._caller.upload_window
@@ -221,14 +223,14 @@ class BlobReader:
         return buffer.data
 
     async def read_small_blobs(self, locations: Sequence[BlobLocation]) -> dict[BlobKey, bytes]:
-        """Ask each holder at most once for a batch of single-chunk blobs. Return those that were found."""
+        """Ask each store at most once for a batch of single-chunk blobs. Return those that were found."""
         blobs: dict[BlobKey, bytes] = {}
         topology = self._router.topology
-        counts = collections.Counter(store for location in locations for store in location.holders)
+        counts = collections.Counter(store for location in locations for store in location.receipt_stores)
         stores = [store for store, _ in counts.most_common()] + topology.get_process_names(ProcessRole.STORE)
         for store in self._caller.sort_stores(dict.fromkeys(stores)):
             locations = [location for location in locations if location.key not in blobs]
-            keys = [location.key for location in locations if store in (location.holders or (store,))]
+            keys = [location.key for location in locations if store in (location.receipt_stores or (store,))]
             if not keys or store == self._excluded_store:
                 continue
             with contextlib.suppress(RetryableError):
@@ -272,14 +274,14 @@ class BlobReader:
 
     async def _read_chunk(self, byte_range: ByteRange, sources: list[str]) -> BlobChunk:
         """`sources` holds the store that served the previous chunk, which is asked first."""
-        (name, digest, holders), start, stop = byte_range
+        (name, digest, receipt_stores), start, stop = byte_range
         request = ReadChunk(name, digest, start, stop - start)
         random = self._router.runtime.random
         while True:
             topology = self._router.topology
             absent_stores = {self._excluded_store}
             for store in self._iter_sources(
-                byte_range.location, sources + random.sample(holders, len(holders))
+                byte_range.location, sources + random.sample(receipt_stores, len(receipt_stores))
             ):
                 try:
                     chunk = await self._caller.start_call(store, request)
@@ -291,7 +293,7 @@ class BlobReader:
                     sources[:] = [store]
                     return chunk
             await self._router.refresh_topology()
-            replicas = topology.get_blob_stores(name, holders)
+            replicas = topology.get_blob_stores(name, receipt_stores)
             if len(absent_stores.intersection(replicas)) > len(replicas) // 2:
                 if topology is self._router.topology:
                     raise NotFoundError(f"no reachable store has blob {name} with digest {digest.hex()}")
@@ -306,7 +308,7 @@ class BlobReader:
             if store not in asked_stores and not self._caller.has_failed(store):
                 asked_stores.add(store)
                 yield store
-        stores = topology.get_blob_stores(location.name, location.holders)
+        stores = topology.get_blob_stores(location.name, location.receipt_stores)
         stores = [*likely_stores, *stores, *topology.get_process_names(ProcessRole.STORE)]
         for store in self._caller.sort_stores(dict.fromkeys(stores)):
             if store not in asked_stores:

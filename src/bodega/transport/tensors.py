@@ -28,9 +28,11 @@ def create_publication(
 ) -> PublishModelVersion:
     """Both sequences have one item for each slice."""
     slices = tuple(
-        ModelSlice(weights.digest, weights.byte_count, weights.holders, state.digest, state.holders)
+        ModelSlice(
+            weights.digest, weights.byte_count, weights.receipt_stores, state.digest, state.receipt_stores
+        )
         if state
-        else ModelSlice(weights.digest, weights.byte_count, weights.holders)
+        else ModelSlice(weights.digest, weights.byte_count, weights.receipt_stores)
         for weights, state in zip(weight_uploads, state_uploads, strict=True)
     )
     digests = b"".join(upload.digest for upload in weight_uploads)

@@ -211,7 +211,7 @@ class Claimer:
         # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
         with contextlib.suppress(SessionExpiredError):
             outcome = await self.session.claim(
-                call.shard, call.entries["tag"], may_defer=stage == Stage.UNIQUE
+                call.shard, call.entries["tag"], skip_disk_reads=stage == Stage.UNIQUE
             )
             self.calls.remove_call(call)
             backlog, shard, entries = self._backlog, call.shard, call.entries
@@ -226,9 +226,9 @@ class Claimer:
             if len(outcome.claim_ids):
                 contested = entries.compress(outcome.states == TagState.CONTESTED)
                 self._watcher.add_entries(shard, contested, outcome.claim_ids)
-            if len(deferred := entries.compress(outcome.states == TagState.DEFERRED)):
+            if len(unread := entries.compress(outcome.states == TagState.UNREAD)):
                 has_missed_search = backlog.search_counts[shard] != search_count
-                backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, deferred)
+                backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)
             done = entries.compress(outcome.states == TagState.DONE)
             backlog.set_states(done, RecordState.DONE)
             backlog.skipped_record_count += len(done) + len(outcome.offsets) - len(won)

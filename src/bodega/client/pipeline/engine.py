@@ -184,7 +184,7 @@ class Engine:
         self.is_stopping = True
         self.set_demand(0)
 
-    def are_records_imminent(self) -> bool:
+    def has_pending_records(self) -> bool:
         """Whether more records may be won soon, without waiting for another client or an outage."""
         return self._registrar.is_progressing() or bool(self._claimer and self._claimer.is_progressing())
 
@@ -204,7 +204,7 @@ class Engine:
         def is_decided() -> bool:
             if self.is_stopping or self._source_error or has_work() or self._is_settled():
                 return True
-            self._watcher.set_client_idle(not self.are_records_imminent())
+            self._watcher.set_client_idle(not self.has_pending_records())
             return False
 
         self.set_demand(max_update_records)

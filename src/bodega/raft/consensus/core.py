@@ -148,9 +148,9 @@ class RaftCore(ReplicaState):
         self.log.durable_index = self.log.written_index
         self._has_mark_changed = True
         self.log.evict_entries(self.settings.entry_cache_bytes)
-        if self._deferred_messages and self.durable_term == self.term:
-            self._messages += [(peer, message) for (peer, _), message in self._deferred_messages.items()]
-            self._deferred_messages.clear()
+        if self._messages_awaiting_sync and self.durable_term == self.term:
+            self._messages += [(peer, message) for (peer, _), message in self._messages_awaiting_sync.items()]
+            self._messages_awaiting_sync.clear()
         if self.leader is not None:
             self.leader.advance_commit()
         self._count_votes()
@@ -238,7 +238,7 @@ class RaftCore(ReplicaState):
         self.term = term
         self._has_mark_changed = True
         self._voted_for = None
-        self._deferred_messages.clear()
+        self._messages_awaiting_sync.clear()
         self.become_follower()
 
     def become_follower(self) -> None:

@@ -33,7 +33,7 @@ class ReplicaState:
         self._write_ticks: int | None = None  # Age of the outstanding write.
         self._messages: list[tuple[str, AnyMessage]] = []
         # Per peer and type, the latest message that waits for the term to become durable.
-        self._deferred_messages: dict[tuple[str, type], AnyMessage] = {}
+        self._messages_awaiting_sync: dict[tuple[str, type], AnyMessage] = {}
 
     @property
     def is_disk_stalled(self) -> bool:
@@ -42,7 +42,7 @@ class ReplicaState:
     def send_message(self, peer: str, message: AnyMessage) -> None:
         """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""
         if self.durable_term < self.term and isinstance(message, VoteRequest | VoteResponse | AppendResponse):
-            self._deferred_messages[peer, type(message)] = message
+            self._messages_awaiting_sync[peer, type(message)] = message
         else:
             self._messages.append((peer, message))
 

@@ -151,7 +151,7 @@ class RandomFaults:
             endpoint.loop.callback_seconds = self._cluster.scheduler.callback_seconds
 
     async def lose_clients_and_node(self) -> None:
-        """A third of the clients vanish with their claims, perhaps while one node stays down for good."""
+        """A third of the clients vanish with their claims, perhaps while one node stays down permanently."""
         await asyncio.sleep(self._random.uniform(2, 15))
         clients = self._cluster.clients
         for client in self._random.sample(clients, (len(clients) + 2) // 3):

@@ -75,7 +75,7 @@ def flatten_operations(history: list[Call], find_registrant: Callable[[Call], in
         name: np.repeat(call_table[name], lengths) for name in ("session", "shard", "start", "end")
     }
     operations = Operations(tag=tag, state=state, offset=offset, **call_columns)
-    return operations.select_rows(state != TagState.DEFERRED), tag_count  # That answer states nothing.
+    return operations.select_rows(state != TagState.UNREAD), tag_count  # That answer states nothing.
 
 
 def number_groups(*keys: Column) -> tuple[Column, int]:

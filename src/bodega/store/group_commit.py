@@ -2,7 +2,7 @@
 
 import asyncio
 
-from bodega.aggregation.settings import StoreSettings
+from bodega.store.settings import StoreSettings
 
 # About what a batch costs. Above one upload per this time, the delay grows to `commit_interval_seconds`.
 # A few members that each wait for their verdict cannot fill a long delay (journal/main-job-throughput.md).

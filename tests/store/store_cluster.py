@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 
 from bodega.aggregation.aggregator import Aggregator
-from bodega.aggregation.store.service import StoreService
 from bodega.ledger.downloads import ModelDownloads
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import format_update_blob_name
@@ -26,6 +25,7 @@ from bodega.protocol.store_messages import FindBlobs, UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_tensors, encode_update, read_schema
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
 from bodega.runtime.waiting import ChangeSignal
+from bodega.store.service import StoreService
 from bodega.transport.blobs import upload_blob
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
@@ -81,9 +81,11 @@ class FakeLedger:
     def model(self):
         return self.versions[-1] if self.versions else None
 
-    def accept_update(self, update_id, digest, session_id=SESSION_ID, holders=()):
+    def accept_update(self, update_id, digest, session_id=SESSION_ID, receipt_stores=()):
         number = len(self.updates) + 1
-        update = messages.AcceptedUpdate(number, session_id, update_id, 1, 0, 1, digest, holders=holders)
+        update = messages.AcceptedUpdate(
+            number, session_id, update_id, 1, 0, 1, digest, receipt_stores=receipt_stores
+        )
         self.updates.append(update)
         self.changed.notify_waiters()
         return update.blob_key
@@ -223,15 +225,15 @@ class StoreCluster:
         """Upload and accept a random update. Return its delta and its key."""
         delta, data = self.create_update()
         blob = await upload_blob(self.member, format_update_blob_name(session_id, update_id), data)
-        return delta, self.ledger.accept_update(update_id, blob.digest, session_id, blob.holders)
+        return delta, self.ledger.accept_update(update_id, blob.digest, session_id, blob.receipt_stores)
 
-    async def find_holders(self, key):
+    async def find_stores(self, key):
         stores = [store for store in self.stores if store in self._stacks]
         return [store for store in stores if await self.node.call_process(store, FindBlobs([key])) == [True]]
 
-    async def wait_for_holders(self, key, expected_stores):
+    async def wait_for_stores(self, key, expected_stores):
         async with asyncio.timeout(TIMEOUT_SECONDS):
-            while await self.find_holders(key) != sorted(expected_stores):
+            while await self.find_stores(key) != sorted(expected_stores):
                 await asyncio.sleep(0.02)
 
     async def wait_for_collection(self):

@@ -5,8 +5,8 @@ from unittest import mock
 
 import pytest
 
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.group_commit import delay_next_batch
+from bodega.store.group_commit import delay_next_batch
+from bodega.store.settings import StoreSettings
 
 
 @pytest.mark.parametrize(("upload_count", "expected_delays"), [(1, []), (4, [0.004]), (1000, [0.03])])

@@ -10,7 +10,7 @@ from bodega.protocol.shard_messages import ClaimTags, TagState
 from tests.index.test_tag_index import pause_disk_read
 from tests.shard.shard_harness import create_tags, run_scenario
 
-WON, CONTESTED, DONE, DEFERRED = TagState.WON, TagState.CONTESTED, TagState.DONE, TagState.DEFERRED
+WON, CONTESTED, DONE, UNREAD = TagState.WON, TagState.CONTESTED, TagState.DONE, TagState.UNREAD
 
 
 async def flush_done_tags(harness, numbers):
@@ -28,7 +28,7 @@ async def prepare_cold_index(harness):
 
 
 async def claim_without_waiting(harness, session_id, numbers):
-    request = ClaimTags(0, session_id, create_tags(numbers), may_defer=True)
+    request = ClaimTags(0, session_id, create_tags(numbers), skip_disk_reads=True)
     return list((await asyncio.wait_for(harness.send_request(request), 30)).states)
 
 
@@ -38,7 +38,7 @@ def test_new_tags_are_granted_while_another_claim_waits_for_the_disk(tmp_path):
         other_id = await harness.open_session(2)
         waiting = asyncio.create_task(harness.claim_tags(other_id, [1, 200, 201]))
         await is_waiting.wait()
-        assert await claim_without_waiting(harness, session_id, [200, 2, 202]) == [WON, DEFERRED, WON]
+        assert await claim_without_waiting(harness, session_id, [200, 2, 202]) == [WON, UNREAD, WON]
         may_continue.set()
         assert (await waiting).states == [DONE, CONTESTED, WON]
         assert (await harness.claim_tags(session_id, [2, 200])).states == [DONE, WON]
@@ -46,11 +46,11 @@ def test_new_tags_are_granted_while_another_claim_waits_for_the_disk(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
-def test_filter_error_is_deferred_and_then_granted(tmp_path):
+def test_filter_error_is_unread_and_then_granted(tmp_path):
     async def scenario(harness):
         session_id, _, may_continue = await prepare_cold_index(harness)
         numbers = np.arange(1000, 17_000)
-        errors = numbers[np.array(await claim_without_waiting(harness, session_id, numbers)) == DEFERRED]
+        errors = numbers[np.array(await claim_without_waiting(harness, session_id, numbers)) == UNREAD]
         assert 0 < len(errors) < 200
         may_continue.set()
         assert set((await harness.claim_tags(session_id, errors)).states) == {WON}

@@ -7,18 +7,18 @@ from pathlib import Path
 
 import msgspec
 
-from bodega.aggregation.store.blob_format import (
+from bodega.protocol.errors import InputError
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.tensors import UpdateValidator
+from bodega.runtime.disk import Disk
+from bodega.runtime.waiting import ChangeSignal
+from bodega.store.blob_format import (
     CHECKSUM_BYTES,
     BlobInfo,
     StoredBlob,
     compute_checksum,
     encode_record_prefix,
 )
-from bodega.protocol.errors import InputError
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.tensors import UpdateValidator
-from bodega.runtime.disk import Disk
-from bodega.runtime.waiting import ChangeSignal
 
 PARTIAL_SUFFIX = ".partial"
 BLOB_SUFFIX = ".blob"

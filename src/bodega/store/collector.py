@@ -12,14 +12,14 @@ import collections
 import logging
 import math
 
-from bodega.aggregation.accepted_updates import LIST_PAGE_UPDATES, list_updates
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.blob_storage import BlobStorage
-from bodega.aggregation.store.partial_upload import PartialUpload
 from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
 from bodega.protocol.store_messages import BlobKey
 from bodega.runtime.waiting import ChangeSignal
+from bodega.store.blob_storage import BlobStorage
+from bodega.store.partial_upload import PartialUpload
+from bodega.store.settings import StoreSettings
+from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, list_updates
 from bodega.transport.router import Router
 from bodega.transport.store_calls import get_store_caller
 

@@ -11,7 +11,7 @@ from bodega.protocol.errors import NotFoundError
 from bodega.protocol.store_messages import ReadChunk, ReplicateBlobs
 from bodega.transport.blobs import download_blob, upload_blob
 from bodega.transport.tensors import create_publication
-from tests.aggregation.store_cluster import (
+from tests.store.store_cluster import (
     LARGE_ELEMENT_COUNT,
     SESSION_ID,
     both_sizes,
@@ -42,7 +42,7 @@ def flip_last_bit(path):
 def test_store_with_a_lost_disk_is_repaired(tmp_path, element_count, disk):
     async def scenario(cluster):
         keys = [(await cluster.submit_update("first"))[1]]
-        await cluster.wait_for_holders(keys[0], cluster.stores)
+        await cluster.wait_for_stores(keys[0], cluster.stores)
         shutil.copytree(tmp_path / "store-0", tmp_path / "backup")
         cluster.ledger.versions.append(await upload_model(cluster, 0))
         keys.append(cluster.ledger.model.weight_locations[0].key)
@@ -53,7 +53,7 @@ def test_store_with_a_lost_disk_is_repaired(tmp_path, element_count, disk):
             (tmp_path / "backup").rename(tmp_path / "store-0")
         await cluster.start_store("store-0")
         for key in keys:
-            await cluster.wait_for_holders(key, cluster.stores)
+            await cluster.wait_for_stores(key, cluster.stores)
         await wait_until(lambda: cluster.get_metric("store-0", "missing_blob_count") == 0)
         await cluster.stop_process("store-1")
         await cluster.stop_process("store-2")
@@ -70,11 +70,11 @@ def test_store_with_a_lost_disk_is_repaired(tmp_path, element_count, disk):
 def test_scrub_replaces_a_damaged_copy(tmp_path, element_count, damage):
     async def scenario(cluster):
         _, key = await cluster.submit_update("a")
-        await cluster.wait_for_holders(key, cluster.stores)
+        await cluster.wait_for_stores(key, cluster.stores)
         await cluster.wait_for_collection()  # Until then, the copy in memory would replace it.
         damage(cluster.list_files("store-0")[-1])
         await wait_until(lambda: cluster.get_metric("store-0", "corrupt_blobs_total"))
-        await cluster.wait_for_holders(key, cluster.stores)
+        await cluster.wait_for_stores(key, cluster.stores)
         for store in cluster.stores:
             await cluster.stop_process(store)
         await cluster.start_store("store-0")
@@ -119,12 +119,12 @@ def test_retiring_store_is_drained_to_its_successor(tmp_path):
     async def scenario(cluster):
         cluster.change_topology(retiring_stores=["store-3"])
         keys = [(await cluster.submit_update(f"u{index}"))[1] for index in range(20)]
-        await cluster.wait_for_holders(keys[-1], cluster.stores[:3])
+        await cluster.wait_for_stores(keys[-1], cluster.stores[:3])
         await cluster.stop_process("store-3")
         cluster.change_topology(retiring_stores=["store-0"])
         await cluster.start_store("store-3")
         for key in keys:
-            await cluster.wait_for_holders(key, cluster.stores)
+            await cluster.wait_for_stores(key, cluster.stores)
 
     run_scenario(tmp_path, scenario, store_count=4)
 
@@ -140,10 +140,10 @@ def test_expiry_deletes_only_what_was_not_accepted(tmp_path, element_count):
         await cluster.wait_for_collection()
         assert cluster.get_metric("store-0", "blob_count") == 4
         del cluster.ledger.owners[SESSION_ID]
-        await cluster.wait_for_holders(keys[0], [])
-        await cluster.wait_for_holders(keys[1], [])
+        await cluster.wait_for_stores(keys[0], [])
+        await cluster.wait_for_stores(keys[1], [])
         await cluster.wait_for_collection()
-        assert await cluster.find_holders(accepted_key) == await cluster.find_holders(keys[2]) == ["store-0"]
+        assert await cluster.find_stores(accepted_key) == await cluster.find_stores(keys[2]) == ["store-0"]
 
     run_scenario(tmp_path, scenario, element_count, store_count=1)
 
@@ -153,10 +153,10 @@ def test_old_models_and_losers_are_deleted_but_not_candidates(tmp_path):
         old, published, loser, candidate = [await upload_model(cluster, version) for version in (0, 1, 1, 2)]
         cluster.ledger.versions += [old, published]
         for model in (old, loser):
-            await cluster.wait_for_holders(model.weight_locations[0].key, [])
+            await cluster.wait_for_stores(model.weight_locations[0].key, [])
         await cluster.wait_for_collection()
         for model in (published, candidate):
-            assert await cluster.find_holders(model.weight_locations[0].key) == ["store-0"]
+            assert await cluster.find_stores(model.weight_locations[0].key) == ["store-0"]
 
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=0.0)
 
@@ -166,10 +166,10 @@ def test_retained_version_is_kept_until_the_ledger_evicts_it(tmp_path):
         retained, loser, newest = [await upload_model(cluster, version) for version in (0, 0, 1)]
         cluster.ledger.versions += [retained, newest]
         cluster.ledger.retained_models = [retained, newest]
-        await cluster.wait_for_holders(loser.weight_locations[0].key, [])
-        assert await cluster.find_holders(retained.weight_locations[0].key) == ["store-0"]
+        await cluster.wait_for_stores(loser.weight_locations[0].key, [])
+        assert await cluster.find_stores(retained.weight_locations[0].key) == ["store-0"]
         cluster.ledger.retained_models = [newest]
-        await cluster.wait_for_holders(retained.weight_locations[0].key, [])
+        await cluster.wait_for_stores(retained.weight_locations[0].key, [])
 
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=0.0)
 
@@ -178,7 +178,7 @@ def test_superseded_model_is_kept_for_downloads_in_progress(tmp_path):
     async def scenario(cluster):
         cluster.ledger.versions += [await upload_model(cluster, version) for version in (0, 1)]
         await cluster.wait_for_collection()
-        assert await cluster.find_holders(cluster.ledger.versions[0].weight_locations[0].key) == ["store-0"]
+        assert await cluster.find_stores(cluster.ledger.versions[0].weight_locations[0].key) == ["store-0"]
 
     run_scenario(tmp_path, scenario, store_count=1, model_retention_seconds=3600.0)
 
@@ -193,13 +193,13 @@ def test_aggregated_updates_of_a_live_session_are_deleted_even_if_late_or_after_
         late_key = cluster.ledger.accept_update("late", late_chunk.digest)
         _, key = await cluster.submit_update("a")
         await cluster.fetch_final_weights()
-        await cluster.wait_for_holders(key, [])
+        await cluster.wait_for_stores(key, [])
         await cluster.node.call_process("store-0", ReplicateBlobs([(1, late_chunk)]))
-        await cluster.wait_for_holders(late_key, [])
+        await cluster.wait_for_stores(late_key, [])
         await cluster.stop_process("store-1")
         await cluster.start_store("store-1")  # Its segment still has both records.
-        await cluster.wait_for_holders(key, [])
-        await cluster.wait_for_holders(late_key, [])
+        await cluster.wait_for_stores(key, [])
+        await cluster.wait_for_stores(late_key, [])
 
     run_scenario(tmp_path, scenario)
 
@@ -227,27 +227,27 @@ def test_version_is_kept_on_every_store_while_a_member_downloads_it_unless_space
     async def scenario(cluster):
         cluster.ledger.versions.append(model := await upload_model(cluster, 0))
         [location] = model.weight_locations
-        await cluster.wait_for_holders(location.key, cluster.stores)
+        await cluster.wait_for_stores(location.key, cluster.stores)
         await cluster.member.call_process("store-0", ReadChunk(*location.key, 0))
         await cluster.wait_for_collection()
         cluster.ledger.versions.append(await upload_model(cluster, 1))
         await cluster.wait_for_collection()
-        assert await cluster.find_holders(location.key) == cluster.stores
+        assert await cluster.find_stores(location.key) == cluster.stores
         cluster.services["store-1"]._storage._disk.get_free_bytes = lambda directory: 0
-        await cluster.wait_for_holders(location.key, ["store-0", "store-2"])
+        await cluster.wait_for_stores(location.key, ["store-0", "store-2"])
 
     run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, model_retention_seconds=0.0)
 
 
-def test_third_copy_waits_but_a_holder_restores_its_copy_at_once(tmp_path):
+def test_third_copy_waits_but_a_receipt_store_restores_its_copy_at_once(tmp_path):
     async def scenario(cluster):
         _, key = await cluster.submit_update("a")
-        holders = cluster.ledger.updates[0].holders
-        await cluster.stop_process(holders[0], wipe=True)
-        await cluster.start_store(holders[0])
+        receipt_stores = cluster.ledger.updates[0].receipt_stores
+        await cluster.stop_process(receipt_stores[0], wipe=True)
+        await cluster.start_store(receipt_stores[0])
         await cluster.wait_for_collection()
-        await cluster.wait_for_holders(key, holders)
-        cluster.change_topology(retiring_stores=[holders[1]])
-        await cluster.wait_for_holders(key, cluster.stores)
+        await cluster.wait_for_stores(key, receipt_stores)
+        cluster.change_topology(retiring_stores=[receipt_stores[1]])
+        await cluster.wait_for_stores(key, cluster.stores)
 
     run_scenario(tmp_path, scenario, third_copy_delay_seconds=3600.0)

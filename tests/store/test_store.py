@@ -11,9 +11,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.blob_format import STORE_FORMAT_VERSION
-from bodega.aggregation.store.blob_storage import BlobStorage
 from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -32,8 +29,11 @@ from bodega.protocol.store_messages import ReadBlobs, ReadChunk, UploadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.store.blob_format import STORE_FORMAT_VERSION
+from bodega.store.blob_storage import BlobStorage
+from bodega.store.settings import StoreSettings
 from bodega.transport.blobs import download_blob, upload_blob
-from tests.aggregation.store_cluster import (
+from tests.store.store_cluster import (
     LARGE_ELEMENT_COUNT,
     RECEIPT_KEY,
     SESSION_ID,
@@ -80,11 +80,11 @@ def test_blob_reaches_two_stores_and_survives_a_restart(tmp_path, element_count)
         digest = blob.digest
         assert digest == hashlib.sha256(data).digest()
         assert all(is_valid_blob_receipt(RECEIPT_KEY, ("update.1.a", digest), r) for r in blob.receipts)
-        assert len(blob.holders) == 2
-        assert await cluster.find_holders(("update.1.a", digest)) == sorted(blob.holders)
+        assert len(blob.receipt_stores) == 2
+        assert await cluster.find_stores(("update.1.a", digest)) == sorted(blob.receipt_stores)
         for store in cluster.stores:
             await cluster.stop_process(store)
-        await cluster.start_store(blob.holders[1])
+        await cluster.start_store(blob.receipt_stores[1])
         assert await download_blob(cluster.node, "update.1.a", digest) == data
 
     run_scenario(tmp_path, scenario, element_count)
@@ -137,7 +137,7 @@ def test_transfers_finish_without_one_store(tmp_path, element_count, fault):
         for index in range(4):
             _, data = cluster.create_update()
             blob = await upload_blob(cluster.member, f"update.1.{index}", data)
-            assert sorted(blob.holders) == ["store-1", "store-2"]
+            assert sorted(blob.receipt_stores) == ["store-1", "store-2"]
             assert await download_blob(cluster.node, f"update.1.{index}", blob.digest) == data
 
     run_scenario(tmp_path, scenario, element_count)

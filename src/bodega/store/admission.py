@@ -1,12 +1,12 @@
 """Decides whether a store takes a new blob: ownership, quotas, the aggregator's backlog and disk space."""
 
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.blob_format import BlobInfo
-from bodega.aggregation.store.blob_storage import BlobStorage
-from bodega.aggregation.store.collector import Collector
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import GetSessionOwner
+from bodega.store.blob_format import BlobInfo
+from bodega.store.blob_storage import BlobStorage
+from bodega.store.collector import Collector
+from bodega.store.settings import StoreSettings
 from bodega.transport.service import ServiceContext
 
 _OWNER_TIMEOUT_SECONDS = 1.0

@@ -5,16 +5,16 @@ import contextlib
 import logging
 from collections.abc import Iterator
 
-from bodega.aggregation.accepted_updates import compute_batch_size
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.blob_format import BlobInfo
-from bodega.aggregation.store.blob_storage import BlobStorage
-from bodega.aggregation.store.collector import Collector
+from bodega.protocol.blob_sizes import compute_batch_size
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
+from bodega.store.blob_format import BlobInfo
+from bodega.store.blob_storage import BlobStorage
+from bodega.store.collector import Collector
+from bodega.store.settings import StoreSettings
 from bodega.transport.blobs import BlobReader
 from bodega.transport.service import ServiceContext
 
@@ -63,7 +63,7 @@ class Repairer:
         await self._collector.pass_finished.wait_until(lambda: self._collector.pass_count >= pass_count)
 
     def _find_missing_blobs(self, is_first_pass: bool) -> list[BlobLocation]:
-        """A holder's copy is due at once. The third waits, as most blobs are needed only briefly."""
+        """A copy with a receipt is due at once. The third waits, as most blobs are needed only briefly."""
         now, topology = asyncio.get_running_loop().time(), self._router.topology
         model = self._collector.model
         pending_locations = (update.location for update in self._collector.pending_updates.values())
@@ -79,11 +79,15 @@ class Repairer:
             time = self._absence_times[key] = known_times.get(
                 key, now - delay_seconds if is_first_pass else now
             )
-            holders = location.holders
-            if self._name in holders or time <= now - delay_seconds or not topology.is_blob_quorum(holders):
+            receipt_stores = location.receipt_stores
+            if (
+                self._name in receipt_stores
+                or time <= now - delay_seconds
+                or not topology.is_blob_quorum(receipt_stores)
+            ):
                 is_assigned = known_assignments.get(key)
                 if is_assigned is None:
-                    is_assigned = self._name in topology.get_blob_stores(location.name, holders)
+                    is_assigned = self._name in topology.get_blob_stores(location.name, receipt_stores)
                 self._assignments[key] = is_assigned
                 if is_assigned:
                     locations.append(location)

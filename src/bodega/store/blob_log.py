@@ -7,11 +7,11 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.blob_format import BlobInfo, StoredBlob, compute_checksum, encode_record_prefix
-from bodega.aggregation.store.blob_index import BlobIndex
-from bodega.aggregation.store.group_commit import delay_next_batch
 from bodega.runtime.disk import Disk
+from bodega.store.blob_format import BlobInfo, StoredBlob, compute_checksum, encode_record_prefix
+from bodega.store.blob_index import BlobIndex
+from bodega.store.group_commit import delay_next_batch
+from bodega.store.settings import StoreSettings
 
 logger = logging.getLogger(__name__)
 

@@ -3,8 +3,8 @@
 import collections
 from pathlib import Path
 
-from bodega.aggregation.store.blob_format import StoredBlob
 from bodega.protocol.store_messages import BlobKey
+from bodega.store.blob_format import StoredBlob
 
 
 class BlobIndex:

@@ -7,10 +7,6 @@ import asyncio
 import dataclasses
 from collections.abc import Iterator
 
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.blob_format import BlobInfo
-from bodega.aggregation.store.blob_storage import BlobStorage
-from bodega.aggregation.store.group_commit import delay_next_batch
 from bodega.protocol.blobs import BlobReceipt
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
@@ -24,6 +20,10 @@ from bodega.protocol.store_messages import (
     UploadProgress,
 )
 from bodega.runtime.waiting import ChangeSignal
+from bodega.store.blob_format import BlobInfo
+from bodega.store.blob_storage import BlobStorage
+from bodega.store.group_commit import delay_next_batch
+from bodega.store.settings import StoreSettings
 from bodega.transport.blobs import send_chunks
 from bodega.transport.router import Router
 from bodega.transport.store_calls import get_store_caller

@@ -6,15 +6,15 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from bodega.aggregation.store import blob_format
-from bodega.aggregation.store import service as store_service
-from bodega.aggregation.store.collector import Collector
 from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
 from bodega.protocol.errors import InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import CheckBlob, FindBlobs, ReadBlobs, ReadChunk
 from bodega.protocol.topology import Topology
-from tests.aggregation.store_cluster import (
+from bodega.store import blob_format
+from bodega.store import service as store_service
+from bodega.store.collector import Collector
+from tests.store.store_cluster import (
     LARGE_ELEMENT_COUNT,
     SESSION_ID,
     both_sizes,

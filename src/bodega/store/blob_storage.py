@@ -9,13 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from bodega.aggregation.accepted_updates import compute_max_update_bytes
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store import blob_format
-from bodega.aggregation.store.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
-from bodega.aggregation.store.blob_index import BlobIndex
-from bodega.aggregation.store.blob_log import SEGMENT_SUFFIX, BlobLog
-from bodega.aggregation.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
+from bodega.protocol.blob_sizes import compute_max_update_bytes
 from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import TensorSpec
@@ -23,6 +17,12 @@ from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
 from bodega.protocol.tensors import UpdateValidator
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.store import blob_format
+from bodega.store.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
+from bodega.store.blob_index import BlobIndex
+from bodega.store.blob_log import SEGMENT_SUFFIX, BlobLog
+from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
+from bodega.store.settings import StoreSettings
 
 logger = logging.getLogger(__name__)
 

@@ -21,7 +21,7 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 logger = logging.getLogger(__name__)
 
 
-class HealingSettings(msgspec.Struct, frozen=True):
+class TopologyControllerSettings(msgspec.Struct, frozen=True):
     # A registry or store that is silent this long loses its data to a spare. Longer than a reboot.
     failure_timeout_seconds: float = 300.0
     # An inactive process gets data after responding this long, so nodes started together share one plan.
@@ -32,7 +32,7 @@ class HealingSettings(msgspec.Struct, frozen=True):
 
 class TopologyController:
     def __init__(
-        self, router: Router, settings: HealingSettings, is_ledger_leader: Callable[[], bool]
+        self, router: Router, settings: TopologyControllerSettings, is_ledger_leader: Callable[[], bool]
     ) -> None:
         self._router = router
         self._settings = settings

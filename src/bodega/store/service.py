@@ -3,14 +3,7 @@
 import asyncio
 import collections
 
-from bodega.aggregation.accepted_updates import estimate_update_bytes, estimate_version_bytes
-from bodega.aggregation.settings import StoreSettings
-from bodega.aggregation.store.admission import Admission, compute_reserved_bytes
-from bodega.aggregation.store.blob_format import BlobInfo
-from bodega.aggregation.store.blob_storage import BlobStorage, create_write_error
-from bodega.aggregation.store.collector import Collector
-from bodega.aggregation.store.repair import Repairer
-from bodega.aggregation.store.replication import Outcome, Replicator
+from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.blobs import BlobReceipt, format_update_blob_name, parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -37,6 +30,13 @@ from bodega.protocol.store_messages import (
     UploadChunk,
     UploadProgress,
 )
+from bodega.store.admission import Admission, compute_reserved_bytes
+from bodega.store.blob_format import BlobInfo
+from bodega.store.blob_storage import BlobStorage, create_write_error
+from bodega.store.collector import Collector
+from bodega.store.repair import Repairer
+from bodega.store.replication import Outcome, Replicator
+from bodega.store.settings import StoreSettings
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 

@@ -4,7 +4,7 @@ from typing import cast
 
 import numpy as np
 
-from bodega.protocol.gateway_messages import GroupNews, WatchGroups
+from bodega.protocol.gateway_messages import GroupEvents, WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group, parse_shard_group
 from bodega.raft.host import ReplicaHost
@@ -15,26 +15,26 @@ from bodega.transport.service import GroupService
 
 async def watch_groups(
     host: ReplicaHost, changed: ChangeSignal, peer: Peer, request: WatchGroups
-) -> GroupNews:
+) -> GroupEvents:
     claims = {shard: np.frombuffer(data, "<u8").tolist() for shard, data in request.claims.items()}
-    news = GroupNews({}, {})
+    events = GroupEvents({}, {})
 
-    def collect_news() -> bool:
-        news.terms, news.shards = {}, {}
+    def collect_events() -> bool:
+        events.terms, events.shards = {}, {}
         for group, term in host.get_led_terms().items():
             service = cast(GroupService | None, host.get_state_machine(group))
             if service is not None and service.is_leading:
-                news.terms[group] = term
+                events.terms[group] = term
                 if group != LEDGER_GROUP:
                     shard = parse_shard_group(group)
-                    news.shards[shard] = cast(ShardService, service).collect_news(claims.get(shard, []))
-        return news.terms != request.known_terms or any(s.expired_claim_ids for s in news.shards.values())
+                    events.shards[shard] = cast(ShardService, service).collect_events(claims.get(shard, []))
+        return events.terms != request.known_terms or any(s.expired_claim_ids for s in events.shards.values())
 
-    await changed.wait_until(collect_news, request.wait_seconds)
-    for shard, shard_news in news.shards.items():
+    await changed.wait_until(collect_events, request.wait_seconds)
+    for shard, shard_events in events.shards.items():
         group = format_shard_group(shard)
-        is_same_term = request.known_terms.get(group) == news.terms[group]
-        shard_news.sharing_hints, shard_news.hint_position = cast(
+        is_same_term = request.known_terms.get(group) == events.terms[group]
+        shard_events.sharing_hints, shard_events.hint_position = cast(
             ShardService, host.get_state_machine(group)
         ).read_sharing_hints(request.hint_positions.get(shard, 0) if is_same_term else 0)
-    return news
+    return events

@@ -1,0 +1,44 @@
+"""The sizes of updates and model versions, as stores and aggregators derive them from the schema."""
+
+import math
+from collections.abc import Mapping
+
+from bodega.protocol.manifest import Aggregation, TensorSpec
+from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
+from bodega.protocol.tensors import count_tensor_bytes
+
+_HEADER_BYTES_PER_TENSOR = 128
+_MAX_METADATA_BYTES = 4096
+_MAX_BATCHED_UPDATE_BYTES = 2**18
+
+
+def estimate_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
+    return count_tensor_bytes(schema) + _HEADER_BYTES_PER_TENSOR * (len(schema) + 1) + sum(map(len, schema))
+
+
+def estimate_version_bytes(schema: Mapping[str, TensorSpec], aggregation: Aggregation) -> int:
+    return estimate_update_bytes(schema) + _count_state_bytes(schema, aggregation)
+
+
+def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
+    """Limit the header, because the aggregator sizes its batches by the estimate."""
+    tensor_byte_count = count_tensor_bytes(schema)
+    return tensor_byte_count + 8 * (estimate_update_bytes(schema) - tensor_byte_count) + _MAX_METADATA_BYTES
+
+
+def compute_batch_size(update_byte_count: int) -> int:
+    """Return how many updates to fetch with one ReadBlobs, or 1 if they are too large for it."""
+    if update_byte_count > _MAX_BATCHED_UPDATE_BYTES:
+        return 1
+    return min(MAX_BATCH_BLOBS, MAX_BATCH_BYTES // update_byte_count)
+
+
+def _count_state_bytes(schema: Mapping[str, TensorSpec], aggregation: Aggregation) -> int:
+    """Return an upper bound."""
+    byte_count = 0
+    for spec in schema.values():
+        element_bytes = 4 if spec.dtype in ("F16", "BF16") else 0
+        if aggregation == Aggregation.MEAN:
+            element_bytes += 16 if spec.dtype == "F64" else 8
+        byte_count += element_bytes * math.prod(spec.shape)
+    return byte_count

@@ -1,0 +1,22 @@
+"""Tunables of the update store ([settings.store])."""
+
+import msgspec
+
+
+class StoreSettings(msgspec.Struct, frozen=True):
+    member_quota_bytes: int = 0  # 0 for 8 GiB, or four updates if that is more.
+    min_free_bytes: int = 2**30  # Updates are refused below this; models and repairs below a quarter of it.
+    # New updates are refused while this much is accepted but not yet aggregated.
+    max_pending_update_count: int = 200_000
+    max_pending_bytes: int = 0  # 0 for 16 GiB, or 32 updates if that is more.
+    max_buffered_bytes: int = 256 * 2**20  # No upload starts while chunks of this size wait for the disk.
+    segment_bytes: int = 16 * 2**20
+    commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
+    partial_timeout_seconds: float = 300.0
+    collection_interval_seconds: float = 1.0
+    # A blob is accepted with two copies. It gets a third if it is still needed after this long.
+    third_copy_delay_seconds: float = 10.0
+    # A superseded model version is kept this long, and for as long as members keep downloading it.
+    model_retention_seconds: float = 5.0
+    scrub_interval_seconds: float = 30.0
+    scrub_bytes_per_second: int = 32 * 2**20
