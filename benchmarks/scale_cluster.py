@@ -26,7 +26,9 @@ import numpy as np
 
 from bodega.bench import crowd
 from bodega.bench.answers import check_answers
+from bodega.bench.crowd_check import find_violations
 from bodega.bench.crowd_clients import CrowdConfig, CrowdLog, CrowdMember, CrowdWorker
+from bodega.bench.crowd_corpus import CorpusSpec
 from bodega.bench.failover import start_stall_probe, wait_until_balanced
 from bodega.bench.hot_tags import measure_hot_tags
 from bodega.bench.join_storm import measure_join_storm
@@ -63,7 +65,6 @@ QUIET_SECONDS = 15.0  # Before a scenario begins.
 
 
 class CrowdResult(msgspec.Struct):
-    config: CrowdConfig  # Without its members.
     logs: list[CrowdLog]  # Their times are seconds after the start time.
     trained_counts: list[int] = []  # At the end of each window.
 
@@ -333,12 +334,12 @@ async def fetch_crowd_progress(workers, field):
     return sum(getattr(part, field) for part in parts)
 
 
-async def stop_crowd(workers, config, arguments, trained_counts):
+async def stop_crowd(workers, arguments, trained_counts):
     logs = await asyncio.gather(*(worker.call_method(CrowdWorker.stop_clients) for worker in workers))
     offset_seconds = time.time() - time.monotonic() - arguments.start_time
     for log in logs:
         log.claim_start_times = [start_time + offset_seconds for start_time in log.claim_start_times]
-    result = CrowdResult(msgspec.structs.replace(config, members=[]), logs, trained_counts)
+    result = CrowdResult(logs, trained_counts)
     arguments.output.write_bytes(msgspec.msgpack.encode(result))
 
 
@@ -351,16 +352,19 @@ async def run_crowd(testbed, arguments):
                 "%s", await measure_server_cpu(testbed, time.time(), time.time() + 3 * WINDOW_SECONDS)
             )
 
-    options = BenchOptions(session_count=arguments.sessions, duration_seconds=arguments.unit_seconds)
+    options = BenchOptions(
+        session_count=arguments.sessions,
+        duration_seconds=arguments.unit_seconds,
+        record_count=arguments.records,
+    )
     configs = crowd.plan_workers(testbed, options, arguments.machine_count * arguments.workers)
     configs = configs[arguments.machine_index :: arguments.machine_count]
     for config in configs:
-        config.record_count, config.shared_pool_size = (
-            arguments.records,
-            arguments.records * arguments.sessions,
+        config.corpus = msgspec.structs.replace(
+            config.corpus,
+            preloaded_pool_size=arguments.registered,
+            preloaded_fraction=0.25 if arguments.registered else 0.0,
         )
-        config.preloaded_pool_size = arguments.registered
-        config.preloaded_fraction = 0.25 if arguments.registered else 0.0
     trained_counts = []
     async with start_workers(CrowdWorker, configs, None) as workers, asyncio.TaskGroup() as tasks:
         logging.info("%.1f s before the start", arguments.start_time - time.time())
@@ -374,15 +378,14 @@ async def run_crowd(testbed, arguments):
             trained_counts.append(progress["trained_count"])
             logging.info("%d s: %s", seconds, progress)
         await cancel_tasks(observers)
-        await stop_crowd(workers, configs[0], arguments, trained_counts)
+        await stop_crowd(workers, arguments, trained_counts)
 
 
 async def run_join(testbed, arguments):
     testbed.skip_members(JOINER_MEMBER_OFFSET)
     members = [CrowdMember(JOINER_MEMBER_OFFSET, *testbed.create_members(1), 0.0)]
-    config = CrowdConfig(
-        members, arguments.records, 1, 0.0, 1500, 0, ClientSettings(), arguments.preload, 1 / 3
-    )
+    corpus = CorpusSpec(arguments.records, 1, 0.0, 0, arguments.preload, 1 / 3)
+    config = CrowdConfig(members, corpus, 1500, ClientSettings())
     async with start_workers(CrowdWorker, [config], None) as workers:
         await sleep_until(arguments.start_time + arguments.delay)
         await workers[0].call_method(CrowdWorker.start_clients)
@@ -396,13 +399,12 @@ async def run_join(testbed, arguments):
         first, last = (t - arguments.start_time for t in (start_time, time.time()))
         done_count = await fetch_crowd_progress(workers, "skipped_count")
         print(f"registered {count} tags from {first:.1f} to {last:.1f} s; {done_count} were done")
-        await stop_crowd(workers, config, arguments, [])
+        await stop_crowd(workers, arguments, [])
     if done_count != int(arguments.records / 3):
         raise SystemExit(f"expected {int(arguments.records / 3)} done records")
 
 
 async def check_crowd(testbed, arguments):
-    """The first result file must be one of `crowd`."""
     results = [msgspec.msgpack.decode(path.read_bytes(), type=CrowdResult) for path in arguments.results]
     logs = [log for result in results for log in result.logs]
     print_latencies(
@@ -415,9 +417,7 @@ async def check_crowd(testbed, arguments):
         print(scenario := json.loads(arguments.scenario_result.read_text()))
         violations = scenario["violations"]
         other_totals = scenario["distinct_record_count"], scenario["accepted_id_sum"]
-    violations |= await crowd.find_violations(
-        testbed, logs, results[0].config, arguments.preload, other_totals
-    )
+    violations |= await find_violations(testbed, logs, arguments.preload, other_totals)
     record_count = sum(len(log.record_ids[id]) // 8 for log in logs for id in log.accepted_update_ids)
     finished_count = sum(len(log.finished_numbers) for log in logs)
     print(f"{record_count} records accepted, {finished_count} clients finished, violations: {violations}")

@@ -21,3 +21,5 @@ def test_crowd_scenario_checks_what_production_clients_trained(tmp_path):
     figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
     assert (figures["violation_count"], figures["violations"]) == (0, {})
     assert figures["server_cores"] > figures["gateway_cores"] >= 0
+    assert figures["registered_tags_per_second"] > 0
+    assert figures["tagged_records_per_second"] > 0

@@ -1,27 +1,28 @@
-"""The crowd scenario's load processes: production clients with pre-tagged records and a slow trainer."""
+"""The crowd scenario's load processes: production clients with a slow trainer."""
 
 import asyncio
 import contextlib
-import dataclasses
 import gc
 import logging
+import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 import numpy as np
-import numpy.typing as npt
 
-from bodega.bench.workload import IdArray, compute_preloaded_ids, compute_tags
+from bodega.bench.crowd_corpus import CorpusSpec, TaggedCorpus, draw_record_ids, write_text_corpus
+from bodega.bench.workload import IdArray
 from bodega.client.async_client import AsyncClient
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
 from bodega.client.settings import ClientSettings
 from bodega.client.task import AsyncTask
 from bodega.protocol.config import Credentials
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.request import Request
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.tags import TagArray
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import ProtocolFactory
 from bodega.transport.tls import create_runtime
@@ -38,14 +39,14 @@ class CrowdMember(msgspec.Struct):
 
 class CrowdConfig(msgspec.Struct):
     members: list[CrowdMember]
-    record_count: int  # Per client.
-    shared_pool_size: int
-    shared_fraction: float
+    corpus: CorpusSpec
     update_size: int
-    seed: int
     settings: ClientSettings
-    preloaded_pool_size: int = 0  # Records are also drawn uniformly from this many preloaded ones.
-    preloaded_fraction: float = 0.0
+    # Where the clients keep their JSON Lines files and their state. Without it, their records are pre-tagged.
+    text_directory: str | None = None
+
+    def get_source_path(self, member: CrowdMember) -> Path | None:
+        return Path(self.text_directory, f"{member.number}.jsonl") if self.text_directory else None
 
 
 class CrowdProgress(msgspec.Struct):
@@ -53,76 +54,48 @@ class CrowdProgress(msgspec.Struct):
     trained_count: int  # Including the records of tasks that are not submitted yet.
     skipped_count: int
     finished_client_count: int
+    registering_client_count: int  # Live clients that have not registered their whole corpus yet.
     cpu_seconds: float
+    idle_seconds: float  # That trainers waited for a task, its model or a batch, after their first batch.
 
 
 class CrowdLog(msgspec.Struct):
+    corpus: CorpusSpec
     record_ids: dict[str, bytes] = {}  # Of each update that was submitted, by its id.
     accepted_update_ids: list[str] = []
     finished_numbers: list[int] = []  # Of the clients that reached the end of their corpus.
     lost_lease_count: int = 0  # Of clients that were not killed.
     claim_start_times: list[float] = []
     claim_latencies: list[float] = []
-
-
-@dataclasses.dataclass
-class _Records:
-    texts: list[str]
-    rows: tuple[dict[str, Any], ...] = ()
-
-    def check_records(self, indexes: slice) -> None:
-        pass
-
-
-def draw_record_ids(number: int, config: CrowdConfig, shard_count: int) -> IdArray:
-    """Return the corpus of client `number`. Shared records have log-uniform popularity (Zipf's law)."""
-    generator = np.random.default_rng([config.seed, number])
-    shared_count = int(config.record_count * config.shared_fraction)
-    shared_ids = (config.shared_pool_size ** generator.random(shared_count)).astype(np.uint64)
-    preloaded_count = int(config.record_count * config.preloaded_fraction)
-    pool_size = config.preloaded_pool_size // shard_count * shard_count
-    indexes = generator.choice(pool_size, preloaded_count, replace=False, shuffle=False)
-    preloaded_ids = compute_preloaded_ids(np.zeros(1, np.int64), 0, shard_count) + indexes.astype(np.uint64)
-    unique_count = config.record_count - shared_count - preloaded_count
-    unique_ids = np.arange(unique_count, dtype=np.uint64) + np.uint64((number + 1) << 40)
-    return generator.permutation(np.concatenate([shared_ids, preloaded_ids, unique_ids]))
-
-
-class _Corpus:
-    """A record's text is its id."""
-
-    def __init__(self, number: int, config: CrowdConfig, shard_count: int) -> None:
-        self._record_ids = draw_record_ids(number, config, shard_count)
-        self._shard_count = shard_count
-
-    async def iter_tags(self) -> AsyncIterator[TagArray]:
-        yield compute_tags(self._record_ids, self._shard_count)
-
-    def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> _Records:
-        return _Records(list(map(str, self._record_ids[record_indexes].tolist())))
-
-    def count_distinct_records(self) -> int:
-        return len(np.unique(self._record_ids))
-
-    def close(self) -> None:
-        pass
+    submit_start_times: list[float] = []
+    submit_latencies: list[float] = []
+    first_batch_seconds: list[float] = []  # From each client's start; infinite if it got no batch.
 
 
 class _CrowdClient:
     def __init__(self, member: CrowdMember, config: CrowdConfig, log: CrowdLog) -> None:
         self.trained_count = 0
+        self.idle_seconds = 0.0
+        self._is_sum = member.credentials.manifest.aggregation == Aggregation.SUM
         self._config = config
         self._log = log
-        self._is_killed = False
+        self.is_killed = False
         self._connections: list[Any] = []
+        if path := config.get_source_path(member):
+            self.client = AsyncClient(
+                member.credentials, [path], path.with_suffix(""), settings=config.settings
+            )
+            return
         runtime = create_runtime(member.credentials.tls)
         runtime.observe_call = self._time_claim
         self._open_connection = runtime.network.connect
         runtime.network.connect = self._connect_unless_killed  # type: ignore[method-assign]
-        corpus = _Corpus(member.number, config, member.credentials.manifest.shard_count)
+        corpus = TaggedCorpus(member.number, config.corpus, member.credentials.manifest.shard_count)
         self.client = AsyncClient.from_parts(member.credentials, corpus, runtime, settings=config.settings)
 
     async def run(self) -> None:
+        ready_time, log_index = time.monotonic(), len(self._log.first_batch_seconds)
+        self._log.first_batch_seconds.append(math.inf)
         async with self.client, asyncio.TaskGroup() as submissions:
             due_time = time.monotonic()
             async for task in self.client.iter_tasks(self._config.update_size):
@@ -130,28 +103,37 @@ class _CrowdClient:
                 due_time = max(due_time, time.monotonic() - 1)  # A longer wait for records is lost time.
                 record_ids: list[int] = []
                 async for batch in task.iter_batches(int(RECORDS_PER_SECOND)):
+                    if self.trained_count:
+                        self.idle_seconds += time.monotonic() - ready_time
+                    else:
+                        self._log.first_batch_seconds[log_index] = time.monotonic() - ready_time
                     due_time += len(batch) / RECORDS_PER_SECOND
                     await asyncio.sleep(due_time - time.monotonic())
                     record_ids += map(int, batch.texts)
                     self.trained_count += len(batch)
+                    ready_time = time.monotonic()
                 submissions.create_task(self._submit_task(task, np.array(record_ids, np.uint64)))
         self._log.lost_lease_count += self.client.get_statistics().session_count - 1
 
     def kill(self) -> None:
         """Drop the connections without closing the session, as the kernel does for a killed process."""
-        self._is_killed = True
+        self.is_killed = True
         for connection in self._connections:
             connection.abort_connection()
 
     async def _submit_task(self, task: AsyncTask, record_ids: IdArray) -> None:
         delta = create_fake_model()
-        delta[FAKE_TENSOR_NAME].view(np.uint64)[:2] = len(record_ids), record_ids.sum()
+        # A `mean` run would refuse a sum of ids as an outlier.
+        delta[FAKE_TENSOR_NAME].view(np.uint64)[:2] = len(record_ids), record_ids.sum() if self._is_sum else 0
         self._log.record_ids[task.update_id] = record_ids.tobytes()
+        start_time = time.monotonic()
         if (await task.submit(delta)).accepted and len(record_ids):
             self._log.accepted_update_ids.append(task.update_id)
+        self._log.submit_start_times.append(start_time)
+        self._log.submit_latencies.append(time.monotonic() - start_time)
 
     async def _connect_unless_killed(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
-        if self._is_killed:
+        if self.is_killed:
             await asyncio.Future()
         self._connections.append(connection := protocol_factory())
         await self._open_connection(process, lambda: connection)
@@ -160,7 +142,7 @@ class _CrowdClient:
         start_time = time.monotonic()
 
         def record_latency(outcome: object) -> None:
-            if isinstance(request, ClaimTags) and not self._is_killed:
+            if isinstance(request, ClaimTags) and not self.is_killed:
                 self._log.claim_start_times.append(start_time)
                 self._log.claim_latencies.append(time.monotonic() - start_time)
 
@@ -172,7 +154,7 @@ class CrowdWorker:
 
     def __init__(self, config: CrowdConfig) -> None:
         self._config = config
-        self._log = CrowdLog()
+        self._log = CrowdLog(config.corpus)
         self._clients: list[_CrowdClient] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._is_stopping = False
@@ -180,6 +162,10 @@ class CrowdWorker:
     async def __aenter__(self) -> Self:
         logging.getLogger("bodega.client").setLevel(logging.ERROR)  # Killed clients report an outage.
         gc.set_threshold(200_000, 20, 1000)  # A real client's heap holds one client, and has no long pauses.
+        for member in self._config.members:
+            if path := self._config.get_source_path(member):
+                shard_count = member.credentials.manifest.shard_count
+                write_text_corpus(path, draw_record_ids(member.number, self._config.corpus, shard_count))
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -194,12 +180,18 @@ class CrowdWorker:
             if task.done():
                 task.result()
         statistics = [client.client.get_statistics() for client in self._clients]
+        registered_client_count = sum(
+            client.is_killed or (not part.is_tagging and part.registered_record_count >= part.record_count)
+            for client, part in zip(self._clients, statistics, strict=True)
+        )
         return CrowdProgress(
             sum(part.registered_record_count for part in statistics),
             sum(client.trained_count for client in self._clients),
             sum(part.skipped_record_count for part in statistics),
             len(self._log.finished_numbers),
+            len(self._tasks) - registered_client_count,
             time.process_time(),
+            sum(client.idle_seconds for client in self._clients),
         )
 
     async def stop_clients(self) -> CrowdLog:

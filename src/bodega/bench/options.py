@@ -6,6 +6,7 @@ import msgspec
 
 from bodega.client.settings import ClientSettings
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Aggregation
 
 _MAX_WORKER_COUNT = 6
 
@@ -25,6 +26,9 @@ class BenchOptions(msgspec.Struct, frozen=True):
     settings: dict[str, dict[str, object]] = {}  # Overrides of the servers' settings.
     client: ClientSettings = ClientSettings()  # Of the clients that race, take over or join.
     lease_seconds: float = 30.0
+    aggregation: Aggregation = Aggregation.SUM
+    crowd_shape: str = "large-corpora"  # A key of CROWD_SHAPES.
+    record_count: int | None = None  # Of each member of the crowd. Default: the shape's.
     seed: int = 0
     preload_count: int = 0  # Tags that are done before the cluster starts.
     preload_hit_fraction: float = 0.25  # Of the occurrences; they replace those of shared records.

@@ -34,7 +34,7 @@ _IDLE_CHECKPOINT_SECONDS = 1.0  # So that the memtables that a load leaves are f
 _POLL_SECONDS = 0.2
 _QUIESCENCE_TIMEOUT_SECONDS = 300.0
 _PENDING_WORK_METRICS = [
-    f"{index}_index_pending_{work}_count" for index in ("done", "holders") for work in ("flush", "merge")
+    f"{index}_index_pending_{work}_count" for index in ("done", "registrants") for work in ("flush", "merge")
 ]
 
 
@@ -83,6 +83,15 @@ class Testbed:
                 totals.update({name: round(value) for name, value in replica.metrics.items()})
         return totals
 
+    async def wait_for_merges(self) -> None:
+        """Wait until no merge is pending. The load may go on."""
+        async with asyncio.timeout(_QUIESCENCE_TIMEOUT_SECONDS):
+            while True:
+                totals = self.sum_shard_metrics(await poll_cluster(self.router))
+                if not any(totals[name] for name in _PENDING_WORK_METRICS if "merge" in name):
+                    return
+                await asyncio.sleep(_POLL_SECONDS)
+
     async def wait_until_quiescent(self) -> StatusPoll:
         """Wait until every replica has applied the load and finished the flushes and merges it caused."""
         deadline = time.monotonic() + _QUIESCENCE_TIMEOUT_SECONDS
@@ -102,10 +111,10 @@ class Testbed:
 
 
 @contextlib.asynccontextmanager
-async def start_testbed(options: BenchOptions) -> AsyncIterator[Testbed]:
+async def start_testbed(options: BenchOptions, flush_when_idle: bool = True) -> AsyncIterator[Testbed]:
     """Yield a serving cluster; afterwards stop it and delete its files."""
     shard_settings = {
-        "idle_checkpoint_seconds": _IDLE_CHECKPOINT_SECONDS,
+        **({"idle_checkpoint_seconds": _IDLE_CHECKPOINT_SECONDS} if flush_when_idle else {}),
         **options.settings.get("shard", {}),
     }
     cluster_options = ClusterOptions(
@@ -116,6 +125,7 @@ async def start_testbed(options: BenchOptions) -> AsyncIterator[Testbed]:
         else options.registry_process_count,
         key_process_count=1,
         lease_seconds=options.lease_seconds,
+        aggregation=options.aggregation,
         settings={**options.settings, "shard": shard_settings},
     )
     with tempfile.TemporaryDirectory(prefix="bodega-bench-", dir=options.directory) as directory:

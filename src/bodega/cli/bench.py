@@ -5,6 +5,7 @@ from typing import Any
 
 import click
 
+from bodega.bench.crowd import CROWD_SHAPES
 from bodega.bench.options import BenchOptions, parse_cpu_list
 from bodega.bench.scenarios import SCENARIOS
 from bodega.cli.options import enable_progress_log, json_option, print_json
@@ -13,6 +14,7 @@ from bodega.client.settings import ClientSettings
 from bodega.protocol import limits
 from bodega.protocol.config import convert_settings
 from bodega.protocol.errors import BodegaError, InputError
+from bodega.protocol.manifest import Aggregation
 
 _DEFAULTS = BenchOptions()
 
@@ -98,10 +100,27 @@ def _parse_settings(
     default=_DEFAULTS.preload_hit_fraction,
     help="Fraction of the occurrences that are preloaded tags. They count as duplicates.",
 )
+@click.option(
+    "--crowd-shape",
+    type=click.Choice(list(CROWD_SHAPES)),
+    default=_DEFAULTS.crowd_shape,
+    help="67 shards and 150,000 records per member, or 139 shards and 40,000.",
+)
+@click.option(
+    "--records", "record_count", type=click.IntRange(1), help="Per member of the crowd. Default: the shape's."
+)
+@click.option(
+    "--aggregation",
+    type=click.Choice(Aggregation, case_sensitive=False),
+    default=_DEFAULTS.aggregation,
+    help="Of the crowd's run. Only with `sum` is the model checked too.",
+)
 @click.option("--seed", type=click.IntRange(0), default=_DEFAULTS.seed)
 @json_option
 def run_benchmark(scenario: str, as_json: bool, **options: Any) -> None:
     """Measure a temporary cluster under pre-tagged load, and check every answer."""
+    if options["aggregation"] != Aggregation.SUM and scenario != "crowd":
+        raise InputError(f"--aggregation {options['aggregation']} needs --scenario crowd, not {scenario}")
     enable_progress_log()
     options["client"] = convert_settings(
         options["settings"].pop("client", {}), ClientSettings, "--set client"
