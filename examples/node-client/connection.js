@@ -4,7 +4,7 @@ import tls from "node:tls";
 import { decode, encode } from "@msgpack/msgpack";
 
 const HEADER_BYTES = 10;
-const PROTOCOL_VERSION = 2;
+const PROTOCOL_VERSION = 3;
 const FrameKind = { request: 0, response: 1, error: 2, addressedRequest: 4, progress: 6 };
 // Without this option, integers above 2^53 would lose their low bits.
 const CODEC_OPTIONS = { useBigInt64: true };
@@ -15,6 +15,14 @@ export class CallError extends Error {
     super(`${code}: ${message}`);
     Object.assign(this, { code, retryAfterSeconds: retry_after_seconds });
   }
+}
+
+/** How long until the answer is needed (0 is urgent), and until the caller gives up. */
+function encodeTimes(slackSeconds, timeoutSeconds) {
+  const times = Buffer.alloc(8);
+  times.writeUInt32LE(Math.floor(slackSeconds * 1000), 0);
+  times.writeUInt32LE(Math.ceil(timeoutSeconds * 1000), 4);
+  return times;
 }
 
 function encodePrefix(value) {
@@ -54,8 +62,8 @@ export class Connection {
   /** The timeout restarts whenever data arrives. A gateway passes the request to `addressee`, if given. */
   async sendRequest(request, timeoutSeconds, addressee) {
     const callId = ++this.#lastCallId;
-    const prefix = addressee ? [encodePrefix([addressee, timeoutSeconds])] : [];
-    const body = Buffer.concat([...prefix, encode(request, CODEC_OPTIONS)]);
+    const prefix = addressee ? [encodePrefix(addressee)] : [];
+    const body = Buffer.concat([encodeTimes(0, timeoutSeconds), ...prefix, encode(request, CODEC_OPTIONS)]);
     const header = Buffer.alloc(HEADER_BYTES);
     header.writeUInt32LE(body.length, 0);
     header[4] = PROTOCOL_VERSION;

@@ -12,6 +12,7 @@ from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.shard_messages import ClaimTags, TagState
 from bodega.protocol.tags import compute_shards
 from bodega.simulation.deterministic.processes import compute_simulated_tags
+from bodega.transport.call_times import ENCODED_TIMES
 from bodega.transport.framing import HEADER, FrameKind
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 
@@ -19,7 +20,7 @@ from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, si
 def is_request_to_shard(frame, shard):
     if HEADER.unpack_from(frame)[2] != FrameKind.REQUEST:
         return False
-    body = msgspec.msgpack.decode(frame[HEADER.size :])
+    body = msgspec.msgpack.decode(frame[HEADER.size + ENCODED_TIMES.size :])
     return isinstance(body, dict) and body.get("shard") == shard
 
 

@@ -18,7 +18,7 @@ from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport import server as server_module
 from bodega.transport.channel import Channel, FutureCall
-from bodega.transport.framing import Addressee, FrameKind, encode_frame, encode_prefix
+from bodega.transport.framing import FrameKind, encode_prefix, encode_request_frame
 from tests.simulation.scripting import SHARD_GROUP, ScriptedMember, create_texts
 from tests.simulation.test_consensus_scenarios import check_scenario
 
@@ -104,7 +104,7 @@ def test_queued_request_does_not_retain_the_frames_that_arrived_with_it():
         calls = [channel.start_call(LARGEST_LOOKUP) for _ in range(3)]
         await asyncio.sleep(1)
         bodies = (bytes(2**20), LookUpTags(0, bytes(16)))
-        channel.transport.write(b"".join(encode_frame(FrameKind.REQUEST, 99, body) for body in bodies))
+        channel.transport.write(b"".join(encode_request_frame(99, body) for body in bodies))
         await asyncio.sleep(1)
         assert len(list(gateway.service.forwarder._calls)[-1].body.obj) < 100
         await close_channel(channel, calls)
@@ -163,12 +163,12 @@ def test_damaged_frames_are_answered_and_stop_no_process():
         store = cluster.router.topology.get_process_names(ProcessRole.STORE)[0]
         channel, request = open_channel(cluster, gateway), PingStore()
         body = msgspec.msgpack.encode(request)
-        for timeout_seconds in (-math.inf, math.nan):
-            prefix = encode_prefix(Addressee(store, timeout_seconds))
+        for addressee in (math.nan, [store]):
+            prefix = encode_prefix(addressee)
             with pytest.raises(InputError, match="malformed request"):
                 await start_raw_call(channel, request, FrameKind.ADDRESSED_REQUEST, prefix, body)
         frames = [
-            (FrameKind.ADDRESSED_REQUEST, encode_prefix(Addressee(store, 1.0)) + body),
+            (FrameKind.ADDRESSED_REQUEST, encode_prefix(store) + body),
             (FrameKind.REQUEST, msgspec.msgpack.encode(LookUpTags(0, bytes(16)))),
             (FrameKind.REQUEST, msgspec.msgpack.encode(WatchRecords(1, [(0, bytes(8))], True, b"", 0.0))),
         ]

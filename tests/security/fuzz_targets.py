@@ -29,7 +29,7 @@ from bodega.raft.messages import Entry
 from bodega.raft.segments import SegmentStore
 from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
-from bodega.transport.framing import HEADER, FrameKind, encode_frame
+from bodega.transport.framing import HEADER, FrameKind, encode_request_frame
 from bodega.transport.server import RpcServer
 from tests.index.index_harness import UnsyncedDisk, open_index
 
@@ -96,7 +96,7 @@ def check_wire(edits):
         server = RpcServer(network, dict.fromkeys(request_types, decode_arrays))
         serving = asyncio.create_task(server.run(""))
         await server.listening.wait()
-        stream = b"".join(encode_frame(FrameKind.REQUEST, 1, request) for request in REQUESTS)
+        stream = b"".join(encode_request_frame(1, request) for request in REQUESTS)
         network.connection.data_received(apply_edits(stream, edits))
         await asyncio.gather(*server.tasks)
         network.connection.flush_frames()

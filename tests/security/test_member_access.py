@@ -26,6 +26,7 @@ from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.transport.blobs import upload_blob
+from bodega.transport.call_times import encode_times
 from bodega.transport.framing import HEADER, PROTOCOL_VERSION, FrameKind
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
@@ -130,6 +131,7 @@ def test_input_past_a_limit_is_refused_under_a_memory_cap_while_others_are_serve
             server.rlimit(resource.RLIMIT_AS, (server.memory_info().vms + MEMORY_HEADROOM_BYTES,) * 2)
 
         async def send_frame(body, declared_length=None, version=PROTOCOL_VERSION):
+            body = encode_times(0.0, 5.0) + body
             reader = asyncio.StreamReader()
             stream = asyncio.StreamReaderProtocol(reader)
             await router.runtime.network.connect(process, lambda: stream)

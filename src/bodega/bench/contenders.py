@@ -80,11 +80,13 @@ class _SuspendableRouter(MemberRouter):
         self.is_running.set()
         self.requested_renewal_time = self.confirmed_renewal_time = -math.inf
 
-    async def call_gateway(self, request: Request[ResponseT], link_index: int = 0) -> ResponseT:
+    async def call_gateway(
+        self, request: Request[ResponseT], link_index: int = 0, *, slack_seconds: float = 0.0
+    ) -> ResponseT:
         await self.is_running.wait()
         renewal_time = time.monotonic() if type(request) in (OpenSession, RenewSession) else -math.inf
         self.requested_renewal_time = max(self.requested_renewal_time, renewal_time)
-        response = await super().call_gateway(request, link_index)
+        response = await super().call_gateway(request, link_index, slack_seconds=slack_seconds)
         self.confirmed_renewal_time = max(self.confirmed_renewal_time, renewal_time)
         return response
 

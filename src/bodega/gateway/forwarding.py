@@ -28,11 +28,11 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import Count, WaitSeconds
 from bodega.protocol.tags import TAG_BYTES
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, format_shard_group
+from bodega.transport.call_times import ENCODED_TIMES, decode_times
 from bodega.transport.channel import Channel
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
     MIN_PROGRESS_INTERVAL_SECONDS,
-    Addressee,
     FrameKind,
     compute_progress_interval,
     encode_frame,
@@ -40,7 +40,7 @@ from bodega.transport.framing import (
     join_frame,
     split_prefix,
 )
-from bodega.transport.router import CALL_TIMEOUT_SECONDS, MAX_SILENCE_SECONDS, Router
+from bodega.transport.router import MAX_SILENCE_SECONDS, Router
 from bodega.transport.server import ServerConnection
 
 _CHECK_INTERVAL_SECONDS = 0.25
@@ -80,7 +80,7 @@ class _Envelope(msgspec.Struct, gc=False):
 
 
 _decode_envelope = msgspec.msgpack.Decoder(_Envelope).decode
-_decode_addressee = msgspec.msgpack.Decoder(Addressee).decode
+_decode_addressee = msgspec.msgpack.Decoder(str).decode
 
 _CallSet: TypeAlias = "dict[_Call, None]"
 
@@ -101,7 +101,7 @@ class _Call:
     __slots__ = (
         *("arrival_time", "body", "byte_count", "channel", "connection", "cost", "deadline", "destination"),
         *("forwarder", "member_call_id", "progress_time", "queue", "report_time", "send_delay_seconds"),
-        *("timeout_seconds", "upstream_call_id"),
+        *("needed_time", "timeout_seconds", "upstream_call_id"),
     )
 
     def __init__(
@@ -112,6 +112,7 @@ class _Call:
         byte_count: int,
         body: memoryview,
         destination: _Destination,
+        slack_seconds: float,
         timeout_seconds: float,
     ) -> None:
         self.forwarder = forwarder
@@ -122,6 +123,7 @@ class _Call:
         self.destination = destination
         self.timeout_seconds = timeout_seconds
         self.arrival_time = self.progress_time = connection.receive_time
+        self.needed_time = self.arrival_time + slack_seconds
         self.report_time = self.arrival_time + MIN_PROGRESS_INTERVAL_SECONDS  # Of the next PROGRESS frame.
         self.queue: FairQueue[_Call] | None = None
         self.cost = 0
@@ -161,9 +163,10 @@ class Forwarder:
     def forward_request(
         self, connection: ServerConnection, kind: int, call_id: int, frame: memoryview
     ) -> bool:
-        addressee, body = None, frame
+        slack_seconds, timeout_seconds = decode_times(frame)
+        addressee, body = None, frame[ENCODED_TIMES.size :]
         if kind == FrameKind.ADDRESSED_REQUEST:
-            prefix, body = split_prefix(frame)
+            prefix, body = split_prefix(body)
             addressee = _decode_addressee(prefix)
         envelope = _decode_envelope(body)
         if addressee is None and (kind != FrameKind.REQUEST or envelope.type in self._local_types):
@@ -180,14 +183,14 @@ class Forwarder:
             raise RequestRefusedError(message, retry_after_seconds=_OVERLOAD_RETRY_SECONDS)
 
         if addressee is not None:
-            destination = self._get_destination(addressee.process_name, is_group=False)
-            timeout_seconds = min(_MAX_TIMEOUT_SECONDS, addressee.timeout_seconds)
+            destination = self._get_destination(addressee, is_group=False)
         else:
             group = LEDGER_GROUP if envelope.shard is None else format_shard_group(envelope.shard)
             destination = self._get_destination(group, is_group=True)
-            timeout_seconds = _BULK_TIMEOUT_SECONDS if envelope.type in _BULK_TYPES else CALL_TIMEOUT_SECONDS
-        timeout_seconds += envelope.wait_seconds
-        call = _Call(self, connection, call_id, len(frame), body, destination, timeout_seconds)
+            if envelope.type in _BULK_TYPES:
+                timeout_seconds = _BULK_TIMEOUT_SECONDS
+        timeout_seconds = min(_MAX_TIMEOUT_SECONDS + envelope.wait_seconds, timeout_seconds)
+        call = _Call(self, connection, call_id, len(frame), body, destination, slack_seconds, timeout_seconds)
         self._calls[call] = None
         self._held_byte_count += len(frame)
         self._held_call_counts[connection] += 1
@@ -316,6 +319,8 @@ class Forwarder:
                 encode_prefix(call.connection.peer),
                 call.body,
                 call.send_delay_seconds,
+                slack_seconds=call.needed_time - self._loop.time(),
+                timeout_seconds=call.timeout_seconds,
             )
             self._drop_body(call)
             self._forwarded_count += 1

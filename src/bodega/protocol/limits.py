@@ -4,6 +4,7 @@ MAX_FRAME_BYTES = 2 * 2**20  # From a member.
 MAX_SERVER_FRAME_BYTES = 16 * 2**20  # From a server or an operator.
 MAX_CALLS_PER_CONNECTION = 256
 MAX_WAIT_SECONDS = 30.0  # Of a long poll.
+CALL_TIMEOUT_SECONDS = 5.0  # Unless the caller chooses another.
 HANDSHAKE_TIMEOUT_SECONDS = 45.0
 IDLE_TIMEOUT_SECONDS = 120.0
 

@@ -20,12 +20,13 @@ from bodega.protocol.errors import (
 from bodega.protocol.request import Request, ResponseT, get_response_type
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import Network
+from bodega.transport.call_times import encode_times
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
     PROTOCOL_VERSION,
     FramedConnection,
     FrameKind,
-    encode_frame,
+    encode_request_frame,
     join_frame,
 )
 
@@ -87,12 +88,18 @@ class Channel(FramedConnection):
         self._unsent_notifications: list[Request[Any]] = []
         self._connect_task = self.loop.create_task(self._connect(network))
 
-    def start_call(self, request: Request[ResponseT]) -> asyncio.Future[ResponseT]:
-        """Send `request`. The caller enforces a timeout, and cancels the future to give up."""
+    def start_call(
+        self,
+        request: Request[ResponseT],
+        timeout_seconds: float = limits.CALL_TIMEOUT_SECONDS,
+        *,
+        slack_seconds: float = 0.0,
+    ) -> asyncio.Future[ResponseT]:
+        """Send `request`. The caller enforces the timeout, and cancels the future to give up."""
         call = FutureCall(self.loop, request)
         call_id = self._add_call(call)
         call.future.add_done_callback(lambda _: self.forget_call(call_id))
-        self._send_request(call_id, encode_frame(FrameKind.REQUEST, call_id, request))
+        self._send_request(call_id, encode_request_frame(call_id, request, slack_seconds, timeout_seconds))
         return call.future
 
     def start_encoded_call(
@@ -102,9 +109,13 @@ class Channel(FramedConnection):
         prefix: bytes,
         body: bytes | memoryview,
         max_delay_seconds: float = 0.0,
+        *,
+        slack_seconds: float = 0.0,
+        timeout_seconds: float = limits.CALL_TIMEOUT_SECONDS,
     ) -> int:
         """Return the id for `forget_call`."""
         call_id = self._add_call(call)
+        prefix = encode_times(slack_seconds, timeout_seconds) + prefix
         self._send_request(call_id, join_frame(kind, call_id, prefix, body), max_delay_seconds)
         return call_id
 

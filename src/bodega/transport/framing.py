@@ -1,21 +1,24 @@
 """Frames: a 10-byte header, then one MessagePack value.
 
 The header holds the body length (uint32), the protocol version (uint8), the kind (uint8) and the
-call id (uint32), little-endian. The body of a routed frame starts with a prefix: its length (uint16) and
-a MessagePack value. So a gateway passes a request on without decoding or encoding it.
+call id (uint32), little-endian. The body of a request starts with its two times (call_times.py). In a
+routed frame a prefix follows: its length (uint16) and a MessagePack value. So a gateway passes a request
+on without decoding or encoding it.
 """
 
 import asyncio
 import enum
 import math
 import struct
-from typing import Annotated, cast
+from typing import cast
 
 import msgspec
 
 from bodega.protocol.errors import BodegaError, FormatVersionError, InputError, encode_error
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
+from bodega.transport.call_times import encode_times
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 HEADER = struct.Struct("<IBBI")
 CONNECTION_CALL_ID = 0  # An error with this id ends the connection and fails all of its calls.
 # A frame that takes longer than this to arrive is a slow transfer, which extends the timeouts of calls.
@@ -32,16 +35,10 @@ class FrameKind(enum.IntEnum):
     RESPONSE = 1
     ERROR = 2
     NOTIFICATION = 3  # A request that gets no reply.
-    ADDRESSED_REQUEST = 4  # From a member to a gateway. The prefix is an Addressee.
+    ADDRESSED_REQUEST = 4  # From a member to a gateway. The prefix is a process's name.
     FORWARDED_REQUEST = 5  # From a gateway. The prefix is the member's Peer.
     # To a member. The ids of calls that are still being worked on, or nil while a request arrives slowly.
     PROGRESS = 6
-
-
-class Addressee(msgspec.Struct, array_like=True):
-    process_name: str
-    # Counted by the gateway, so the member's link does not use it up.
-    timeout_seconds: Annotated[float, msgspec.Meta(ge=0)]
 
 
 def compute_progress_interval(call_age_seconds: float) -> float:
@@ -52,11 +49,17 @@ def compute_progress_interval(call_age_seconds: float) -> float:
     return min(max(MIN_PROGRESS_INTERVAL_SECONDS, call_age_seconds / 2), _MAX_PROGRESS_INTERVAL_SECONDS)
 
 
-def encode_frame(kind: FrameKind, call_id: int, body: object) -> bytearray:
-    frame = bytearray(HEADER.size)
-    _encode_into(body, frame, HEADER.size)
+def encode_frame(kind: FrameKind, call_id: int, body: object, prefix: bytes = b"") -> bytearray:
+    frame = bytearray(HEADER.size) + prefix
+    _encode_into(body, frame, len(frame))
     HEADER.pack_into(frame, 0, len(frame) - HEADER.size, PROTOCOL_VERSION, kind, call_id)
     return frame
+
+
+def encode_request_frame(
+    call_id: int, request: object, slack_seconds: float = 0.0, timeout_seconds: float = CALL_TIMEOUT_SECONDS
+) -> bytearray:
+    return encode_frame(FrameKind.REQUEST, call_id, request, encode_times(slack_seconds, timeout_seconds))
 
 
 def join_frame(kind: int, call_id: int, prefix: bytes, body: bytes | memoryview) -> bytes:

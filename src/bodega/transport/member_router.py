@@ -26,7 +26,6 @@ from bodega.runtime.environment import Runtime
 from bodega.transport.channel import Channel, FutureCall
 from bodega.transport.framing import (
     MIN_PROGRESS_INTERVAL_SECONDS,
-    Addressee,
     FrameKind,
     compute_progress_interval,
     encode_prefix,
@@ -80,16 +79,20 @@ class MemberRouter(Router):
                     self.update_topology(await self.call_process(name, GetTopology()))
                     return
 
-    async def call_gateway(self, request: Request[ResponseT], link_index: int = 0) -> ResponseT:
+    async def call_gateway(
+        self, request: Request[ResponseT], link_index: int = 0, *, slack_seconds: float = 0.0
+    ) -> ResponseT:
         """Retry until a gateway answers, by itself or for a group's leader.
 
         The gateway in use has `link_index` 0. A higher one starts with one of the next gateways.
         """
         link = self.gateways.links[link_index % min(len(self.gateways.links), _MAX_ASKED_GATEWAY_COUNT)]
         failure_count = asked_count = 0  # `asked_count` is positive while looking for a gateway with a route.
+        loop = asyncio.get_running_loop()
+        needed_time = loop.time() + slack_seconds
         while not self._is_closed:
             try:
-                response = await self._start_gateway_call(link, request)
+                response = await self._start_gateway_call(link, request, needed_time - loop.time())
             except RetryableError as error:
                 self.last_error = error
                 failure_count += 1
@@ -112,13 +115,20 @@ class MemberRouter(Router):
         raise OutcomeUnknownError("the router was closed")
 
     def start_call(
-        self, process_name: str, request: Request[ResponseT], timeout_seconds: float
+        self,
+        process_name: str,
+        request: Request[ResponseT],
+        timeout_seconds: float,
+        *,
+        slack_seconds: float = 0.0,
     ) -> asyncio.Future[ResponseT]:
         process = self.topology.processes.get(process_name)
         if process is None or self._is_closed:
             return self._refuse_call(process_name)
         if process.role in _DIRECT_ROLES:
-            return self._start_attempt(self.get_channel(process_name), None, request, b"", timeout_seconds)
+            return self._start_attempt(
+                self.get_channel(process_name), None, request, b"", slack_seconds, timeout_seconds
+            )
         link = self.gateways.current
 
         def check_reachability(reply: asyncio.Future[ResponseT]) -> None:
@@ -137,8 +147,10 @@ class MemberRouter(Router):
                     self._failed_process_names.clear()
                     self.gateways.leave_working_link(link)
 
-        prefix = encode_prefix(Addressee(process_name, timeout_seconds))
-        reply = self._start_attempt(link.get_channel(is_bulk=True), link, request, prefix)
+        prefix = encode_prefix(process_name)
+        reply = self._start_attempt(
+            link.get_channel(is_bulk=True), link, request, prefix, slack_seconds, timeout_seconds
+        )
         reply.add_done_callback(check_reachability)
         return reply
 
@@ -149,8 +161,10 @@ class MemberRouter(Router):
         if self._check_timer is not None:
             self._check_timer.cancel()
 
-    async def _call_until_answered(self, request: GroupRequest[ResponseT], hedge_delay: float) -> ResponseT:
-        return await self.call_gateway(request)
+    async def _call_until_answered(
+        self, request: GroupRequest[ResponseT], hedge_delay: float, slack_seconds: float
+    ) -> ResponseT:
+        return await self.call_gateway(request, slack_seconds=slack_seconds)
 
     async def _choose_next_link(self, link: GatewayLink, asked_count: int) -> GatewayLink:
         if asked_count % min(len(self.gateways.links), _MAX_ASKED_GATEWAY_COUNT):
@@ -162,11 +176,11 @@ class MemberRouter(Router):
         return self.topology.processes[process_name].describe_for_members()
 
     def _start_gateway_call(
-        self, link: GatewayLink, request: Request[ResponseT]
+        self, link: GatewayLink, request: Request[ResponseT], slack_seconds: float = 0.0
     ) -> asyncio.Future[ResponseT]:
         if self._is_closed:
             return self._refuse_call(link.process.name)
-        return self._start_attempt(link.get_channel(request.is_bulk), link, request, b"")
+        return self._start_attempt(link.get_channel(request.is_bulk), link, request, b"", slack_seconds)
 
     def _start_attempt(
         self,
@@ -174,13 +188,24 @@ class MemberRouter(Router):
         link: GatewayLink | None,
         request: Request[Any],
         prefix: bytes,
+        slack_seconds: float,
         timeout_seconds: float = CALL_TIMEOUT_SECONDS,
     ) -> asyncio.Future[Any]:
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
         call = FutureCall(channel.loop, request)
         kind = FrameKind.ADDRESSED_REQUEST if prefix else FrameKind.REQUEST
-        call_id = channel.start_encoded_call(call, kind, prefix, _encode_request(request))
-        due_time = call.progress_time + getattr(request, "wait_seconds", 0.0)
+        wait_seconds = getattr(request, "wait_seconds", 0.0)
+        call_id = channel.start_encoded_call(
+            call,
+            kind,
+            prefix,
+            _encode_request(request),
+            slack_seconds=slack_seconds,
+            timeout_seconds=timeout_seconds + wait_seconds,
+        )
+        if prefix:  # The gateway enforces the caller's timeout, so the member's link does not use it up.
+            timeout_seconds = CALL_TIMEOUT_SECONDS
+        due_time = call.progress_time + wait_seconds
         self._attempts[call] = _Attempt(channel, link, call.progress_time, due_time, timeout_seconds)
         if self._check_timer is None:
             self._check_timer = channel.loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_attempts)

@@ -9,6 +9,7 @@ import math
 from collections.abc import Coroutine
 from typing import Any
 
+from bodega.protocol import limits
 from bodega.protocol.errors import (
     BodegaError,
     InputError,
@@ -27,7 +28,7 @@ from bodega.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
 
-CALL_TIMEOUT_SECONDS = 5.0
+CALL_TIMEOUT_SECONDS = limits.CALL_TIMEOUT_SECONDS
 HEDGE_DELAY_SECONDS = 1.0  # No election ends sooner.
 # A busy server is silent too, and each new connection costs it a handshake.
 MAX_SILENCE_SECONDS = 14.0
@@ -85,16 +86,26 @@ class Router:
             self.get_channel(process_name).send_notification(request)
 
     async def call_process(
-        self, process_name: str, request: Request[ResponseT], timeout_seconds: float = CALL_TIMEOUT_SECONDS
+        self,
+        process_name: str,
+        request: Request[ResponseT],
+        timeout_seconds: float = CALL_TIMEOUT_SECONDS,
+        *,
+        slack_seconds: float = 0.0,
     ) -> ResponseT:
-        """Make one attempt. A long poll's `wait_seconds` is added to the timeout."""
-        return await self.start_call(process_name, request, timeout_seconds)
+        """Make one attempt. A long poll's `wait_seconds` is added to the timeout.
+
+        `slack_seconds` tells the server how long it is until the answer is needed. 0 is urgent.
+        """
+        return await self.start_call(process_name, request, timeout_seconds, slack_seconds=slack_seconds)
 
     async def call_leader(
         self,
         request: GroupRequest[ResponseT],
         timeout_seconds: float | None = None,
         hedge_delay_seconds: float = HEDGE_DELAY_SECONDS,
+        *,
+        slack_seconds: float = 0.0,
     ) -> ResponseT:
         """Retry until the group's leader answers. Raise OutcomeUnknownError after `timeout_seconds`.
 
@@ -105,10 +116,10 @@ class Router:
         if request.group not in self.topology.replicas:
             raise InputError(f"the cluster has no group {request.group}")
         if timeout_seconds is None:
-            return await self._call_until_answered(request, hedge_delay_seconds)
+            return await self._call_until_answered(request, hedge_delay_seconds, slack_seconds)
         try:
             async with asyncio.timeout(timeout_seconds):
-                return await self._call_until_answered(request, hedge_delay_seconds)
+                return await self._call_until_answered(request, hedge_delay_seconds, slack_seconds)
         except TimeoutError:
             raise OutcomeUnknownError(
                 f"{request.group} did not answer {type(request).__name__} within {timeout_seconds:g} s"
@@ -131,7 +142,9 @@ class Router:
             self._refresh_task.cancel()
             await asyncio.wait([self._refresh_task])
 
-    async def _call_until_answered(self, request: GroupRequest[ResponseT], hedge_delay: float) -> ResponseT:
+    async def _call_until_answered(
+        self, request: GroupRequest[ResponseT], hedge_delay: float, slack_seconds: float
+    ) -> ResponseT:
         group = request.group
         target = self._leaders.get(group) or self.topology.replicas[group][0]
         attempts: dict[str, asyncio.Future[ResponseT]] = {}
@@ -139,10 +152,13 @@ class Router:
         failure_count = 0
         loop = asyncio.get_running_loop()
         refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
+        needed_time = loop.time() + slack_seconds
         try:
             while not self._is_closed:
                 if target not in attempts:
-                    attempts[target] = self.start_call(target, request, CALL_TIMEOUT_SECONDS)
+                    attempts[target] = self.start_call(
+                        target, request, CALL_TIMEOUT_SECONDS, slack_seconds=needed_time - loop.time()
+                    )
                 await _wait_for_any(attempts, delay)
                 delay = hedge_delay
                 finished_name = next((name for name, attempt in attempts.items() if attempt.done()), None)
@@ -210,7 +226,12 @@ class Router:
         return self.topology.processes[process_name]
 
     def start_call(
-        self, process_name: str, request: Request[ResponseT], timeout_seconds: float
+        self,
+        process_name: str,
+        request: Request[ResponseT],
+        timeout_seconds: float,
+        *,
+        slack_seconds: float = 0.0,
     ) -> asyncio.Future[ResponseT]:
         """Send at once, as `call_process` does. Cancel the future to give up."""
         loop = asyncio.get_running_loop()
@@ -218,8 +239,8 @@ class Router:
             return self._refuse_call(process_name)
         channel = self.get_channel(process_name)
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
-        attempt = channel.start_call(request)
         timeout_seconds += getattr(request, "wait_seconds", 0.0)
+        attempt = channel.start_call(request, timeout_seconds, slack_seconds=slack_seconds)
 
         def expire_attempt() -> None:
             error = OutcomeUnknownError(f"{process_name} did not answer within {timeout_seconds:g} s")

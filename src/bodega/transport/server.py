@@ -24,6 +24,7 @@ from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import Request
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
+from bodega.transport.call_times import ENCODED_TIMES, CallTimes, current_call_times, decode_times
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
     HEADER,
@@ -192,8 +193,11 @@ class ServerConnection(FramedConnection):
                 self._check_capacity()
             if server.forward_request is not None and server.forward_request(self, kind, call_id, body):
                 return
+            if kind != FrameKind.NOTIFICATION:
+                slack_seconds, timeout_seconds = decode_times(body)
+                encoded_request = body[ENCODED_TIMES.size :]
             if kind == FrameKind.FORWARDED_REQUEST and peer.role == Role.GATEWAY:
-                prefix, encoded_request = split_prefix(body)
+                prefix, encoded_request = split_prefix(encoded_request)
                 peer, kind = self._authorize_member(_decode_peer(prefix)), FrameKind.REQUEST
             request = server.decode_request(encoded_request)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -205,7 +209,8 @@ class ServerConnection(FramedConnection):
             server.notification_handlers[type(request)](peer, request)
             self.finish_call(len(body), None)
         elif kind == FrameKind.REQUEST and type(request) in server.handlers:
-            task = self.loop.create_task(self._answer_request(peer, call_id, request, len(body)))
+            times = CallTimes(self.receive_time + slack_seconds, self.receive_time + timeout_seconds)
+            task = self.loop.create_task(self._answer_request(peer, call_id, request, len(body), times))
             server.tasks[task] = None
             task.add_done_callback(server.tasks.pop)
         else:
@@ -240,8 +245,11 @@ class ServerConnection(FramedConnection):
             return
         raise RequestRefusedError(message, retry_after_seconds=_REFUSAL_RETRY_SECONDS)
 
-    async def _answer_request(self, peer: Peer, call_id: int, request: Request[Any], byte_count: int) -> None:
+    async def _answer_request(
+        self, peer: Peer, call_id: int, request: Request[Any], byte_count: int, times: CallTimes
+    ) -> None:
         frame = None
+        current_call_times.set(times)
         try:
             response = await self._server.handlers[type(request)](peer, request)
             frame = encode_frame(FrameKind.RESPONSE, call_id, response)
