@@ -16,7 +16,7 @@ def test_search_for_a_route_leaves_a_dead_gateway_whose_idle_connection_is_half_
         dead_link.channels = {True: mock.Mock(), False: mock.Mock(transport=None)}
         outcomes = {first_link: [UnreachableError("")], dead_link: [RequestRefusedError("")]}
 
-        async def call_link(link, _request):
+        async def call_link(link, _request, slack_seconds):
             if link is working_link:
                 return 7
             assert outcomes[link], f"{link.process.name} was asked again"
