@@ -6,7 +6,7 @@ from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.topology import Topology
 
-COMMAND_FORMAT_VERSION = 2  # An entry of version 1 lacks the fields that have defaults.
+COMMAND_FORMAT_VERSION = 3  # An entry of an earlier version may lack the fields that have defaults.
 
 
 class Opening(msgspec.Struct, array_like=True, tag=0):

@@ -23,7 +23,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
 from bodega.runtime.tasks import run_blocking
 
-DATABASE_FORMAT_VERSION = 2  # A value of version 1 lacks fields that have defaults, and the members' totals.
+DATABASE_FORMAT_VERSION = 3  # Earlier values lack fields that have defaults; version 1 also members' totals.
 DATABASE_FILE_NAME = "ledger.sqlite"
 
 _SCHEMA = """
