@@ -14,7 +14,7 @@ import numpy as np
 
 from bodega.bench.contention import compute_contended_tags
 from bodega.bench.options import BenchOptions
-from bodega.bench.population import BackgroundLoad, get_session_count, start_population
+from bodega.bench.population import BackgroundLoad, Interval, get_session_count, start_population
 from bodega.bench.testbed import Testbed
 from bodega.client.session import Session
 from bodega.cluster import launcher
@@ -145,7 +145,7 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
     ledger_node = topology.processes[topology.replicas[LEDGER_GROUP][0]].node
     leader_nodes = [topology.processes[topology.replicas[group][0]].node for group in testbed.shard_groups]
     shard_node = next((node for node in leader_nodes if node != ledger_node), ledger_node)
-    stalls, rebalance_seconds = {}, [await wait_until_balanced(testbed)]
+    start_times, probe_stalls, rebalance_seconds = {}, {}, [await wait_until_balanced(testbed)]
     async with start_population(testbed, options, 1) as population:
         await population.start_load()
         async with start_stall_probe(testbed) as probe:
@@ -153,19 +153,20 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
             for fault, (role, node) in itertools.product(("kill", "pause", "partition"), targets):
                 await population.set_load(1.0)
                 await asyncio.sleep(options.duration_seconds * _PEAK_LEAD_DURATION_FRACTION)
-                start_time = time.monotonic()
-                with population.measure_interval(f"{fault}_{role}"):
+                phase = f"{fault}_{role}"
+                start_times[phase] = time.monotonic()
+                with population.measure_interval(phase):
                     await nodes.inject_fault(fault, node, options.duration_seconds * _FAULT_DURATION_FRACTION)
                     await population.set_load(0.5)
                     rebalance_seconds.append(await wait_until_balanced(testbed))
-                stalls[f"{fault}_{role}_stall_seconds"] = probe.compute_stall_seconds(start_time)
-            start_time = time.monotonic()
+                probe_stalls[phase] = probe.compute_stall_seconds(start_times[phase])
+            start_times["reconnect"] = time.monotonic()
             with population.measure_interval("reconnect"):
                 await asyncio.gather(
                     *(worker.call_method(BackgroundLoad.reconnect_sessions) for worker in population.workers)
                 )
             rebalance_seconds.append(await wait_until_balanced(testbed))
-            stalls["reconnect_stall_seconds"] = probe.compute_stall_seconds(start_time)
+            probe_stalls["reconnect"] = probe.compute_stall_seconds(start_times["reconnect"])
         summary = await testbed.router.call_leader(GetLedgerSummary())
         mismatches = {
             "healthy_session_expired": max(0, get_session_count(options) - 1 - len(summary.sessions)),
@@ -173,8 +174,16 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
             "leaders_not_rebalanced": sum(s >= _REBALANCE_TIMEOUT_SECONDS for s in rebalance_seconds),
         }
         figures = await population.finish_load([], {kind: n for kind, n in mismatches.items() if n})
+    # A fault's phase lasts until the next one, so it includes the return of the node and of its leaderships.
+    stalls = {
+        f"{phase}_stall_seconds": max(probe_stalls[phase], population.compute_stall_seconds(Interval(*times)))
+        for phase, times in zip(start_times, itertools.pairwise(start_times.values()), strict=False)
+    }
+    # Only the probe stays connected. The other sessions' wait is `reconnect_seconds`.
+    stalls["reconnect_stall_seconds"] = probe_stalls["reconnect"]
     return figures | {
         "stall_max_seconds": max(stalls.values()),
+        "probe_stall_max_seconds": max(probe_stalls.values()),
         "rebalance_max_seconds": max(rebalance_seconds),
         **stalls,
     }

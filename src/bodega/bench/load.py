@@ -54,6 +54,8 @@ class PhaseResult(msgspec.Struct):
         float
     ] = []  # When each claim was due, which in an open loop may precede its sending.
     claim_latencies: list[float] = []
+    # The start time and the latency of each submission, and of each repeated claim of contested records.
+    other_waits: list[tuple[float, float]] = []
 
 
 class _Grant(NamedTuple):
@@ -163,7 +165,9 @@ class _LoadSession:
         contested_ids = np.concatenate(self._contested_ids.pop(shard))
         for start in range(0, len(contested_ids), MAX_CLAIM_TAGS):
             record_ids = contested_ids[start : start + MAX_CLAIM_TAGS]
+            send_time = time.monotonic()
             await self._claim_records(shard, record_ids, compute_tags(record_ids, self._shard_count), result)
+            result.other_waits.append((send_time, time.monotonic() - send_time))
 
     async def _claim_records(
         self, shard: int, record_ids: IdArray, tags: TagArray, result: PhaseResult
@@ -221,6 +225,7 @@ class _LoadSession:
             verdict = await self.session.submit(f"update-{self._update_count}", 0, offsets, update)
         finally:
             self._submission_slots.release()
+        result.other_waits.append((send_time, time.monotonic() - send_time))
         if not verdict.accepted:
             raise SessionExpiredError(f"an update of a healthy session was rejected: {verdict.rejection}")
         self._log.record_acceptance(record_ids, send_time)

@@ -126,6 +126,7 @@ class Population:
         self._intervals: dict[str, Interval] = {}
         self._peak_rate = 0.0  # Records per second.
         self._peak_cost = 0.0  # Server CPU seconds per million records.
+        self._waits = np.empty((0, 2))  # The start time and the latency of every claim and submission.
 
     async def start_load(self) -> None:
         """Measure the peak rate as the steady scenario does, start half of it and measure its latency."""
@@ -175,6 +176,8 @@ class Population:
         violations = violations | await steady.find_violations(self._testbed, [*logs, *other_logs])
         start_times = np.concatenate([result.claim_start_times for result in results])
         latencies_ms = 1000 * np.concatenate([result.claim_latencies for result in results])
+        other_waits = np.reshape([wait for result in results for wait in result.other_waits], (-1, 2))
+        self._waits = np.concatenate([np.column_stack([start_times, latencies_ms / 1000]), other_waits])
         figures: dict[str, float] = {}
         for name, (start_time, end_time) in self._intervals.items():
             samples = latencies_ms[(start_time <= start_times) & (start_times < end_time)]
@@ -193,6 +196,12 @@ class Population:
             "session_count": get_session_count(self._options),
             **figures,
         }
+
+    def compute_stall_seconds(self, interval: Interval) -> float:
+        """After `finish_load`, return the longest claim or submission that overlaps `interval`."""
+        start_times, latencies = self._waits.T
+        overlaps = (start_times < interval.end_time) & (start_times + latencies >= interval.start_time)
+        return float(latencies[overlaps].max(initial=0.0))
 
     def _compute_worker_rate(self, peak_fraction: float) -> float:
         return peak_fraction * self._peak_rate / self._options.claim_size / len(self.workers)
