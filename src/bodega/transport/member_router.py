@@ -31,6 +31,7 @@ from bodega.transport.framing import (
     encode_prefix,
 )
 from bodega.transport.gateway_links import GatewayLink, GatewayLinks
+from bodega.transport.retry import compute_backoff
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, MAX_SILENCE_SECONDS, Router
 
 _CHECK_INTERVAL_SECONDS = 0.25
@@ -105,7 +106,7 @@ class MemberRouter(Router):
                     asked_count += 1
                     link = await self._choose_next_link(link, asked_count)
                 else:
-                    await asyncio.sleep(self._compute_backoff(error, failure_count))
+                    await asyncio.sleep(compute_backoff(self.runtime.random, error, failure_count))
                     link = link if asked_count and link in self.gateways.links else self.gateways.current
             else:
                 self.last_error = None

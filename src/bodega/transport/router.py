@@ -25,6 +25,8 @@ from bodega.runtime.environment import Runtime
 from bodega.runtime.tasks import cancel_futures, cancel_tasks
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.channel import Channel
+from bodega.transport.health import HealthTable
+from bodega.transport.retry import MAX_BACKOFF_SECONDS, compute_backoff
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +34,6 @@ CALL_TIMEOUT_SECONDS = limits.CALL_TIMEOUT_SECONDS
 HEDGE_DELAY_SECONDS = 1.0  # No election ends sooner.
 # A busy server is silent too, and each new connection costs it a handshake.
 MAX_SILENCE_SECONDS = 14.0
-_MIN_BACKOFF_SECONDS = 0.05
-_MAX_BACKOFF_SECONDS = 0.3
 _TOPOLOGY_REFRESH_SECONDS = 2.0  # Longer than an election.
 _TOPOLOGY_SOURCE_COUNT = 3
 
@@ -45,6 +45,7 @@ class Router:
         self.runtime = runtime
         self.topology = topology
         self.topology_changed = ChangeSignal()
+        self.health = HealthTable(self._get_zone)
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
         self._channels: dict[str, Channel] = {}
@@ -173,7 +174,7 @@ class Router:
                     target = self._choose_retry_target(group, finished_name, error, attempts)
                     if _suggests_old_topology(error, self.topology, loop.time() >= refresh_time):
                         self.schedule_topology_refresh()
-                    if backoff := self._compute_backoff(error, failure_count):
+                    if backoff := compute_backoff(self.runtime.random, error, failure_count):
                         await _wait_for_any(attempts, backoff)
                 else:
                     self._leaders[group] = finished_name
@@ -198,13 +199,9 @@ class Router:
         start = hosts.index(previous_name) + 1 if previous_name in hosts else 0
         return next((name for name in hosts[start:] + hosts[:start] if name not in attempts), previous_name)
 
-    def _compute_backoff(self, error: RetryableError, failure_count: int) -> float:
-        if error.retry_after_seconds:
-            return error.retry_after_seconds * self.runtime.random.uniform(1.0, 1.5)
-        if failure_count <= 2:  # Enough to pass a dead replica and follow a redirect.
-            return 0.0
-        ceiling = min(_MAX_BACKOFF_SECONDS, _MIN_BACKOFF_SECONDS * 2 ** min(failure_count - 3, 16))
-        return ceiling * self.runtime.random.uniform(0.5, 1.0)
+    def _get_zone(self, process_name: str) -> str:
+        process = self.topology.processes.get(process_name)
+        return process.zone if process else ""
 
     def schedule_topology_refresh(self) -> None:
         loop = asyncio.get_running_loop()
@@ -261,7 +258,7 @@ class Router:
     def _refuse_call(self, process_name: str) -> asyncio.Future[Any]:
         refusal = asyncio.get_running_loop().create_future()
         refusal.set_exception(
-            RequestRefusedError("the router is closed", retry_after_seconds=_MAX_BACKOFF_SECONDS)
+            RequestRefusedError("the router is closed", retry_after_seconds=MAX_BACKOFF_SECONDS)
             if self._is_closed
             else RequestRefusedError(f"{process_name} is not in the cluster")
         )

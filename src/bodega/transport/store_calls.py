@@ -59,13 +59,9 @@ class StoreCaller:
     def sort_stores(self, stores: Iterable[str]) -> list[str]:
         """Keep the order, but put last the stores that failed recently, and before them their zones."""
         processes = self._router.topology.processes
-        stores = [store for store in stores if store in processes]
         min_time = self._loop.time() - _AVOIDANCE_SECONDS
-        times = self._failure_times = {s: time for s, time in self._failure_times.items() if time > min_time}
-        if times:
-            zones = {processes[store].zone for store in times if store in processes}
-            stores.sort(key=lambda store: (times.get(store, min_time), processes[store].zone in zones))
-        return stores
+        self._failure_times = {s: time for s, time in self._failure_times.items() if time > min_time}
+        return self._router.health.rank_peers(store for store in stores if store in processes)
 
     async def choose_store(self, stores: Iterable[str]) -> str:
         """Return the first store or, as a failure may be a whole zone's, the first of a few to answer."""
@@ -91,7 +87,7 @@ class StoreCaller:
         self._timers[call] = self._loop.call_later(
             _PING_DELAY_SECONDS, self._check_call, store, call, _PING_DELAY_SECONDS
         )
-        call.add_done_callback(functools.partial(self._finish_call, store))
+        call.add_done_callback(functools.partial(self._finish_call, store, self._loop.time()))
         return call
 
     async def call_ledger(
@@ -134,13 +130,15 @@ class StoreCaller:
 
         self._ping_store(store).add_done_callback(handle_ping)
 
-    def _finish_call(self, store: str, call: asyncio.Future[Any]) -> None:
+    def _finish_call(self, store: str, start_time: float, call: asyncio.Future[Any]) -> None:
         self._timers.pop(call).cancel()
         if call.cancelled():
             return
         if isinstance(call.exception(), RetryableError):
             self._failure_times[store] = self._loop.time()
+            self._router.health.record_failure(store)
         else:
+            self._router.health.record_reply(store, self._loop.time() - start_time)
             self._failure_times.pop(store, None)
             self._record_answer(store)
 
@@ -151,6 +149,7 @@ class StoreCaller:
         is_alive = self._answer_times.get(store, -math.inf) >= start_time
         if not is_alive:
             self._failure_times[store] = self._loop.time()
+            self._router.health.record_failure(store)
             if start_time >= self._timeout_time and isinstance(call.exception(), OutcomeUnknownError):
                 self._timeout_count += 1
                 self._timeout_time = self._loop.time()
