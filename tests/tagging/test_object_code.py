@@ -1,5 +1,7 @@
 """The cache of compiled kernels, and the choice of target."""
 
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -83,3 +85,22 @@ def test_unsupported_target_is_refused(monkeypatch):
     monkeypatch.setenv(TARGET_VARIABLE, "avx9")
     with pytest.raises(InputError, match=r"'avx9', but this CPU supports only .*portable"):
         choose_target()
+
+
+_LOAD_IN_FRAGMENTED_ADDRESS_SPACE = """
+import mmap
+from bodega.tagging.kernel.library import Kernel, choose_target, load_object_code
+
+target = choose_target()
+object_code = load_object_code(target)
+# Fill each gap that could hold the code, and leave gaps for its constants more than 2 GiB from new mappings.
+fillers = [mmap.mmap(-1, 2**15, mmap.MAP_PRIVATE, prot=0) for _ in range(8192)]
+reservation = mmap.mmap(-1, 2**32, mmap.MAP_PRIVATE, prot=0)
+padding = [mmap.mmap(-1, 2**15, mmap.MAP_PRIVATE, prot=0) for _ in range(128)]  # Of its alignment.
+del fillers[-64::2]
+Kernel(target, object_code)
+"""
+
+
+def test_kernel_loads_when_free_address_ranges_are_far_apart():
+    subprocess.run([sys.executable, "-c", _LOAD_IN_FRAGMENTED_ADDRESS_SPACE], check=True, timeout=60)

@@ -45,7 +45,9 @@ class Kernel:
         self.target = target
         self._point_row_count = 4 * target.limb_count
         empty_module = llvm.parse_assembly("", llvm.create_context())
-        self._engine = llvm.create_mcjit_compiler(empty_module, create_target_machine(target))
+        # The code reaches its constants by 32-bit offsets. llvmlite's memory manager maps all sections in one
+        # range. LLVM's own maps each separately, and aborts the process if they are over 2 GiB apart.
+        self._engine = llvm.create_mcjit_compiler(empty_module, create_target_machine(target), use_lmm=True)
         self._engine.add_object_file(llvm.ObjectFileRef.from_data(object_code))
         self._engine.finalize_object()
         self._functions = {
