@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import random
 import sys
 import threading
 
@@ -27,8 +28,7 @@ from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.tagging import libsodium, ristretto255
 from bodega.tagging.kernel.library import Kernel
-from bodega.tagging.key_service import QUOTA_FILE_NAME
-from bodega.tagging.quota import QUOTA_FORMAT_VERSION, EvaluationQuota
+from bodega.tagging.quota import QUOTA_FILE_NAME, QUOTA_FORMAT_VERSION, EvaluationQuota, read_usage
 from tests.tagging.key_cluster import KeyCluster, create_texts
 from tests.transport.loopback import MEMBER
 from tests.waiting import wait_until
@@ -175,20 +175,64 @@ def test_missing_libsodium_extra_is_named(tmp_path, monkeypatch):
         KeyCluster(tmp_path).create_service(library="libsodium")
 
 
-def test_quota_is_per_member_and_survives_a_restart(tmp_path):
+def test_quota_is_per_member_and_exact_after_a_clean_restart(tmp_path):
     async def run_scenario():
         cluster = KeyCluster(tmp_path)
         async with cluster.run_service(max_evaluations_per_member=1000) as service:
             await evaluate_elements(service, MEMBER, 600)
-            await evaluate_elements(service, MEMBER, 4)  # Within the reservation of 10, so not written.
+            await evaluate_elements(service, MEMBER, 4)
         async with cluster.run_service(max_evaluations_per_member=1000) as service:
-            with pytest.raises(QuotaExceededError, match="'library' has used 610 of its 1000"):
+            with pytest.raises(QuotaExceededError, match="'library' has used 604 of its 1000"):
                 await evaluate_elements(service, MEMBER, 397)
-            await evaluate_elements(service, MEMBER, 390)
+            await evaluate_elements(service, MEMBER, 396)
             await evaluate_elements(service, OTHER_MEMBER, 397)
-            assert service.get_metrics()["quota_refusals_total"] == 1
+            metrics = service.get_metrics()
+            assert (metrics["quota_refusals_total"], metrics["quota_members"]) == (1, 2)
+            assert metrics["quota_used_evaluations"] == 1397
 
     asyncio.run(run_scenario())
+
+
+def test_crash_refunds_nothing_whenever_reservations_are_released(tmp_path):
+    """Every moment is a possible crash, so the file must cover each charge that has returned."""
+    path, generator, charged_counts = tmp_path / QUOTA_FILE_NAME, random.Random(1), {1: 0, 2: 0}
+
+    def check_file():
+        usage = read_usage(path)
+        assert all(usage[n].evaluation_count >= count for n, count in charged_counts.items() if count)
+
+    async def charge_repeatedly(quota, member):
+        for _ in range(20):
+            await quota.charge_member(member, element_count := generator.randrange(1, 40))
+            charged_counts[member.member_number] += element_count
+            check_file()
+            if generator.random() < 0.3:
+                await quota.release_reservations(keep_active=generator.random() < 0.5)
+                check_file()
+
+    async def run_scenario():
+        quota = EvaluationQuota(Disk(), path, 10_000, None)
+        await asyncio.gather(*(charge_repeatedly(quota, member) for member in [MEMBER, OTHER_MEMBER] * 2))
+        for _ in range(2):
+            await quota.release_reservations(keep_active=True)
+
+    asyncio.run(run_scenario())
+    assert read_usage(path) == {1: ("library", charged_counts[1]), 2: ("archive", charged_counts[2])}
+
+
+def test_total_limit_holds_for_new_members_and_counts_a_file_of_version_1(tmp_path):
+    async def run_scenario():
+        (tmp_path / "key-1").mkdir()
+        write_checked_file(Disk(), tmp_path / "key-1" / QUOTA_FILE_NAME, {1: 30, 77: 20}, 1)
+        async with KeyCluster(tmp_path).run_service(max_total_evaluations=100) as service:
+            await evaluate_elements(service, MEMBER, 45)
+            with pytest.raises(QuotaExceededError, match=r"95 of its 100 .* max_total_evaluations"):
+                await evaluate_elements(service, OTHER_MEMBER, 6)
+            await evaluate_elements(service, OTHER_MEMBER, 5)
+
+    asyncio.run(run_scenario())
+    expected = {1: ("library", 75), 2: ("archive", 5), 77: ("", 20)}
+    assert read_usage(tmp_path / "key-1" / QUOTA_FILE_NAME) == expected
 
 
 def test_processes_of_one_node_divide_its_quota(tmp_path):
@@ -223,9 +267,9 @@ def test_unreadable_quota_file_is_refused_and_left_untouched(tmp_path):
     path = tmp_path / QUOTA_FILE_NAME
     write_checked_file(Disk(), path, {1: 5}, QUOTA_FORMAT_VERSION + 1)
     with pytest.raises(FormatVersionError):
-        EvaluationQuota(Disk(), path, 0)
+        EvaluationQuota(Disk(), path, 10, None)
     truncated_content = path.read_bytes()[:-1]
     path.write_bytes(truncated_content)
     with pytest.raises(CorruptionError, match="delete it to reset"):
-        EvaluationQuota(Disk(), path, 0)
+        EvaluationQuota(Disk(), path, 10, None)
     assert path.read_bytes() == truncated_content

@@ -5,18 +5,23 @@ from pathlib import Path
 import click
 
 from bodega.cli.operator_options import cluster_argument
-from bodega.cli.options import PATH, output_option, print_progress
-from bodega.cluster import tag_keys
+from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
+from bodega.cluster import key_usage, tag_keys
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.members import escape_name
 from bodega.protocol.manifest import TagScheme
 from bodega.runtime.config_file import create_config_file, read_config_file
+from bodega.tagging.key_service import KeyServiceSettings
+
+_ROW_FORMAT = "{:>12}  {:>15}  {}"
 
 _key_argument = click.argument("key_path", metavar="KEY_FILE", type=PATH)
+_node_argument = click.argument("node_directory", metavar="NODE_DIR", type=PATH)
 
 
 @click.group("key")
 def manage_keys() -> None:
-    """Back up the tag key, or hold it as a separate operator."""
+    """Back up the tag key, hold it as a separate operator, or see who has used it."""
 
 
 @manage_keys.command("export")
@@ -54,8 +59,50 @@ def create_manifest(key_path: Path, output_path: Path) -> None:
 
 @manage_keys.command("install")
 @_key_argument
-@click.argument("node_directory", metavar="NODE_DIR", type=PATH)
+@_node_argument
 def install_key(key_path: Path, node_directory: Path) -> None:
     """Add the key to a key service node's directory, after checking it against the run manifest."""
     tag_keys.install_tag_key(read_config_file(key_path, tag_keys.TagKeyFile), node_directory)
     print_progress(f"Installed the key in {node_directory}.")
+
+
+@manage_keys.command("usage")
+@_node_argument
+@json_option
+def print_usage(node_directory: Path, as_json: bool) -> None:
+    """Print each member's evaluations on a key service node, the most first.
+
+    The count of a member that is tagging includes what the service has reserved for it.
+    """
+    settings = key_usage.read_key_node_config(node_directory).get_settings("key_service", KeyServiceSettings)
+    usage = key_usage.read_node_usage([node_directory])
+    numbers = sorted(usage, key=lambda number: -usage[number].evaluation_count)
+    total_count = sum(member.evaluation_count for member in usage.values())
+    if as_json:
+        print_json(
+            {
+                "evaluation_count": total_count,
+                "max_total_evaluations": settings.max_total_evaluations,
+                "max_evaluations_per_member": settings.max_evaluations_per_member,
+                "members": [{"number": number, **usage[number]._asdict()} for number in numbers],
+            }
+        )
+        return
+    click.echo(_ROW_FORMAT.format("NUMBER", "EVALUATIONS", "NAME"))
+    for number in numbers:
+        name, count = usage[number]
+        click.echo(_ROW_FORMAT.format(number, f"{count:,}", escape_name(name)))
+    total_limit = settings.max_total_evaluations
+    click.echo(
+        f"Total: {total_count:,}. Limits: {settings.max_evaluations_per_member:,} per member, "
+        f"{'none' if total_limit is None else f'{total_limit:,}'} in total."
+    )
+
+
+@manage_keys.command("import-usage")
+@click.argument("old_node_directory", metavar="OLD_NODE_DIR", type=PATH)
+@_node_argument
+def import_usage(old_node_directory: Path, node_directory: Path) -> None:
+    """Carry a key service node's quota counts and limits over to the node of the next run."""
+    key_usage.import_usage([old_node_directory], [node_directory])
+    print_progress(f"Imported the counts; `bodega key usage {node_directory}` shows them.")

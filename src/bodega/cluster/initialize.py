@@ -12,8 +12,9 @@ import msgspec
 
 from bodega.client.model_files import map_file, write_model_file
 from bodega.cluster import machines as machine_model
-from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory, Member
+from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory
 from bodega.cluster.initial_model import load_initial_model
+from bodega.cluster.key_usage import inherit_usage
 from bodega.cluster.machines import Machine
 from bodega.cluster.planning import (
     OPERATOR,
@@ -127,7 +128,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         MAX_MEMBER_NUMBER,
     )
     validate_settings(plan_node_config(plan, machines[0], config.operator_tls, tag_key))
-    _write_cluster(cluster, config, tag_key, model_data, previous_run.list_members() if previous_run else [])
+    _write_cluster(cluster, config, tag_key, model_data, previous_run)
     if cluster.list_revoked_numbers():
         write_revocations_to_nodes(cluster)
     return cluster
@@ -236,7 +237,7 @@ def _write_cluster(
     config: ClusterConfig,
     tag_key: bytes,
     model_data: BufferList,
-    members: list[Member],
+    previous_run: ClusterDirectory | None,
 ) -> None:
     did_exist = cluster.path.exists()
     nodes_directory = cluster.path / "nodes"
@@ -251,7 +252,9 @@ def _write_cluster(
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key)
         _bootstrap_replicas(cluster, config.plan.topology)
-        cluster.write_members(members)
+        cluster.write_members(previous_run.list_members() if previous_run else [])
+        if previous_run is not None:
+            inherit_usage(previous_run, cluster, config.plan.topology)
         write_config_file(cluster.config_path, config)  # Last: it marks the directory as complete.
         Disk().sync_directory(cluster.path.parent)
     except BaseException:

@@ -18,18 +18,17 @@ from bodega.protocol.errors import InputError, QuotaExceededError, RequestRefuse
 from bodega.protocol.identity import Peer
 from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements
 from bodega.protocol.manifest import TagScheme
-from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.tagging import libsodium
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.oprf import load_suite
-from bodega.tagging.quota import EvaluationQuota
+from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME, QUOTA_FILE_NAME, EvaluationQuota, list_key_processes
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
 
-QUOTA_FILE_NAME = "evaluation-quota"
+_RESERVATION_RELEASE_SECONDS = 30.0
 _QUEUE_RETRY_SECONDS = 0.1
 _MAX_QUEUE_RETRY_SECONDS = 6.4  # That of a full queue with the default settings.
 _DISK_RETRY_SECONDS = 1.0
@@ -43,7 +42,8 @@ class KeyServiceSettings(msgspec.Struct, frozen=True):
     # Per key node, in equal shares among its processes: with N key nodes, a member gets at most N times
     # this. One node alone lets a member tag 50 million records twice, test records and retries included.
     max_evaluations_per_member: _Positive = 120_000_000
-    quota_reservation_size: Annotated[int, msgspec.Meta(ge=0)] = 524_288  # Evaluations per fsync, per member.
+    # Of all members, per key node. It bounds what the registry's operator gains by admitting more members.
+    max_total_evaluations: _Positive | None = None
     slice_elements: _Positive = 8192  # One member's turn on one thread: 25 ms with IFMA.
     # Per thread. Above this many queued elements, only a member that has none queued is admitted.
     busy_queue_elements: _Positive = 32_768
@@ -70,6 +70,12 @@ class KeyService:
         if not context.config.tag_key:
             raise InputError(f"node {context.config.name} has no tag key; run `bodega key install` on it")
         check_tag_key(tag_manifest, context.config.tag_key)
+        if (marker_path := context.node_directory / IMPORT_MARKER_FILE_NAME).exists():
+            raise InputError(
+                f"node {context.config.name} lacks the quota counts of the previous run with this key; run "
+                f"`bodega key import-usage OLD_NODE_DIR {context.node_directory}`, or delete {marker_path} "
+                "to count from zero"
+            )
         self._context = context
         self._settings = context.config.get_settings("key_service", KeyServiceSettings)
         self._evaluate_elements = (
@@ -77,11 +83,14 @@ class KeyService:
             if self._settings.library == "libsodium"
             else load_suite(tag_manifest.scheme).evaluate_elements
         )
-        self._thread_count = max(1, len(os.sched_getaffinity(0)) // self._count_node_processes())
+        process_count = len(list_key_processes(context.config))
+        self._thread_count = max(1, len(os.sched_getaffinity(0)) // process_count)
+        total_limit = self._settings.max_total_evaluations
         self._quota = EvaluationQuota(
             context.runtime.disk,
             context.data_directory / QUOTA_FILE_NAME,
-            min(self._settings.quota_reservation_size, self._compute_quota_share() // 100),
+            self._settings.max_evaluations_per_member // process_count,
+            None if total_limit is None else total_limit // process_count,
         )
         # Member number -> its requests. The dictionary's order is the round-robin order.
         self._queues: dict[int, collections.deque[_Evaluation]] = {}
@@ -100,6 +109,8 @@ class KeyService:
             **self._counters,
             "queued_elements": self._admitted_element_count,
             "queued_members": len(self._queues),
+            "quota_members": self._quota.member_count,
+            "quota_used_evaluations": self._quota.total_count,
         }
 
     async def run(self) -> None:
@@ -111,6 +122,16 @@ class KeyService:
             async with asyncio.TaskGroup() as tasks:
                 for _ in range(self._thread_count):
                     tasks.create_task(self._serve_queues(executor))
+                tasks.create_task(self._release_reservations())
+
+    async def _release_reservations(self) -> None:
+        """Keep the quota file exact for members that are not tagging, and for all after a clean stop."""
+        try:
+            while True:
+                await asyncio.sleep(_RESERVATION_RELEASE_SECONDS)
+                await self._quota.release_reservations(keep_active=True)
+        finally:
+            await self._quota.release_reservations(keep_active=False)
 
     async def _serve_queues(self, executor: ThreadPoolExecutor) -> None:
         while True:
@@ -180,7 +201,7 @@ class KeyService:
 
     async def _charge_member(self, member: Peer, element_count: int) -> None:
         try:
-            await self._quota.charge_member(member, element_count, self._compute_quota_share())
+            await self._quota.charge_member(member, element_count)
         except QuotaExceededError:
             self._counters["quota_refusals_total"] += 1
             raise
@@ -188,15 +209,3 @@ class KeyService:
             message = f"{self._context.process_name} cannot write its quota file: {error}"
             logger.error("%s", message)
             raise RequestRefusedError(message, retry_after_seconds=_DISK_RETRY_SECONDS) from error
-
-    def _compute_quota_share(self) -> int:
-        return self._settings.max_evaluations_per_member // self._count_node_processes()
-
-    def _count_node_processes(self) -> int:
-        """Count in the node's own configuration, which the registry's operator cannot change."""
-        config = self._context.config
-        process_count = sum(
-            process.node == config.name and process.role == ProcessRole.KEY_SERVICE
-            for process in config.topology.processes.values()
-        )
-        return max(1, process_count)

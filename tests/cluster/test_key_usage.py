@@ -1,0 +1,72 @@
+"""What the key service's operator sees of the quota, and its handover to the next run."""
+
+import json
+
+import msgspec
+import pytest
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.key_usage import read_key_node_config
+from bodega.node import layout
+from bodega.protocol.errors import InputError
+from bodega.runtime.config_file import write_config_file
+from bodega.runtime.disk import Disk
+from bodega.tagging.key_service import KeyService
+from bodega.tagging.quota import QUOTA_FILE_NAME, MemberUsage, list_key_processes, write_usage
+from bodega.transport.service import ServiceContext
+from tests.cluster.commands import run_command
+from tests.cluster.test_init import MACHINES
+
+
+def write_node_usage(node_directory, usage):
+    for name in list_key_processes(read_key_node_config(node_directory)):
+        layout.get_data_directory(node_directory, name).mkdir(parents=True, exist_ok=True)
+        write_usage(Disk(), layout.get_data_directory(node_directory, name) / QUOTA_FILE_NAME, usage)
+
+
+def get_usage(node_directory):
+    return json.loads(run_command("key", "usage", node_directory, "--json").stdout)
+
+
+def create_key_service(node_directory):
+    config = read_key_node_config(node_directory)
+    name = list_key_processes(config)[0]
+    data_directory = layout.get_data_directory(node_directory, name)
+    runtime = type("Runtime", (), {"disk": Disk()})
+    return KeyService(ServiceContext(name, config, runtime, None, node_directory, data_directory))
+
+
+def test_next_run_on_one_host_keeps_the_counts_and_the_operators_limit(create_cluster, tmp_path):
+    cluster = create_cluster()
+    node = cluster.get_node_directory("key-1")
+    config = read_key_node_config(node)
+    settings = {"key_service": {"max_total_evaluations": 5000}}
+    write_config_file(layout.get_config_path(node), msgspec.structs.replace(config, settings=settings))
+    write_node_usage(node, {7: MemberUsage("archive", 10), 8: MemberUsage("library", 3000)})
+    write_node_usage(cluster.get_node_directory("key-2"), {8: MemberUsage("library", 1000)})
+    assert [line.split() for line in run_command("key", "usage", node).stdout.splitlines()[1:3]] == [
+        ["8", "3,000", "library"],
+        ["7", "10", "archive"],
+    ]
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    for name in ("key-1", "key-2"):
+        usage = get_usage(ClusterDirectory(tmp_path / "next").get_node_directory(name))
+        assert (usage["evaluation_count"], usage["max_total_evaluations"]) == (2005, 5000)
+        assert usage["members"][0] == {"number": 8, "name": "library", "evaluation_count": 2000}
+    result = run_command("key", "usage", cluster.get_node_directory("server-1"), expected_exit_code=2)
+    assert "not a key service node" in result.stderr
+
+
+def test_key_node_on_another_machine_starts_only_with_the_previous_counts(tmp_path):
+    (tmp_path / "machines.toml").write_text(MACHINES)
+    run_command("init", tmp_path / "first", "--machines", tmp_path / "machines.toml", "--shards", 1)
+    run_command("init", tmp_path / "next", "--previous-run", tmp_path / "first", "--shards", 1)
+    old_node, node = (
+        ClusterDirectory(tmp_path / run).get_node_directory("keys") for run in ("first", "next")
+    )
+    write_node_usage(old_node, {7: MemberUsage("archive", 123)})
+    with pytest.raises(InputError, match="bodega key import-usage"):
+        create_key_service(node)
+    for _ in range(2):
+        run_command("key", "import-usage", old_node, node)
+        assert create_key_service(node).get_metrics()["quota_used_evaluations"] == 123
