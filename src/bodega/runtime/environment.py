@@ -20,4 +20,4 @@ class Runtime:
     disk: Disk
     random: random.Random  # Not for secrets.
     observe_call: CallObserver | None = None
-    get_unix_time: Callable[[], float] = time.time  # Only for times that people read.
+    get_unix_time: Callable[[], float] = time.time  # For reports and to align batches; never for safety.

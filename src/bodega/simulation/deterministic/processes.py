@@ -111,9 +111,8 @@ class SimulatedServer(SimulatedProcess):
     async def run_main(self, endpoint: Endpoint, generator: random.Random) -> None:
         if not endpoint.loop.is_dead:
             self.disk.mount_directory(self.directory)
-            self.server = ServerProcess(
-                self.directory, self.config, self.name, Runtime(endpoint, self.disk, generator)
-            )
+            runtime = Runtime(endpoint, self.disk, generator, get_unix_time=endpoint.loop.time)
+            self.server = ServerProcess(self.directory, self.config, self.name, runtime)
             self._observe_server(self.server)
             await self.server.run()
 

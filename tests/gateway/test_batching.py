@@ -1,0 +1,39 @@
+"""Which requests wait for the batch interval, and for how long."""
+
+import asyncio
+import random
+
+import pytest
+
+from bodega.gateway.batching import RequestBatcher
+from bodega.runtime.batch_interval import compute_batch_delay
+from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+
+
+def test_calls_are_released_together_and_wait_for_at_most_half_of_their_slack():
+    async def hold_calls():
+        loop = asyncio.get_running_loop()
+        start_time, release_times = loop.time(), {}
+        batcher = RequestBatcher(
+            lambda: 1000.1 + loop.time() - start_time,
+            lambda call: release_times.update({call: loop.time() - start_time}),
+        )
+        assert batcher.hold_call("urgent", 0.0) is None
+        assert batcher.hold_call("too little slack", 0.7) is None
+        assert batcher.hold_call("first", 0.9) == pytest.approx(start_time + 0.4)
+        await asyncio.sleep(0.3)
+        assert batcher.hold_call("second", 0.25)
+        await asyncio.sleep(0.2)
+        assert batcher.hold_call("next interval", 10.0)
+        await asyncio.sleep(1)
+        assert release_times == pytest.approx({"first": 0.4, "second": 0.4, "next interval": 0.9}, abs=0.01)
+        assert list(release_times) == ["first", "second", "next interval"]
+
+    scheduler = Scheduler(random.Random(0))
+    task = ProcessLoop(scheduler, "test").create_task(hold_calls())
+    scheduler.run_until_done(task)
+    task.result()
+
+
+def test_timer_that_fires_early_is_not_set_for_the_same_instant():
+    assert compute_batch_delay(1000.4995) == pytest.approx(0.5005)
