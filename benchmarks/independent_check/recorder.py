@@ -60,6 +60,12 @@ def _sample_notices(notices) -> dict:
     return {"freed_tags": freed_tags, "shared_fingerprints": hints[hints % 256 == 0].tobytes()}
 
 
+@functools.lru_cache(maxsize=256)
+def _get_first_send_time(request_text: str) -> float:
+    """A lease counts from the first attempt of its request."""
+    return time.time()
+
+
 def observe_call(request):
     call = type(request).__name__
     if call not in _RECORDED_CALLS:
@@ -71,7 +77,9 @@ def observe_call(request):
         tags = np.frombuffer(request.tags, np.uint8).reshape(-1, 16)
         is_sampled = tags[:, 0].astype(int) % int(os.environ[MODULUS_VARIABLE]) == 0
         fields |= {"tags": tags[is_sampled].tobytes(), "tag_count": len(tags)}
-    send_time = time.time()
+    is_lease_request = call in ("OpenSession", "RenewSession")
+    is_identified = is_lease_request and (fields.get("opening_id") or fields.get("send_time_ms"))
+    send_time = _get_first_send_time(repr(request)) if is_identified else time.time()
     has_effect = call in ("ClaimTags", "RegisterTags", "AcceptUpdate", "CloseSession", "RenewSession")
     if has_effect:
         record_event("send", call=call, number=number, request=fields)

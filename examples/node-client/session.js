@@ -1,11 +1,12 @@
 // A session: its lease, its claims and its updates.
 
-import { randomUUID } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
 import { computeDigest, uploadBlob } from "./blobs.js";
 import { CallError } from "./connection.js";
 
 const TagState = { won: 1, contested: 2 };
 const RENEWALS_PER_LEASE = 5;
+const MAX_CLOCK_RATIO = 1.005;
 const WAIT_SECONDS = 5;
 
 export class Session {
@@ -15,14 +16,20 @@ export class Session {
   #progress = 0;
   /** The `performance.now()` value up to which the lease is certain. */
   #leaseDeadline = 0;
+  /** Ledger time is at most this plus MAX_CLOCK_RATIO * `performance.now()`. */
+  #ledgerOffsetMs = Infinity;
   #isMean;
   /** The next task must start from a model version that contains this update. */
   awaitedUpdateNumber = 0;
 
   static async open(router, manifest) {
-    const request = { type: "OpenSession", test_tag: Buffer.from(manifest.tags.test_tag, "base64") };
+    const testTag = Buffer.from(manifest.tags.test_tag, "base64");
+    const request = { type: "OpenSession", test_tag: testTag, opening_id: randomInt(1, 2 ** 48) };
+    const sentAt = performance.now();
     const response = await router.callGateway(request);
-    return new Session(router, response.session_id, response.lease_seconds, manifest.aggregation === "mean");
+    const session = new Session(router, response.session_id, response.lease_seconds, manifest.aggregation === "mean");
+    session.#confirmLease(response, sentAt);
+    return session;
   }
 
   constructor(router, id, leaseSeconds, isMean) {
@@ -112,7 +119,12 @@ export class Session {
   async #renewLease() {
     const sentAt = performance.now();
     const request = { type: "RenewSession", session_id: this.#id, progress: this.#progress };
-    const response = await this.#router.callGateway(request);
+    request.send_time_ms = Math.ceil(this.#ledgerOffsetMs + MAX_CLOCK_RATIO * sentAt);
+    this.#confirmLease(await this.#router.callGateway(request), sentAt);
+  }
+
+  #confirmLease(response, sentAt) {
+    this.#ledgerOffsetMs = Math.min(this.#ledgerOffsetMs, response.ledger_time_ms - MAX_CLOCK_RATIO * sentAt);
     this.#leaseDeadline = Math.max(this.#leaseDeadline, sentAt + response.lease_seconds * 1000);
   }
 }

@@ -103,7 +103,7 @@ async def test_hung_trainer_does_not_win_its_records_back(harness):
 def test_deadline_counts_from_when_the_renewal_was_sent():
     clock = SimpleNamespace(seconds=100.0)
     lease = LeaseState(lambda: clock.seconds)
-    lease.start_lease(1, lease_seconds=0.5, send_time=0.0)
+    lease.start_lease(Lease(1, 0.5), send_time=0.0)
 
     async def answer_slowly_once(*_):
         if clock.seconds > 100.0:

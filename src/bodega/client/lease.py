@@ -5,12 +5,13 @@ This module must not import NumPy, so that the renewal process starts quickly an
 
 import asyncio
 import contextlib
+import math
 import mmap
 from collections.abc import Callable
 
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.ledger_messages import RenewSession
+from bodega.protocol.ledger_messages import MAX_CLOCK_DRIFT, Lease, RenewSession
 from bodega.transport.router import Router
 
 LEASE_STATE_BYTES = 64
@@ -20,8 +21,9 @@ EVENT_LOOP_RENEWAL_FRACTION = 0.2
 PROCESS_RENEWAL_FRACTION = 0.3
 _RETRY_FRACTION = 0.03
 _MIN_ATTEMPT_SECONDS = 0.3  # A renewal waits for the ledger's next tick.
+_MAX_LEDGER_MS_PER_SECOND = 1000 * (1 + MAX_CLOCK_DRIFT)
 
-_SESSION_ID, _LEASE_SECONDS, _PROGRESS, _CONFIRMED_SEND_TIME, _LACKS_PROGRESS = range(5)
+_SESSION_ID, _LEASE_SECONDS, _PROGRESS, _CONFIRMED_SEND_TIME, _LACKS_PROGRESS, _LEDGER_OFFSET_MS = range(6)
 
 
 class LeaseState:
@@ -32,10 +34,11 @@ class LeaseState:
         view = memoryview(bytearray(LEASE_STATE_BYTES) if buffer is None else buffer)
         self._fields = view[:LEASE_STATE_BYTES].cast("d")
 
-    def start_lease(self, session_id: int, lease_seconds: float, send_time: float) -> None:
-        self._fields[_CONFIRMED_SEND_TIME] = send_time
-        self._fields[_LEASE_SECONDS] = lease_seconds
-        self._fields[_SESSION_ID] = session_id
+    def start_lease(self, lease: Lease, send_time: float) -> None:
+        self._fields[_LEDGER_OFFSET_MS] = math.inf
+        self.confirm_renewal(send_time, lease.ledger_time_ms)
+        self._fields[_LEASE_SECONDS] = lease.lease_seconds
+        self._fields[_SESSION_ID] = lease.session_id
 
     @property
     def session_id(self) -> int:
@@ -66,7 +69,15 @@ class LeaseState:
     def report_progress(self) -> None:
         self._fields[_PROGRESS] += 1
 
-    def confirm_renewal(self, send_time: float) -> None:
+    def bound_ledger_time_ms(self, local_time: float) -> int:
+        """Return the `RenewSession.send_time_ms` of a request that is sent at `local_time`, which is now."""
+        return math.ceil(self._fields[_LEDGER_OFFSET_MS] + local_time * _MAX_LEDGER_MS_PER_SECOND)
+
+    def confirm_renewal(self, send_time: float, ledger_time_ms: int) -> None:
+        # Each reply bounds the ledger's clock from then on, so the tightest bound is kept: that of a delayed
+        # request is too high by its delay. A race between the two processes stores either valid bound.
+        offset_ms = ledger_time_ms - send_time * _MAX_LEDGER_MS_PER_SECOND
+        self._fields[_LEDGER_OFFSET_MS] = min(self._fields[_LEDGER_OFFSET_MS], offset_ms)
         # A race between the two processes can only store the earlier time, which shortens the lease.
         self._fields[_CONFIRMED_SEND_TIME] = max(self._fields[_CONFIRMED_SEND_TIME], send_time)
         self._fields[_LACKS_PROGRESS] = 0
@@ -92,11 +103,12 @@ async def renew_lease(
 
     async def attempt_renewal() -> None:
         send_time = lease.get_time()
-        request = RenewSession(lease.session_id, lease.progress)
+        request = RenewSession(lease.session_id, lease.progress, lease.bound_ledger_time_ms(send_time))
         try:
             with contextlib.suppress(OutcomeUnknownError):
-                observe_mark((await router.call_leader(request, lease_seconds)).mark)
-                lease.confirm_renewal(send_time)
+                reply = await router.call_leader(request, lease_seconds)
+                observe_mark(reply.mark)
+                lease.confirm_renewal(send_time, reply.ledger_time_ms)
                 on_change()
         except NoProgressError:
             lease.record_lack_of_progress()  # The session lasts until the ledger reports its expiry.

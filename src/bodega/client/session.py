@@ -107,12 +107,13 @@ class Session:
                 await self._process.start()
                 self._tasks.append(asyncio.create_task(self._process.supervise()))
             send_time = self._lease.get_time()
-            lease = await self._router.call_leader(OpenSession(self._test_tag))
+            opening_id = self._router.runtime.random.randrange(1, 2**53)
+            lease = await self._router.call_leader(OpenSession(self._test_tag, opening_id))
         except BaseException:
             await self.close()
             raise
         self._history.observe_mark(lease.mark)
-        self._lease.start_lease(lease.session_id, lease.lease_seconds, send_time)
+        self._lease.start_lease(lease, send_time)
         self._tasks.append(asyncio.create_task(self._renew_lease()))
 
     async def wait_until_ended(self) -> BodegaError:

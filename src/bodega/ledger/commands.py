@@ -12,12 +12,14 @@ COMMAND_FORMAT_VERSION = 3  # An entry of an earlier version may lack the fields
 class Opening(msgspec.Struct, array_like=True, tag=0):
     member_number: int
     member_name: str
+    opening_id: int = 0
 
 
 class Renewal(msgspec.Struct, array_like=True, tag=1):
     session_id: int
     member_number: int
     progress: int
+    send_time_ms: int | None = None  # See RenewSession.
 
 
 class TickCommand(msgspec.Struct, array_like=True, tag=0):

@@ -130,14 +130,15 @@ class LedgerLeader:
                 "scheme or Unicode table is wrong, or it needs `bodega refresh` after an earlier run"
             )
         session_count = self._state.member_session_counts[peer.member_number]
-        if session_count >= self._settings.max_sessions_per_member:
+        opening = commands.Opening(peer.member_number, peer.name, request.opening_id)
+        if session_count >= self._settings.max_sessions_per_member and not self._state.find_session(opening):
             message = f"member {peer.name!r} has {session_count} open sessions, which is its quota"
             raise RequestRefusedError(message, retry_after_seconds=1.0)
-        return await self._request_lease(commands.Opening(peer.member_number, peer.name))
+        return await self._request_lease(opening)
 
     async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
         return await self._request_lease(
-            commands.Renewal(request.session_id, peer.member_number, request.progress)
+            commands.Renewal(request.session_id, peer.member_number, request.progress, request.send_time_ms)
         )
 
     async def close_session(self, peer: Peer, request: messages.CloseSession) -> None:

@@ -20,6 +20,7 @@ class Session(msgspec.Struct, array_like=True, gc=False):
     progress: int = 0
     accepted_record_count: int = 0
     accepted_ranges: dict[int, bytes] = {}  # By shard. Never mutated, so that a checkpoint can share it.
+    opening_id: int = 0
 
 
 class Feed(msgspec.Struct, array_like=True):

@@ -42,6 +42,7 @@ from bodega.protocol.errors import (
     SessionExpiredError,
 )
 from bodega.protocol.ledger_messages import (
+    MAX_CLOCK_DRIFT,
     AcceptedUpdate,
     EventBatch,
     Lease,
@@ -57,7 +58,6 @@ from bodega.protocol.manifest import Aggregation, RunManifest
 from bodega.protocol.topology import ControlState, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
-_MAX_CLOCK_DRIFT = 0.005  # How much faster than a client's clock the leader's may run.
 _MAX_TICK_LEASE_FRACTION = 1 / 32  # An election loses the time since the last tick, which lengthens leases.
 _MAX_LOST_LEASE_COUNT = 256
 _MAX_BATCH_EVENTS = 4096
@@ -74,12 +74,13 @@ class LedgerState:
         self._is_mean = manifest.aggregation == Aggregation.MEAN
         self.member_session_counts = collections.Counter(s.member_number for s in live.sessions.values())
         self._history = history
+        self._opened_session_ids = {(s.member_number, s.opening_id): key for key, s in live.sessions.items()}
         self._earliest_deadline_ms = 0  # A lower bound: renewals and openings only set later ones.
         # For each session opened since `live` was loaded, an upper bound of its accepted update ids, as
         # (length, id). Ids usually count upward, so a new one needs no lookup in the history.
         self._update_id_bounds: dict[int, tuple[int, str]] = {}
         self._lease_seconds = manifest.lease_seconds
-        self._lease_ms = round(manifest.lease_seconds * 1000 * (1 + _MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
+        self._lease_ms = round(manifest.lease_seconds * 1000 * (1 + MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
         self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
 
     def apply_command(self, index: int, command: Command) -> object:
@@ -114,6 +115,11 @@ class LedgerState:
         if elapsed_ms >= _MAX_TICK_LEASE_FRACTION * self._lease_ms:
             return True
         return bool(self.live.sessions) and self._earliest_deadline_ms < self.live.time_ms + elapsed_ms
+
+    def find_session(self, opening: Opening) -> int | None:
+        """Return the id of the open session that an earlier attempt of `opening` created."""
+        key = (opening.member_number, opening.opening_id)
+        return self._opened_session_ids.get(key) if opening.opening_id else None
 
     def has_expired(self, session_id: int) -> bool:
         return session_id <= self.live.position and session_id not in self.live.sessions
@@ -202,14 +208,24 @@ class LedgerState:
 
     def _open_session(self, opening: Opening) -> Lease:
         live = self.live
+        if session_id := self.find_session(opening):
+            return self._create_lease(session_id)
         session_id = live.position + 1
         live.sessions[session_id] = Session(
-            opening.member_number, opening.member_name, live.time_ms + self._lease_ms, live.time_ms
+            opening.member_number,
+            opening.member_name,
+            deadline_ms=live.time_ms + self._lease_ms,
+            progress_time_ms=live.time_ms,
+            opening_id=opening.opening_id,
         )
+        self._opened_session_ids[opening.member_number, opening.opening_id] = session_id
         self.member_session_counts[opening.member_number] += 1
         self._update_id_bounds[session_id] = (0, "")
         self._broadcast_event(SessionOpened(session_id, opening.member_number))
-        return Lease(session_id, self._lease_seconds, live.get_mark())
+        return self._create_lease(session_id)
+
+    def _create_lease(self, session_id: int) -> Lease:
+        return Lease(session_id, self._lease_seconds, self.live.get_mark(), self.live.time_ms)
 
     def _renew_session(self, renewal: Renewal) -> Lease | BodegaError:
         live = self.live
@@ -228,8 +244,9 @@ class LedgerState:
                 f"session {renewal.session_id} holds claims but has finished no batch "
                 f"for {self._progress_timeout_ms / 1000:g} s"
             )
-        session.deadline_ms = live.time_ms + self._lease_ms
-        return Lease(renewal.session_id, self._lease_seconds, live.get_mark())
+        start_ms = live.time_ms if renewal.send_time_ms is None else min(live.time_ms, renewal.send_time_ms)
+        session.deadline_ms = max(session.deadline_ms, start_ms + self._lease_ms)
+        return self._create_lease(renewal.session_id)
 
     def _close_session(self, command: CloseCommand) -> BodegaError | None:
         session = self.live.sessions.get(command.session_id)
@@ -256,6 +273,7 @@ class LedgerState:
         live = self.live
         session = live.sessions.pop(session_id)
         self.member_session_counts[session.member_number] -= 1
+        self._opened_session_ids.pop((session.member_number, session.opening_id), None)
         self._update_id_bounds.pop(session_id, None)
         self._broadcast_event(SessionExpired(session_id))
         live.weighting.end_session(session_id)

@@ -40,18 +40,22 @@ class LedgerRequest(GroupRequest[ResponseT]):
 
 # Sessions
 
+MAX_CLOCK_DRIFT = 0.005  # How much faster than a client's clock the ledger's may run.
+
 
 class Lease(msgspec.Struct):
     session_id: int
-    lease_seconds: float  # The session lasts at least this long from when the request was sent.
+    lease_seconds: float  # The session lasts at least this long from when the request was first sent.
     mark: HistoryMark = START_MARK
+    ledger_time_ms: int = 0  # When the request was applied.
 
 
 class OpenSession(LedgerRequest[Lease]):
-    """Fails with TagKeyMismatchError unless `test_tag` is the manifest's. A retry may open another."""
+    """Fails with TagKeyMismatchError unless `test_tag` is the manifest's."""
 
     roles = MEMBERS
     test_tag: bytes
+    opening_id: Count = 0  # Random. Unless it is 0, a retry returns the same session while that is open.
 
 
 class RenewSession(LedgerRequest[Lease]):
@@ -59,11 +63,16 @@ class RenewSession(LedgerRequest[Lease]):
 
     The client changes `progress` whenever it has finished a batch, holds no claims or is blocked by
     the service.
+
+    `send_time_ms` is an upper bound of the ledger time at which the request was first sent: an earlier
+    `Lease.ledger_time_ms`, plus the client's elapsed time since it sent that request, plus MAX_CLOCK_DRIFT
+    of it. The new lease starts no later, so a delayed renewal does not extend the lease of a dead client.
     """
 
     roles = MEMBERS
     session_id: Count
     progress: Count
+    send_time_ms: Count | None = None
 
 
 class CloseSession(LedgerRequest[None]):

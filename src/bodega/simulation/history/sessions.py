@@ -3,6 +3,7 @@
 import dataclasses
 import math
 from collections import defaultdict
+from collections.abc import Hashable
 
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.ledger_messages import (
@@ -49,17 +50,20 @@ class UpdateOutcome:
 
 def check_sessions(history: list[Call], report: CheckReport) -> dict[int, SessionBounds]:
     sessions: dict[int, SessionBounds] = defaultdict(SessionBounds)
+    first_starts: dict[Hashable, float] = {}  # A lease counts from the first attempt of its request.
+    openings: dict[int, Hashable] = {}  # By session id.
     for call in history:
-        request = call.request
+        request, request_key = call.request, _identify_request(call)
+        first_start = first_starts.setdefault(request_key, call.start)
         if isinstance(request, OpenSession | RenewSession) and call.has_succeeded:
             session_id = call.response.session_id
             if isinstance(request, OpenSession):
-                is_new = not sessions[session_id].lease_seconds
-                report.require(Promise.P6, is_new, f"session id {session_id} was given out twice")
-                sessions[session_id].client, sessions[session_id].open_start = call.client, call.start
+                is_same_opening = openings.setdefault(session_id, request_key) == request_key
+                report.require(Promise.P6, is_same_opening, f"session id {session_id} was given out twice")
+                sessions[session_id].client, sessions[session_id].open_start = call.client, first_start
             session = sessions[session_id]
             session.lease_seconds = call.response.lease_seconds
-            session.last_confirmed_start = max(session.last_confirmed_start, call.start)
+            session.last_confirmed_start = max(session.last_confirmed_start, first_start)
             session.last_renewal_time = max(session.last_renewal_time, call.effect_deadline)
         elif isinstance(request, RenewSession) and call.is_unknown:
             session = sessions[request.session_id]
@@ -130,6 +134,16 @@ def get_listed_updates(history: list[Call]) -> list[AcceptedUpdate]:
         for update in call.response
     }
     return list(updates.values())
+
+
+def _identify_request(call: Call) -> Hashable:
+    """Return a key that is equal for calls that the ledger treats as attempts of one lease request."""
+    request = call.request
+    if isinstance(request, OpenSession) and request.opening_id:
+        return call.client, request.opening_id
+    if isinstance(request, RenewSession) and request.send_time_ms is not None:
+        return request.session_id, request.send_time_ms
+    return id(call)
 
 
 def _shows_expiry(call: Call) -> bool:

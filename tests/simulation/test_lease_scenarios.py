@@ -1,0 +1,61 @@
+"""Fixed scenarios for delayed and repeated lease requests, on whole servers with the production client."""
+
+import asyncio
+
+from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
+from bodega.simulation.deterministic.network import Endpoint
+from bodega.transport.member_router import MemberRouter
+from tests.simulation.scripting import count_lost_leases, create_texts, start_client
+from tests.simulation.test_consensus_scenarios import check_scenario
+
+TEXTS = create_texts("record", 20)
+
+
+def list_calls(cluster, client, request_type):
+    history = cluster.recording.history
+    return [call for call in history if call.client == client.name and type(call.request) is request_type]
+
+
+def test_renewal_that_arrives_after_the_client_died_counts_from_when_it_was_sent():
+    async def run_faults(cluster):
+        holder = start_client(cluster, TEXTS, delay_seconds_per_record=10.0)
+        await asyncio.sleep(14)
+        waiter = start_client(cluster, TEXTS)
+        cluster.network.blocked_links |= {(holder.name, node) for node in cluster.nodes}
+        await cluster.wait_until(lambda: list_calls(cluster, holder, RenewSession)[-1].end is None)
+        renewal = list_calls(cluster, holder, RenewSession)[-1]
+        holder.kill()
+        await asyncio.sleep(18)
+        # The kernel retransmits a dead process's last bytes after the partition has healed.
+        cluster.network.blocked_links.clear()
+        runtime = holder.create_runtime(Endpoint(cluster.network, cluster.loop, holder.peer), cluster.random)
+        router = MemberRouter(runtime, cluster.credentials.topology)
+        await router.call_leader(renewal.request)
+        await router.close()
+        while not await count_lost_leases(cluster):
+            await asyncio.sleep(0.05)
+        assert 30.0 <= cluster.scheduler.now - renewal.start < 30.6
+        await cluster.wait_until(lambda: waiter.has_settled, timeout_seconds=2.0)
+
+    check_scenario(run_faults, lease_seconds=30.0)
+
+
+def test_lost_reply_to_an_opening_leaves_no_second_session():
+    async def run_faults(cluster):
+        dropped_frames = []
+
+        def drop_first_lease(source, destination, frame):
+            if destination == client.name and b"lease_seconds" in frame and not dropped_frames:
+                dropped_frames.append(frame)
+                return False
+            return True
+
+        cluster.network.filter_frame = drop_first_lease
+        client = start_client(cluster, TEXTS)
+        await cluster.wait_until(lambda: client.has_settled)
+        assert len(list_calls(cluster, client, OpenSession)) == 2
+        await asyncio.sleep(11)
+        summary = await cluster.router.call_leader(GetLedgerSummary())
+        assert (summary.sessions, summary.lost_leases) == ([], [])
+
+    check_scenario(run_faults, lease_seconds=10.0)
