@@ -2,9 +2,11 @@
 
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { encode } from "@msgpack/msgpack";
 import { CallError, Connection } from "./connection.js";
 
 const CALL_TIMEOUT_SECONDS = 5;
+const MAX_UNCREDITED_BYTES = 65536;
 const RETRY_DELAY_SECONDS = 0.1;
 const RETRY_TIMEOUT_SECONDS = 120;
 const RETRYABLE_CODES = new Set(["not_leader", "refused", "outcome_unknown", "unreachable"]);
@@ -66,7 +68,7 @@ export class Router {
   }
 
   /** Blobs get a connection of their own, so that they delay no renewal. */
-  #sendRequest(process, serverName, request, addressee) {
+  async #sendRequest(process, serverName, request, addressee) {
     if (this.#isClosed) throw new Error(`${request.type} was sent after close()`);
     const address = process.member_address || process.address;
     const key = `${address} ${Boolean(addressee)}`;
@@ -74,7 +76,12 @@ export class Router {
       this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials));
     }
     const timeoutSeconds = CALL_TIMEOUT_SECONDS + (request.wait_seconds ?? 0);
-    return this.#connections.get(key).sendRequest(request, timeoutSeconds, addressee);
+    const connection = this.#connections.get(key);
+    if (request.type !== "ClaimTags" && (request.data ?? request.tags ?? request.elements)?.length > MAX_UNCREDITED_BYTES) {
+      const credit = { type: "RequestCredit", byte_count: encode(request, { useBigInt64: true }).length, shard: request.shard ?? null };
+      await connection.sendRequest(credit, timeoutSeconds, addressee);
+    }
+    return connection.sendRequest(request, timeoutSeconds, addressee);
   }
 
   /** Repeat `attemptCall(attempt)` while it fails with a retryable code or one of `extraCodes`. */

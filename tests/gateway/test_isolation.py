@@ -12,7 +12,7 @@ from bodega.gateway import forwarding, notices
 from bodega.protocol import limits
 from bodega.protocol.errors import InputError, OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.gateway_messages import PingGateway, WatchRecords
-from bodega.protocol.shard_messages import LookUpTags
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags
 from bodega.protocol.store_messages import PingStore
 from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
@@ -22,7 +22,7 @@ from bodega.transport.framing import FrameKind, encode_prefix, encode_request_fr
 from tests.simulation.scripting import SHARD_GROUP, ScriptedMember, create_texts
 from tests.simulation.test_consensus_scenarios import check_scenario
 
-LARGEST_LOOKUP = LookUpTags(0, bytes(16 * limits.MAX_CLAIM_TAGS))
+LARGEST_CLAIM = ClaimTags(0, 0, bytes(16 * limits.MAX_CLAIM_TAGS))
 
 
 def get_gateway(cluster, member):
@@ -51,6 +51,23 @@ def drop_lookups_after_the_gateway(cluster):
     )
 
 
+def hide_shard_leader(gateway):
+    """The gateway holds the shard's requests as in an election, until the returned function is called."""
+    leaders = gateway.service._leaders
+    get_leader = leaders.get_leader
+    leaders.get_leader = lambda group: None if group == SHARD_GROUP else get_leader(group)
+
+    def reveal_leader():
+        del leaders.get_leader
+        gateway.service.forwarder.handle_leader_change(SHARD_GROUP)
+
+    return lambda: leaders._loop.call_soon(reveal_leader)
+
+
+def list_calls(gateway):
+    return [call for calls in gateway.service.forwarder._calls.values() for call in calls]
+
+
 def test_full_gateway_admits_the_claim_of_a_member_with_a_long_poll(monkeypatch):
     monkeypatch.setattr(forwarding, "_MAX_HELD_BYTES", 2**20)
 
@@ -58,12 +75,13 @@ def test_full_gateway_admits_the_claim_of_a_member_with_a_long_poll(monkeypatch)
         await asyncio.sleep(5)
         bystander = await ScriptedMember(cluster).open_session()
         poll = asyncio.create_task(bystander.router.call_gateway(WatchRecords(1, [], False, b"", 20.0)))
-        drop_lookups_after_the_gateway(cluster)
         gateway = get_gateway(cluster, bystander)
+        reveal_leader = hide_shard_leader(gateway)
         channel = open_channel(cluster, gateway)
-        calls = [channel.start_call(LARGEST_LOOKUP) for _ in range(10)]
+        calls = [channel.start_call(LARGEST_CLAIM) for _ in range(10)]
         await asyncio.sleep(1)
         assert isinstance(calls[-1].exception(), RequestRefusedError)
+        cluster.loop.call_later(0.1, reveal_leader)
         await asyncio.wait_for(bystander.claim_texts(create_texts("record", 100)), 0.5)
         await asyncio.gather(poll, close_channel(channel, calls))
 
@@ -77,19 +95,14 @@ def test_queued_calls_of_closed_connections_are_bounded_and_return_their_capacit
         await asyncio.sleep(5)
         gateway, peer = get_gateway(cluster, ScriptedMember(cluster)), cluster.create_member()
         drop_lookups_after_the_gateway(cluster)
-        for _ in range(8):
-            channel = open_channel(cluster, gateway, peer)
-            calls = [channel.start_call(LookUpTags(0, bytes(16))) for _ in range(200)]
-            await asyncio.sleep(0.5)
-            await close_channel(channel, calls)
-        forwarder = gateway.service.forwarder
-        assert 200 < len(forwarder._calls) <= 512
-        await asyncio.sleep(16)
-        assert forwarder._destinations[SHARD_GROUP].bulk.running_cost == 0
-        assert [forwarder.get_metrics()[name] for name in ("held_request_bytes", "queued_bulk_cost")] == [
-            0,
-            0,
-        ]
+        channels = [open_channel(cluster, gateway, peer) for _ in range(8)]
+        calls = [[channel.start_call(LookUpTags(0, bytes(16))) for _ in range(200)] for channel in channels]
+        await asyncio.sleep(0.5)
+        assert 200 < len(list_calls(gateway)) <= 512
+        await asyncio.gather(*map(close_channel, channels, calls))
+        await asyncio.sleep(1)
+        assert not list_calls(gateway)
+        assert gateway.service.get_metrics()["held_request_bytes"] == 0
         assert gateway.rpc_server.member_usage[peer.member_number].request_byte_count == 0
 
     check_scenario(run_faults)
@@ -99,15 +112,15 @@ def test_queued_request_does_not_retain_the_frames_that_arrived_with_it():
     async def run_faults(cluster):
         await asyncio.sleep(5)
         gateway = get_gateway(cluster, ScriptedMember(cluster))
-        drop_lookups_after_the_gateway(cluster)
+        reveal_leader = hide_shard_leader(gateway)
         channel = open_channel(cluster, gateway)
-        calls = [channel.start_call(LARGEST_LOOKUP) for _ in range(3)]
         await asyncio.sleep(1)
         bodies = (bytes(2**20), LookUpTags(0, bytes(16)))
         channel.transport.write(b"".join(encode_request_frame(99, body) for body in bodies))
         await asyncio.sleep(1)
-        assert len(list(gateway.service.forwarder._calls)[-1].body.obj) < 100
-        await close_channel(channel, calls)
+        assert len(list_calls(gateway)[-1].body.obj) < 100
+        reveal_leader()
+        await close_channel(channel, [])
 
     check_scenario(run_faults)
 
@@ -176,7 +189,7 @@ def test_damaged_frames_are_answered_and_stop_no_process():
             kind, data = generator.choice(frames)
             data = bytearray(data)
             data[generator.randrange(len(data))] = generator.randrange(256)
-            call = start_raw_call(channel, PingGateway(), generator.choice([kind, *range(8)]), b"", data)
+            call = start_raw_call(channel, PingGateway(), generator.choice([kind, *range(7), 8]), b"", data)
             # A valid reply is of another type than this call's, so only its arrival is recorded.
             channel._calls[channel._last_call_id] = ReplyRecorder(call)
             assert "server error" not in repr(await asyncio.wait_for(call, 40))

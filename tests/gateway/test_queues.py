@@ -1,85 +1,13 @@
 import asyncio
-import random
 
 import pytest
 
-from bodega.gateway.fair_queue import FairQueue, PacedQueue
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.wakeups import StagedWakeups
 from bodega.node.claim_backoff import ClaimBackoff
 from bodega.protocol.gateway_messages import GroupEvents
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimResult
-from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
-
-
-def run_in_virtual_time(coroutine):
-    scheduler = Scheduler(random.Random(0))
-    task = ProcessLoop(scheduler, "test").create_task(coroutine)
-    scheduler.run_until_done(task)
-    return task.result()
-
-
-def test_new_member_passes_the_backlog_of_a_busy_one():
-    started = []
-    queue = FairQueue(started.append)
-    queue.max_running_cost = 100
-    for number in range(50):
-        queue.add_item(1, 100, ("busy", number))
-    queue.add_item(2, 100, ("new", 0))
-    assert len(started) == 1
-    while queue.running_cost:
-        queue.finish_item(100)
-    assert started.index(("new", 0)) <= 2
-    assert [number for name, number in started if name == "busy"] == list(range(50))
-    assert queue.queued_cost == 0
-
-
-def test_members_get_equal_cost_whatever_the_size_of_their_requests():
-    started = []
-    queue = FairQueue(started.append)
-    for _ in range(100):
-        queue.add_item(1, 1000, 1000)
-    for _ in range(1000):
-        queue.add_item(2, 100, 100)
-    while sum(started) < 50_000:
-        queue.finish_item(started[-1])
-    assert 1000 * started.count(1000) == pytest.approx(100 * started.count(100), abs=2000)
-
-
-def test_stream_of_new_members_does_not_starve_a_second_request():
-    started = []
-    queue = FairQueue(started.append)
-    for item in ("first", "second", "third"):
-        queue.add_item(0, 100, item)
-    for member_number in range(1, 20):
-        queue.add_item(member_number, 100, "new")
-        queue.finish_item(100)
-    assert "third" in started
-
-
-def test_items_that_finish_at_once_need_no_recursion():
-    queue = FairQueue(lambda is_instant: is_instant and queue.finish_item(1))
-    for index in range(5000):
-        queue.add_item(index % 7, 1, index > 0)
-    queue.finish_item(1)
-    assert (queue.running_cost, queue.queued_cost) == (0, 0)
-
-
-@pytest.mark.parametrize(("claim_cost", "expected_count"), [(None, 1000), (0, 100), (100, 200)])
-def test_bulk_requests_are_paced_only_while_claims_run(claim_cost, expected_count):
-    async def count_started_items():
-        started = []
-        queue = PacedQueue(lambda item: (started.append(item), queue.finish_item(100)))
-        queue.cost_per_second = 1000
-        for index in range(100):
-            if claim_cost is not None:
-                queue.record_claim(claim_cost)
-            for _ in range(0 if index else 1000):
-                queue.add_item(1, 100, None)
-            await asyncio.sleep(0.1)
-        return len(started)
-
-    assert run_in_virtual_time(count_started_items()) == pytest.approx(expected_count, abs=5)
+from tests.virtual_time import run_in_virtual_time
 
 
 def test_wakeups_come_in_stages_within_the_spread():

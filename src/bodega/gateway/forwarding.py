@@ -2,16 +2,17 @@
 
 A request is sent at most once. When its outcome is unknown the member is told so and repeats it, so a
 history recorded at the members has every attempt. While a group has no leader, its requests wait here.
+
+Otherwise requests queue at the process that does the work. The gateway only keeps its own event loop short:
+it passes on grants of credit and large reads, which both make bulk bytes arrive, as steps of its scheduler.
 """
 
 import asyncio
 import collections
-import math
 from typing import TypeAlias
 
 import msgspec
 
-from bodega.gateway.fair_queue import DownloadQueue, FairQueue, PacedQueue, RoundRobinPacer
 from bodega.gateway.leaders import LeaderTable
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -26,8 +27,9 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import Count, WaitSeconds
-from bodega.protocol.tags import TAG_BYTES
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, format_shard_group
+from bodega.runtime.fair_queue import FairQueue
+from bodega.runtime.scheduler import Scheduler, Step
 from bodega.transport.call_times import ENCODED_TIMES, decode_times
 from bodega.transport.channel import Channel
 from bodega.transport.framing import (
@@ -44,22 +46,15 @@ from bodega.transport.router import MAX_SILENCE_SECONDS, Router
 from bodega.transport.server import ServerConnection
 
 _CHECK_INTERVAL_SECONDS = 0.25
-_BULK_TIMEOUT_SECONDS = 15.0  # A lookup may wait in a deep queue for the disk.
+_LOOKUP_TIMEOUT_SECONDS = 15.0  # A lookup may wait in a deep queue for the disk.
 _MAX_TIMEOUT_SECONDS = 60.0
 # Beyond this, a connection may have only one request waiting here. So memory is bounded by one frame per
 # connection, and no member is locked out.
 _MAX_HELD_BYTES = 256 * 2**20
 _OVERLOAD_RETRY_SECONDS = 2.0
+_DOWNLOAD_BYTES_PER_STORE = 16 * MAX_BLOB_CHUNK_BYTES  # Asked for and not received yet.
 
-# Costs, in tags. The limits of a registry process are divided among its groups and among the gateways.
-_REQUEST_COST = 500  # The fixed work of a request.
-_PROCESS_CLAIM_COST = 400_000  # About 0.2 s of work.
-_PROCESS_BULK_COST_PER_SECOND = 600_000  # While claims run: a fifth of a core.
-_MIN_RUNNING_COST = 35_000  # Two requests of the largest size, so that a shard never waits for the network.
-_STORE_RUNNING_COST = 16 * MAX_BLOB_CHUNK_BYTES // TAG_BYTES
-
-_CLAIM_TYPES = frozenset({"ClaimTags", "AcceptUpdate"})
-_BULK_TYPES = frozenset({"RegisterTags", "LookUpTags"})
+_LOOKUP_TYPES = frozenset({"RegisterTags", "LookUpTags"})
 # Renewals wait for the ledger's next tick anyway, so they are sent in batches.
 _SEND_DELAYS = {"RenewSession": 0.025}
 _MAX_UNPACED_READ_BYTES = 2**16
@@ -70,7 +65,7 @@ class _Envelope(msgspec.Struct, gc=False):
 
     type: str
     shard: Count | None = None
-    session_id: Count = 0
+    byte_count: Count = 0
     wait_seconds: WaitSeconds = 0.0
     max_byte_count: Count = MAX_BLOB_CHUNK_BYTES
 
@@ -91,16 +86,23 @@ class _Destination:
     def __init__(self, forwarder: "Forwarder", name: str, is_group: bool) -> None:
         self.name = name
         self.is_group = is_group
-        self.claims: FairQueue[_Call] = FairQueue(forwarder.start_call)
-        self.bulk: PacedQueue[_Call] = PacedQueue(forwarder.start_call)
-        self.downloads: DownloadQueue[_Call] = DownloadQueue(forwarder.start_call, forwarder.download_pacer)
-        self.started_calls: _CallSet = {}  # Out of the queues: sent, or waiting for a leader.
+        self.downloads: FairQueue[_Call] = FairQueue(_DOWNLOAD_BYTES_PER_STORE, forwarder.schedule_download)
+        self.started_calls: _CallSet = {}  # Sent, or waiting for a leader.
 
 
 class _Call:
     __slots__ = (
-        *("arrival_time", "body", "byte_count", "channel", "connection", "cost", "deadline", "destination"),
-        *("forwarder", "member_call_id", "progress_time", "queue", "report_time", "send_delay_seconds"),
+        *(
+            "arrival_time",
+            "body",
+            "byte_count",
+            "channel",
+            "connection",
+            "bulk_byte_count",
+            "is_credit",
+            "destination",
+        ),
+        *("forwarder", "member_call_id", "progress_time", "report_time", "send_delay_seconds"),
         *("needed_time", "timeout_seconds", "upstream_call_id"),
     )
 
@@ -125,36 +127,42 @@ class _Call:
         self.arrival_time = self.progress_time = connection.receive_time
         self.needed_time = self.arrival_time + slack_seconds
         self.report_time = self.arrival_time + MIN_PROGRESS_INTERVAL_SECONDS  # Of the next PROGRESS frame.
-        self.queue: FairQueue[_Call] | None = None
-        self.cost = 0
+        self.bulk_byte_count = 0  # Of the credit or the chunk that it asks for.
         self.send_delay_seconds = 0.0
         self.channel: Channel | None = None
         self.upstream_call_id = 0
-        self.deadline = math.inf
+        self.is_credit = False
 
     def receive_reply(self, kind: int, body: memoryview) -> None:
-        self.forwarder.finish_call(self, join_frame(kind, self.member_call_id, b"", body))
+        reply_frame = join_frame(kind, self.member_call_id, b"", body)
+        if self.is_credit and kind == FrameKind.RESPONSE:
+            self.forwarder.schedule_grant(self, reply_frame)
+        else:
+            self.forwarder.finish_call(self, reply_frame)
 
     def fail(self, error: BodegaError) -> None:
         if not isinstance(error, RetryableError):  # It is about the gateway's connection, not the member.
             error = OutcomeUnknownError(str(error), retry_after_seconds=1.0)
+        self.abandon(encode_frame(FrameKind.ERROR, self.member_call_id, encode_error(error)))
+
+    def abandon(self, reply_frame: bytearray | None) -> None:
         if self.channel is not None:
-            self.channel.forget_call(self.upstream_call_id)
-        self.forwarder.finish_call(
-            self, encode_frame(FrameKind.ERROR, self.member_call_id, encode_error(error))
-        )
+            self.channel.forget_call(self.upstream_call_id, sends_cancel=True)
+        self.forwarder.finish_call(self, reply_frame)
 
 
 class Forwarder:
-    def __init__(self, router: Router, leaders: LeaderTable, local_types: frozenset[str]) -> None:
+    def __init__(
+        self, router: Router, leaders: LeaderTable, scheduler: Scheduler, local_types: frozenset[str]
+    ) -> None:
         """Requests whose type is in `local_types` are left to the gateway's own handlers."""
-        self.download_pacer = RoundRobinPacer()
+        self._scheduler = scheduler
         self._router = router
         self._leaders = leaders
         self._local_types = local_types
         self._loop = asyncio.get_running_loop()
         self._destinations: dict[str, _Destination] = {}
-        self._calls: _CallSet = {}
+        self._calls: dict[ServerConnection, _CallSet] = {}
         self._held_byte_count = 0  # Of the calls that are not sent yet.
         self._held_call_counts: collections.Counter[ServerConnection] = collections.Counter()
         self._forwarded_count = 0
@@ -187,37 +195,54 @@ class Forwarder:
         else:
             group = LEDGER_GROUP if envelope.shard is None else format_shard_group(envelope.shard)
             destination = self._get_destination(group, is_group=True)
-            if envelope.type in _BULK_TYPES:
-                timeout_seconds = _BULK_TIMEOUT_SECONDS
+            if envelope.type in _LOOKUP_TYPES:
+                timeout_seconds = _LOOKUP_TIMEOUT_SECONDS
         timeout_seconds = min(_MAX_TIMEOUT_SECONDS + envelope.wait_seconds, timeout_seconds)
         call = _Call(self, connection, call_id, len(frame), body, destination, slack_seconds, timeout_seconds)
-        self._calls[call] = None
+        self._calls.setdefault(connection, {})[call] = None
         self._held_byte_count += len(frame)
         self._held_call_counts[connection] += 1
-        call.queue = self._choose_queue(destination, envelope)
-        if call.queue is None:
+        if envelope.type == "ClaimTags":
+            self._scheduler.record_claim(connection.peer.member_number)
+        elif envelope.type == "RequestCredit":
+            call.is_credit, call.bulk_byte_count = True, envelope.byte_count
+        if envelope.reply_byte_count > _MAX_UNPACED_READ_BYTES:
+            call.bulk_byte_count = envelope.reply_byte_count
+            destination.downloads.add_item(call, connection.peer.member_number, call.bulk_byte_count)
+        else:
             call.send_delay_seconds = _SEND_DELAYS.get(envelope.type, 0.0)
             self.start_call(call)
-        else:
-            call.cost = _REQUEST_COST + (len(body) + envelope.reply_byte_count) // TAG_BYTES
-            call.queue.add_item(connection.peer.member_number, call.cost, call)
         if call.body is not None:  # The view would retain all frames of the same read while the call waits.
             call.body = memoryview(bytes(call.body))
         return True
 
+    def cancel_call(self, connection: ServerConnection, call_id: int) -> None:
+        for call in [call for call in self._calls.get(connection, ()) if call.member_call_id == call_id]:
+            call.abandon(None)
+
+    def schedule_download(self, call: _Call) -> None:
+        self._add_step(call, lambda: self.start_call(call))
+
+    def schedule_grant(self, call: _Call, reply_frame: bytes) -> None:
+        del call.destination.started_calls[call]
+        self._add_step(call, lambda: self.finish_call(call, reply_frame))
+
     def start_call(self, call: _Call) -> None:
-        destination = call.destination
-        destination.started_calls[call] = None
-        if call.queue is destination.claims:
-            destination.bulk.record_claim(call.cost)
-        self._send_call(call)
+        if self._is_open(call):
+            call.destination.started_calls[call] = None
+            self._send_call(call)
 
     def finish_call(self, call: _Call, reply_frame: bytes | bytearray | None) -> None:
-        del self._calls[call], call.destination.started_calls[call]
+        if not self._is_open(call):
+            return
+        del self._calls[call.connection][call]
+        if not self._calls[call.connection]:
+            del self._calls[call.connection]
+        call.destination.started_calls.pop(call, None)
         self._drop_body(call)
         call.connection.finish_call(call.byte_count, reply_frame)
-        if call.queue is not None:
-            call.queue.finish_item(call.cost)
+        if call.bulk_byte_count:
+            call.destination.downloads.remove_item(call)
 
     def handle_leader_change(self, group: str) -> None:
         """Send the waiting calls. A deposed leader may be paused, so its calls are given up."""
@@ -234,23 +259,15 @@ class Forwarder:
 
     async def run(self) -> None:
         """One timer serves all calls."""
-        topology = None
         while True:
-            if topology is not self._router.topology:
-                topology = self._router.topology
-                for destination in self._destinations.values():
-                    self._size_queues(destination)
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             self._check_calls(self._loop.time())
 
     def get_metrics(self) -> dict[str, float]:
-        destinations = self._destinations.values()
         return {
             "forwarded_requests_total": self._forwarded_count,
             "refused_requests_total": self._refused_count,
             "held_request_bytes": self._held_byte_count,
-            "queued_claim_cost": sum(destination.claims.queued_cost for destination in destinations),
-            "queued_bulk_cost": sum(destination.bulk.queued_cost for destination in destinations),
         }
 
     def _get_destination(self, name: str, is_group: bool) -> _Destination:
@@ -267,37 +284,14 @@ class Forwarder:
         if (destination := self._destinations.get(name)) is None:
             destination = _Destination(self, name.removeprefix("process "), is_group)
             self._destinations[name] = destination
-            self._size_queues(destination)
         return destination
 
-    def _size_queues(self, destination: _Destination) -> None:
-        topology = self._router.topology
-        gateway_count = len(topology.get_process_names(ProcessRole.GATEWAY))
-        registry_count = len(topology.get_process_names(ProcessRole.REGISTRY))
-        share = 1 / max(3, gateway_count) / max(1.0, (len(topology.replicas) - 1) / registry_count)
-        is_store = destination.name in topology.get_process_names(ProcessRole.STORE)
-        destination.claims.max_running_cost = (
-            _STORE_RUNNING_COST if is_store else max(_MIN_RUNNING_COST, share * _PROCESS_CLAIM_COST)
-        )
-        destination.downloads.max_running_cost = _STORE_RUNNING_COST
-        destination.bulk.max_running_cost = _MIN_RUNNING_COST
-        destination.bulk.cost_per_second = share * _PROCESS_BULK_COST_PER_SECOND
+    def _is_open(self, call: _Call) -> bool:
+        return call in self._calls.get(call.connection, ())
 
-    def _choose_queue(self, destination: _Destination, envelope: _Envelope) -> FairQueue[_Call] | None:
-        if envelope.type in _BULK_TYPES:
-            return destination.bulk
-        if envelope.type == "PingStore":  # The calls to a dead store fill its queues.
-            return None
-        if not destination.is_group:
-            is_download = envelope.reply_byte_count > _MAX_UNPACED_READ_BYTES
-            return destination.downloads if is_download else destination.claims
-        if envelope.type not in _CLAIM_TYPES:
-            return None
-        # A claim whose session the shard has not heard of waits there for the ledger's feed. It is no
-        # work meanwhile, and must not use the capacity of the claims that can run.
-        if envelope.shard is not None and envelope.session_id > self._leaders.get_position(envelope.shard):
-            return None
-        return destination.claims
+    def _add_step(self, call: _Call, step: Step) -> None:
+        is_urgent = call.needed_time <= call.arrival_time
+        self._scheduler.add_step(step, call.bulk_byte_count, call.connection.peer.member_number, is_urgent)
 
     def _send_call(self, call: _Call) -> None:
         destination = call.destination
@@ -312,7 +306,7 @@ class Forwarder:
             call.fail(RequestRefusedError(f"{name} has left the cluster"))
         else:
             call.channel = self._router.get_channel(name)
-            call.deadline = self._loop.time() + call.timeout_seconds
+            call.progress_time = self._loop.time()
             call.upstream_call_id = call.channel.start_encoded_call(
                 call,
                 FrameKind.FORWARDED_REQUEST,
@@ -334,25 +328,30 @@ class Forwarder:
                 del self._held_call_counts[call.connection]
 
     def _check_calls(self, now: float) -> None:
-        reported_ids: dict[ServerConnection, list[int]] = {}
-        for call in list(self._calls):
-            destination = call.destination
-            if call in destination.started_calls:
-                if destination.is_group and self._leaders.is_unreachable(destination.name):
-                    call.fail(UnreachableError(f"this gateway reaches no leader of {destination.name}"))
-                elif call.channel is not None and now >= call.deadline:
-                    self._expire_call(call, call.channel)
-            if now >= call.report_time and call in self._calls:
-                call.report_time = now + compute_progress_interval(now - call.arrival_time)
-                reported_ids.setdefault(call.connection, []).append(call.member_call_id)
-        for connection, call_ids in reported_ids.items():
-            connection.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, call_ids)
+        for connection, calls in list(self._calls.items()):
+            is_report_due = False
+            for call in list(calls):
+                destination = call.destination
+                if connection.transport is None:
+                    call.abandon(None)
+                elif call in destination.started_calls:
+                    if destination.is_group and self._leaders.is_unreachable(destination.name):
+                        call.fail(UnreachableError(f"this gateway reaches no leader of {destination.name}"))
+                    elif call.channel is not None and now >= call.progress_time + call.timeout_seconds:
+                        self._expire_call(call, call.channel)
+                is_report_due |= now >= call.report_time
+            if is_report_due and calls:  # One frame for all, or each call would cause frames of its own.
+                for call in calls:
+                    call.report_time = now + compute_progress_interval(now - call.arrival_time)
+                connection.send_frame(
+                    FrameKind.PROGRESS, CONNECTION_CALL_ID, [call.member_call_id for call in calls]
+                )
 
     def _expire_call(self, call: _Call, channel: Channel) -> None:
         error = OutcomeUnknownError(
             f"{channel.process.name} did not answer within {call.timeout_seconds:g} s"
         )
-        is_dead = channel.record_silence(call.deadline - call.timeout_seconds) >= MAX_SILENCE_SECONDS
+        is_dead = channel.record_silence(call.progress_time) >= MAX_SILENCE_SECONDS
         call.fail(error)
         if is_dead:
             channel.close(error)

@@ -32,7 +32,9 @@ class GatewayService:
         self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
         local_types: list[type] = [*self.get_handlers(), GetTopology, GetProcessStatus]
-        self.forwarder = Forwarder(context.router, self._leaders, frozenset(t.__name__ for t in local_types))
+        self.forwarder = Forwarder(
+            context.router, self._leaders, context.scheduler, frozenset(t.__name__ for t in local_types)
+        )
         self._leaders.on_change = self.forwarder.handle_leader_change
 
     def get_handlers(self) -> Handlers:

@@ -1,6 +1,7 @@
 """A registry process: hosts its replicas of the ledger and the shards, and routes requests to them."""
 
 import asyncio
+import collections
 import functools
 from pathlib import Path
 from typing import Any, cast
@@ -16,7 +17,7 @@ from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnkno
 from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.latency import LatencyHistogram
-from bodega.protocol.ledger_messages import ReadEvents
+from bodega.protocol.ledger_messages import AcceptUpdate, ReadEvents
 from bodega.protocol.process_messages import (
     DeliverRaftPayload,
     ForceRecovery,
@@ -24,7 +25,7 @@ from bodega.protocol.process_messages import (
     GroupStatus,
     StateDigest,
 )
-from bodega.protocol.request import GroupRequest
+from bodega.protocol.request import GroupRequest, Request
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
 from bodega.raft.host import ReplicaHost
@@ -33,14 +34,20 @@ from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
 from bodega.shard.feed_reader import call_ledger
 from bodega.shard.settings import ShardSettings
+from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
+
+_RUNNING_CLAIM_BYTES = 2 * 2**20  # Per shard. Further claims wait, in a fair order.
 
 
 class RegistryService:
     def __init__(self, context: ServiceContext) -> None:
         self._context = context
         self._backoff = ClaimBackoff()
+        self._claim_queues: dict[int, CallQueue] = collections.defaultdict(
+            lambda: context.credits.create_queue(_RUNNING_CLAIM_BYTES)
+        )
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
         self.claim_latency = LatencyHistogram()
@@ -74,6 +81,18 @@ class RegistryService:
 
     def get_notification_handlers(self) -> NotificationHandlers:
         return {DeliverRaftPayload: lambda _, request: self.host.receive_payload(request.payload)}
+
+    def choose_queue(self, peer: Peer, request: Request[Any]) -> "CallQueue | None":
+        """Return where a member's request waits for its turn, if it is not bulk."""
+        if not isinstance(request, ClaimTags):
+            return self._context.credits.small_queue if isinstance(request, AcceptUpdate) else None
+        service = cast(shard_service.ShardService | None, self.host.get_state_machine(request.group))
+        # A claim whose session the shard has not heard of waits for the ledger's feed. It is no work
+        # meanwhile, and must not use the capacity of the claims that can run.
+        if service is None or request.session_id > service.collect_events([]).ledger_position:
+            return None
+        self._context.scheduler.record_claim(peer.member_number)
+        return self._claim_queues[request.shard]
 
     def get_metrics(self) -> dict[str, float]:
         return {"claim_backoffs_total": self._backoff.backoff_count}

@@ -59,11 +59,13 @@ class ServerProcess:
             GetProcessStatus: self._get_status,
         }
         notification_handlers = self.registry.get_notification_handlers() if self.registry else {}
-        self.rpc_server = RpcServer(runtime.network, handlers, notification_handlers)
+        self.rpc_server = RpcServer(runtime.network, handlers, notification_handlers, self.context.credits)
+        if self.registry:
+            self.rpc_server.choose_queue = self.registry.choose_queue
         self.rpc_server.accepts_members = info.role not in (ProcessRole.REGISTRY, ProcessRole.STORE)
         self.rpc_server.is_node_removed = lambda node: node in router.topology.removed_nodes
         if info.role == ProcessRole.GATEWAY:
-            self.rpc_server.forward_request = cast("GatewayService", self.service).forwarder.forward_request
+            self.rpc_server.forwarder = cast("GatewayService", self.service).forwarder
         self.rpc_server.revoke_members([*control.revoked_members, *config.revoked_members])
 
     async def run(self) -> None:
@@ -90,6 +92,7 @@ class ServerProcess:
             metrics={
                 "connection_count": len(self.rpc_server.connections),
                 **self.host_metrics,
+                **self.context.credits.get_metrics(),
                 **self.service.get_metrics(),
             },
             groups=self.registry.get_group_statuses() if self.registry else {},

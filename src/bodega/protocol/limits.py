@@ -5,6 +5,8 @@ MAX_SERVER_FRAME_BYTES = 16 * 2**20  # From a server or an operator.
 MAX_CALLS_PER_CONNECTION = 256
 MAX_WAIT_SECONDS = 30.0  # Of a long poll.
 CALL_TIMEOUT_SECONDS = 5.0  # Unless the caller chooses another.
+CREDIT_SECONDS = 5.0  # An unused credit expires after this long.
+MAX_UNCREDITED_BYTES = 2**16  # Of the unanswered bulk requests that a connection sends without credit.
 HANDSHAKE_TIMEOUT_SECONDS = 45.0
 IDLE_TIMEOUT_SECONDS = 120.0
 

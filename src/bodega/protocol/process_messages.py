@@ -1,16 +1,25 @@
 """Requests that every server process answers by itself."""
 
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 from bodega.protocol.latency import LatencyHistogram
+from bodega.protocol.limits import MAX_SERVER_FRAME_BYTES
 from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Count, Request, WaitSeconds
 from bodega.protocol.topology import Topology
 
 
 class GetTopology(Request[Topology]):
     roles = EVERYONE
+
+
+class RequestCredit(Request[None]):
+    """Answered when the process has room for a bulk request whose encoding has `byte_count` bytes."""
+
+    roles = EVERYONE
+    byte_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_SERVER_FRAME_BYTES)]
+    shard: Count | None = None  # That of the bulk request, so that a gateway routes both alike.
 
 
 class GroupStatus(msgspec.Struct):

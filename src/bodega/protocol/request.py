@@ -26,7 +26,9 @@ class Request(msgspec.Struct, Generic[ResponseT], tag=True):
     """Every request is idempotent. A long poll has a `wait_seconds` field."""
 
     roles: ClassVar[frozenset[Role]] = frozenset()
-    is_bulk: ClassVar[bool] = False  # A member sends it on the connection for bulk transfers.
+    is_bulk: ClassVar[bool] = (
+        False  # Sent under flow control (transport/credits.py), on a connection of its own.
+    )
 
 
 class GroupRequest(Request[ResponseT]):

@@ -3,12 +3,13 @@
 Both are relative on the wire, so no clocks are compared. They decide only the order of work, never safety.
 """
 
+import asyncio
 import contextvars
 import math
 import struct
 from typing import NamedTuple
 
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, RequestRefusedError
 
 ENCODED_TIMES = struct.Struct("<II")  # The slack and the timeout, in milliseconds.
 _MAX_SECONDS = 4_000_000.0
@@ -27,6 +28,12 @@ current_call_times = contextvars.ContextVar("current_call_times", default=CallTi
 def get_call_times() -> CallTimes:
     """Return the times of the request that this task handles. Other work is urgent and never expires."""
     return current_call_times.get()
+
+
+def check_call_expiry() -> None:
+    """Drop the request that this task handles if its caller has given up. Call it only before proposing."""
+    if (late_seconds := asyncio.get_running_loop().time() - get_call_times().expiry_time) > 0:
+        raise RequestRefusedError(f"the request's timeout ended {late_seconds:.3f} s ago")
 
 
 def encode_times(slack_seconds: float, timeout_seconds: float) -> bytes:

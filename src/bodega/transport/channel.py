@@ -1,4 +1,7 @@
-"""The calling side of RPC: one connection to one process, opened on first use."""
+"""The calling side of RPC: one connection to one process, opened on first use.
+
+A bulk request is held here until the receiver grants credit for it (credits.py).
+"""
 
 import asyncio
 import functools
@@ -17,6 +20,7 @@ from bodega.protocol.errors import (
     RequestRefusedError,
     decode_error,
 )
+from bodega.protocol.process_messages import RequestCredit
 from bodega.protocol.request import Request, ResponseT, get_response_type
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import Network
@@ -26,13 +30,15 @@ from bodega.transport.framing import (
     PROTOCOL_VERSION,
     FramedConnection,
     FrameKind,
-    encode_request_frame,
     join_frame,
 )
 
 _MAX_QUEUED_NOTIFICATION_BYTES = 64 * 2**20
 _MAX_NOTIFICATIONS_BEFORE_CONNECT = 64
+# Replaces MAX_UNCREDITED_BYTES for a request with slack. Below it, asking costs more than the request.
+_MAX_UNCREDITED_BYTES_WITH_SLACK = 2**13
 
+_encode_request = msgspec.msgpack.Encoder().encode
 _decode_error_body = msgspec.msgpack.Decoder(ErrorBody).decode
 _decode_progress = msgspec.msgpack.Decoder(list[int] | None).decode
 
@@ -53,11 +59,12 @@ class PendingCall(Protocol):
 
 
 class FutureCall:
-    __slots__ = ("future", "progress_time", "request_type")
+    __slots__ = ("future", "progress_time", "request_type", "shard")
 
     def __init__(self, loop: asyncio.AbstractEventLoop, request: Request[Any]) -> None:
         self.future: asyncio.Future[Any] = loop.create_future()
         self.request_type = type(request)
+        self.shard: int | None = getattr(request, "shard", None)
         self.progress_time = loop.time()
 
     def receive_reply(self, kind: int, body: memoryview) -> None:
@@ -71,6 +78,34 @@ class FutureCall:
             self.future.set_exception(error)
 
 
+class _CreditCall:
+    """Asks for the credit for `call`. Its progress and its failure are those of `call`."""
+
+    __slots__ = ("call", "send_request")
+
+    def __init__(self, call: FutureCall, send_request: Callable[[], None]) -> None:
+        self.call = call
+        self.send_request = send_request
+
+    @property
+    def progress_time(self) -> float:
+        return self.call.progress_time
+
+    @progress_time.setter
+    def progress_time(self, time: float) -> None:
+        self.call.progress_time = time
+
+    def receive_reply(self, kind: int, body: memoryview) -> None:
+        if kind != FrameKind.RESPONSE:
+            self.call.receive_reply(kind, body)
+        elif not self.call.future.done():
+            self.call.progress_time = self.call.future.get_loop().time()
+            self.send_request()
+
+    def fail(self, error: BodegaError) -> None:
+        self.call.fail(error)
+
+
 class Channel(FramedConnection):
     """Fails all of its calls when the connection is lost, and is not reused afterwards."""
 
@@ -82,6 +117,10 @@ class Channel(FramedConnection):
         self.is_closed = False
         self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
         self._calls: dict[int, PendingCall] = {}
+        # By the id of a bulk call: that of its request for credit, or its size if it needed none.
+        self._credit_call_ids: dict[int, int] = {}
+        self._uncredited_byte_counts: dict[int, int] = {}
+        self._uncredited_byte_count = 0
         self._last_call_id = 0
         self._silence_start_time = -math.inf
         self._unsent_frames: dict[int, bytes | bytearray] = {}  # By call id, until the connection is made.
@@ -97,9 +136,15 @@ class Channel(FramedConnection):
     ) -> asyncio.Future[ResponseT]:
         """Send `request`. The caller enforces the timeout, and cancels the future to give up."""
         call = FutureCall(self.loop, request)
-        call_id = self._add_call(call)
+        call_id = self.start_encoded_call(
+            call,
+            FrameKind.REQUEST,
+            b"",
+            _encode_request(request),
+            slack_seconds=slack_seconds,
+            timeout_seconds=timeout_seconds,
+        )
         call.future.add_done_callback(lambda _: self.forget_call(call_id))
-        self._send_request(call_id, encode_request_frame(call_id, request, slack_seconds, timeout_seconds))
         return call.future
 
     def start_encoded_call(
@@ -116,12 +161,33 @@ class Channel(FramedConnection):
         """Return the id for `forget_call`."""
         call_id = self._add_call(call)
         prefix = encode_times(slack_seconds, timeout_seconds) + prefix
-        self._send_request(call_id, join_frame(kind, call_id, prefix, body), max_delay_seconds)
+        frame = join_frame(kind, call_id, prefix, body)
+        if isinstance(call, FutureCall) and call.request_type.is_bulk:
+            max_byte_count = (
+                _MAX_UNCREDITED_BYTES_WITH_SLACK if slack_seconds > 0 else limits.MAX_UNCREDITED_BYTES
+            )
+            if len(body) > min(max_byte_count, limits.MAX_UNCREDITED_BYTES - self._uncredited_byte_count):
+                credit_call = _CreditCall(call, functools.partial(self.write_frame, frame))
+                self._credit_call_ids[call_id] = credit_id = self._add_call(credit_call)
+                credit_body = _encode_request(RequestCredit(len(body), call.shard))
+                self._send_request(credit_id, join_frame(kind, credit_id, prefix, credit_body))
+                return call_id
+            self._uncredited_byte_counts[call_id] = len(body)
+            self._uncredited_byte_count += len(body)
+        self._send_request(call_id, frame, max_delay_seconds)
         return call_id
 
-    def forget_call(self, call_id: int) -> None:
-        self._calls.pop(call_id, None)
+    def forget_call(self, call_id: int, sends_cancel: bool = False) -> None:
+        """If the call is unanswered, and is bulk or has `sends_cancel`, the peer is told to drop it."""
+        if (credit_id := self._credit_call_ids.pop(call_id, None)) is not None:
+            sends_cancel = credit_id not in self._calls
+            self.forget_call(credit_id, sends_cancel=True)
+        elif (byte_count := self._uncredited_byte_counts.pop(call_id, None)) is not None:
+            self._uncredited_byte_count -= byte_count
+            sends_cancel = True
         self._unsent_frames.pop(call_id, None)
+        if self._calls.pop(call_id, None) is not None and sends_cancel:
+            self.send_frame(FrameKind.CANCEL, call_id, None)
 
     def send_notification(self, request: Request[None]) -> None:
         """Send `request` without a reply. It is dropped if the peer is not reading."""

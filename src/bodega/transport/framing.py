@@ -37,8 +37,9 @@ class FrameKind(enum.IntEnum):
     NOTIFICATION = 3  # A request that gets no reply.
     ADDRESSED_REQUEST = 4  # From a member to a gateway. The prefix is a process's name.
     FORWARDED_REQUEST = 5  # From a gateway. The prefix is the member's Peer.
-    # To a member. The ids of calls that are still being worked on, or nil while a request arrives slowly.
+    # The ids of calls that are still being worked on, or nil while a request arrives slowly.
     PROGRESS = 6
+    CANCEL = 7  # The caller has given up. The call is dropped without a reply, unless it has started.
 
 
 def compute_progress_interval(call_age_seconds: float) -> float:

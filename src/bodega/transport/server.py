@@ -5,7 +5,7 @@ import functools
 import logging
 import operator
 from collections.abc import Awaitable, Callable, Collection, Mapping
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 import msgspec
 
@@ -20,11 +20,12 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import WatchControlState
-from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.call_times import ENCODED_TIMES, CallTimes, current_call_times, decode_times
+from bodega.transport.credits import CallQueue, CreditPool, QueuedCall
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
     HEADER,
@@ -48,25 +49,40 @@ _REFUSAL_RETRY_SECONDS = 0.05
 
 _decode_peer = msgspec.msgpack.Decoder(Peer).decode
 
-# Takes over a member's request, and answers it through `finish_call`. Returns False to have it handled here.
-Forwarder: TypeAlias = Callable[["ServerConnection", int, int, memoryview], bool]
+
+class Forwarder(Protocol):
+    def forward_request(
+        self, connection: "ServerConnection", kind: int, call_id: int, frame: memoryview
+    ) -> bool:
+        """Take over a request, and answer it through `finish_call`. Return False to have it handled here."""
+
+    def cancel_call(self, connection: "ServerConnection", call_id: int) -> None: ...
 
 
 class RpcServer:
     def __init__(
-        self, network: Network, handlers: Handlers, notification_handlers: NotificationHandlers | None = None
+        self,
+        network: Network,
+        handlers: Handlers,
+        notification_handlers: NotificationHandlers | None = None,
+        credits: CreditPool | None = None,
     ) -> None:
         self.network = network
+        self.credits = credits or CreditPool()
+        # For members' requests that are not bulk. Without a queue, the handler starts at once.
+        self.choose_queue: Callable[[Peer, Request[Any]], CallQueue | None] = lambda peer, request: None
         self.handlers = handlers
         self.notification_handlers = notification_handlers or {}
-        request_union = functools.reduce(operator.or_, [*handlers, *self.notification_handlers])
+        request_union = functools.reduce(
+            operator.or_, [RequestCredit, *handlers, *self.notification_handlers]
+        )
         self.decode_request: Callable[[memoryview], Request[Any]] = msgspec.msgpack.Decoder(
             request_union
         ).decode
         self.connections: dict[ServerConnection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
         self.accepts_members = True  # Otherwise their requests must come through a gateway.
-        self.forward_request: Forwarder | None = None
+        self.forwarder: Forwarder | None = None
         self.is_node_removed: Callable[[str], bool] = lambda node: False
         self.member_usage: dict[int, _MemberUsage] = {}
         self.revoked_members: frozenset[int] = frozenset()
@@ -85,6 +101,7 @@ class RpcServer:
             listener.close()
             for connection in list(self.connections):
                 connection.abort_connection()
+                self.credits.cancel_connection(connection)
             await cancel_tasks(self.tasks)
 
     def revoke_members(self, member_numbers: Collection[int]) -> None:
@@ -131,6 +148,7 @@ class ServerConnection(FramedConnection):
         if self in self._server.connections:
             del self._server.connections[self]
             self._usage.connection_count -= 1
+            self._server.credits.cancel_connection(self)
 
     def pause_writing(self) -> None:
         """A peer that does not read its responses gets no more requests read."""
@@ -160,6 +178,9 @@ class ServerConnection(FramedConnection):
 
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         self._has_sent_frame = True
+        if kind == FrameKind.CANCEL:
+            (self._server.forwarder or self._server.credits).cancel_call(self, call_id)
+            return
         self.call_count += 1
         self._usage.request_byte_count += len(body) + _CALL_OVERHEAD_BYTES
         try:
@@ -191,7 +212,7 @@ class ServerConnection(FramedConnection):
                 if not server.accepts_members:  # A member with an older topology then asks for the new one.
                     raise RequestRefusedError("this process serves members only through a gateway")
                 self._check_capacity()
-            if server.forward_request is not None and server.forward_request(self, kind, call_id, body):
+            if server.forwarder is not None and server.forwarder.forward_request(self, kind, call_id, body):
                 return
             if kind != FrameKind.NOTIFICATION:
                 slack_seconds, timeout_seconds = decode_times(body)
@@ -208,13 +229,37 @@ class ServerConnection(FramedConnection):
         if kind == FrameKind.NOTIFICATION and type(request) in server.notification_handlers:
             server.notification_handlers[type(request)](peer, request)
             self.finish_call(len(body), None)
-        elif kind == FrameKind.REQUEST and type(request) in server.handlers:
-            times = CallTimes(self.receive_time + slack_seconds, self.receive_time + timeout_seconds)
-            task = self.loop.create_task(self._answer_request(peer, call_id, request, len(body), times))
+            return
+        if kind != FrameKind.REQUEST or type(request) in server.notification_handlers:
+            raise InputError(f"{type(request).__name__} cannot be sent in a frame of kind {kind}")
+        needed_time, frame_byte_count = self.receive_time + slack_seconds, len(body)
+
+        def start_handler(call: QueuedCall | None) -> None:
+            """The caller has had PROGRESS frames until now, so its timeout starts here."""
+            times = CallTimes(needed_time, self.loop.time() + timeout_seconds)
+            task = self.loop.create_task(
+                self._answer_request(peer, call_id, request, frame_byte_count, times, call)
+            )
             server.tasks[task] = None
             task.add_done_callback(server.tasks.pop)
+
+        is_bulk = request.is_bulk or isinstance(request, RequestCredit)
+        queue = None if is_bulk or peer.role != Role.MEMBER else server.choose_queue(peer, request)
+        if queue is None and not is_bulk:
+            start_handler(None)
+            return
+        sender, is_urgent = peer.member_number or peer.name, is_bulk and not slack_seconds
+        call = QueuedCall(self, call_id, len(body), sender, len(encoded_request), is_urgent, timeout_seconds)
+        if isinstance(request, RequestCredit):
+            if peer.role == Role.MEMBER and request.byte_count > limits.MAX_FRAME_BYTES:
+                raise InputError(
+                    f"frame of {request.byte_count} bytes exceeds the limit of {limits.MAX_FRAME_BYTES}"
+                )
+            call.byte_count = request.byte_count
+            server.credits.request_credit(call)
         else:
-            raise InputError(f"{type(request).__name__} cannot be sent in a frame of kind {kind}")
+            call.start_handler = start_handler
+            server.credits.add_request(call, queue)
 
     def _authorize_member(self, member: Peer) -> Peer:
         # A gateway sees tags. With members' quotas at a key service, it could also test guessed texts.
@@ -246,7 +291,13 @@ class ServerConnection(FramedConnection):
         raise RequestRefusedError(message, retry_after_seconds=_REFUSAL_RETRY_SECONDS)
 
     async def _answer_request(
-        self, peer: Peer, call_id: int, request: Request[Any], byte_count: int, times: CallTimes
+        self,
+        peer: Peer,
+        call_id: int,
+        request: Request[Any],
+        byte_count: int,
+        times: CallTimes,
+        call: QueuedCall | None,
     ) -> None:
         frame = None
         current_call_times.set(times)
@@ -261,3 +312,5 @@ class ServerConnection(FramedConnection):
             frame = encode_frame(FrameKind.ERROR, call_id, encode_error(failure))
         finally:
             self.finish_call(byte_count, frame)
+            if call is not None:
+                self._server.credits.finish_request(call)

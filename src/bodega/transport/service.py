@@ -8,7 +8,9 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.runtime.environment import Runtime
+from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.waiting import ChangeSignal
+from bodega.transport.credits import CreditPool
 from bodega.transport.router import Router
 from bodega.transport.server import Handlers
 
@@ -25,6 +27,11 @@ class ServiceContext:
     data_directory: Path  # This process's own. It exists, and may be empty or old.
     # Notified when a group's service starts or stops leading, and when a shard's leader applies an expiry.
     groups_changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
+    credits: CreditPool = dataclasses.field(default_factory=CreditPool)
+
+    @property
+    def scheduler(self) -> Scheduler:
+        return self.credits.scheduler
 
 
 class Service(Protocol):
