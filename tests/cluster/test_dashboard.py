@@ -67,7 +67,8 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
     crashed, successor = (
         cluster.add_member(name, tmp_path / name) for name in ("crashed\u202e", "successor")
     )
-    cluster.write_members([*cluster.list_members(), *(Member(n, f"library {n}") for n in range(1, 3998))])
+    members = [Member(1, "Bibliothèque\u00a0de \u0645\u06cc\u200c\u062e"), *cluster.list_members()]
+    cluster.write_members([*members, *(Member(n, f"library {n}") for n in range(2, 3998))])
 
     async def search_members(page, query):
         await page.evaluate(
@@ -82,6 +83,13 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
             await page.wait_for_text("#progress-text", "1,234 records done, of about 1,234")
             assert await page.read_text("#member-range") == "1 to 100 of 4,000"
             assert "library 3997\tnever connected" in await search_members(page, "y 3997")
+            for query in (
+                "bibliotheque de",
+                "BIBLIOTHE\u0300QUE\u00a0de",
+                "\u0645\u06cc\u200c\u062e",
+                "\u06cc\u062e",
+            ):
+                assert "Bibliothèque<U+00A0>de" in await search_members(page, query)
             assert f"{MARKUP_NAME}\tdisconnected\t1,234\t" in await search_members(page, "sons")
             assert await page.evaluate("document.images.length") == 0
             await page.evaluate("getSelection().selectAllChildren(document.querySelector('#members td'))")
@@ -96,6 +104,8 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
                 await session.claim(0, np.arange(20, dtype="<u8").reshape(-1, 2))
                 await page.wait_for_text("#lost-leases", "about 10 of 40")
             await router.close()
+            await claim_and_vanish(crashed, 7)
+            await page.wait_for_text("#lost-leases", r"about 0 of 7\s+crashed.*about 0 of 40")
             assert await page.evaluate("getSelection().toString()") == MARKUP_NAME
 
             members_path = (cluster.path / "members.toml").rename(tmp_path / "members.toml")
@@ -116,7 +126,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
             with run_dashboard(cluster):  # It gets the same port.
                 await page.wait_for_text("#health", "not serving")
                 assert "The progress is unknown" in await page.read_text("#progress-text")
-                assert (await page.read_text("#figures")).count("unknown") == 5
+                assert (await page.read_text("#figures")).count("unknown") == 6
 
     with run_dashboard(cluster) as (dashboard, url):
         assert fetch_url(url, Host="example.org")[0] == 403

@@ -18,13 +18,16 @@ def describe_problems(create_cluster):
     cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
     topology = cluster.read_topology()
 
-    def describe_with_metrics(node_metrics=None, shard_metrics=None, silent_names=()):
+    def describe_with_metrics(node_metrics=None, shard_metrics=None, ledger_metrics=None, silent_names=()):
         poll = StatusPoll()
         for name, process in topology.processes.items():
             replica = {"role": "leader" if name == LEADER else "follower", "leader": LEADER}
+            replica["has_replayed_log"] = True
             metrics = {"has_read_ledger": 1} | (shard_metrics or {})
             groups = {
-                group: GroupStatus(replica, {"session_count": 0} if group == "ledger" else metrics)
+                group: GroupStatus(
+                    replica, ledger_metrics or {"session_count": 0} if group == "ledger" else metrics
+                )
                 for group, voters in topology.replicas.items()
                 if name in voters
             }
@@ -59,6 +62,7 @@ def test_a_leader_that_answers_late_is_not_reported_as_missing(describe_problems
 @pytest.mark.parametrize(
     ("arguments", "expected_text"),
     [
+        ({"ledger_metrics": {"aggregation_lag_seconds": 82.4}}, "has waited 82 s for the model"),
         ({"node_metrics": {"server-1": {"is_refusing_updates": 1}}}, "Refusing updates: server-1"),
         (
             {"shard_metrics": {"is_behind_ledger": 1, "has_read_ledger": 0}},

@@ -43,6 +43,8 @@ def _format_status(status: ClusterStatus) -> str:
         "Open sessions": status.session_count,
         "Timed-out sessions": status.timed_out_session_count,
     }
+    if status.skipped_update_count:
+        counts["Skipped updates"] = status.skipped_update_count
     lines = [f"Run {status.run_id}: {state}", ""]
     lines += [f"{label:<20}{'unknown' if count is None else f'{count:,}'}" for label, count in counts.items()]
     rows = [("PROCESS", "ADDRESS", "PID", "STATE", "LEADS"), *map(_format_process, status.processes)]

@@ -15,6 +15,7 @@ from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 
 _LOW_DISK_BYTES = 2**30
+_MAX_AGGREGATION_LAG_SECONDS = 30
 _RENEWAL_NOTICE = datetime.timedelta(days=60)
 _MAX_LISTED_NAME_COUNT = 8
 # Metric -> the least value that is a problem, its least ratio to the other nodes' median, and its text.
@@ -33,6 +34,12 @@ class Problem(msgspec.Struct):
     description: str
     action: str
 
+
+MISSING_MODEL_PROBLEM = Problem(
+    "No store that responds has the newest model version, so it cannot be restored and no task can start.",
+    "Bring the stores back with their disks. If every copy is lost, start a new run from an export or from a "
+    "retained version (`bodega model list`).",
+)
 
 _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     "is_refusing_updates": Problem(
@@ -225,6 +232,12 @@ class Diagnosis:
             )
         if summary is not None and summary.model is None:
             yield Problem("No model version is published yet.", "If it lasts, read the aggregator's log.")
+        lag_seconds = self._poll.get_current_metric(LEDGER_GROUP, "aggregation_lag_seconds") or 0
+        if lag_seconds >= _MAX_AGGREGATION_LAG_SECONDS:
+            yield Problem(
+                f"An accepted update has waited {lag_seconds:,} s for the model.",
+                "Check the aggregators' logs, load and network. More aggregators share a large model's work.",
+            )
         if control is not None:
             for member in self._cluster.list_members():
                 if member.revoked and member.number not in control.revoked_members:

@@ -6,13 +6,19 @@ from typing import NamedTuple
 
 import msgspec
 
-from bodega.cluster.diagnosis import Diagnosis, Problem
+from bodega.cluster.diagnosis import MISSING_MODEL_PROBLEM, Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
+from bodega.node.blob_copies import find_blobs
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, RetryableError
-from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary, WatchControlState
+from bodega.protocol.ledger_messages import (
+    GetLedgerSummary,
+    GetModelVersion,
+    LedgerSummary,
+    WatchControlState,
+)
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 from bodega.transport.router import Router
@@ -47,16 +53,17 @@ class GroupReport(msgspec.Struct):
 
 
 class ClusterStatus(msgspec.Struct):
-    """A count is None if no replica that knows it has answered."""
+    """A count is None unless a replica that has replayed its log has answered."""
 
     run_id: str
-    # Every group has a leader, the shards match the ledger, a gateway responds and a model exists.
+    # Every group has a leader, the shards match the ledger, a gateway responds and the model has a copy.
     is_serving: bool
     is_healthy: bool  # There is no problem.
     done_tag_count: int | None
     accepted_update_count: int | None
     accepted_record_count: int | None
     aggregated_update_count: int | None
+    skipped_update_count: int | None  # Accepted, then lost and left out of the model by the operator.
     model_version: int | None
     session_count: int | None
     timed_out_session_count: int | None
@@ -83,13 +90,18 @@ async def observe_cluster(cluster: ClusterDirectory) -> Observation:
         summary, control = await _ask_ledger(router, poll)
         # The shards save an accepted update a moment after the ledger.
         for _ in range(_SETTLE_ATTEMPT_COUNT):
-            done_count = _count_done_tags(router.topology, poll)
+            done_count = poll.sum_current_metric(router.topology.replicas, "done_tag_count")
             if poll.errors or summary is None or done_count == summary.accepted_record_count:
                 break
             await asyncio.sleep(_SETTLE_DELAY_SECONDS)
             poll = await _poll_own_processes(cluster, router)
             summary, control = await _ask_ledger(router, poll)
-    return Observation(_build_status(cluster, router.topology, poll, summary, control), poll, summary)
+        is_model_missing = await _is_model_missing(router, poll, summary)
+    status = _build_status(cluster, router.topology, poll, summary, control)
+    if is_model_missing:
+        status.is_serving = status.is_healthy = False
+        status.problems.insert(0, MISSING_MODEL_PROBLEM)
+    return Observation(status, poll, summary)
 
 
 async def poll_cluster(router: Router, timeout_seconds: float = _POLL_TIMEOUT_SECONDS) -> StatusPoll:
@@ -130,9 +142,20 @@ async def _ask_ledger(router: Router, poll: StatusPoll) -> tuple[LedgerSummary |
     return None, None
 
 
-def _count_done_tags(topology: Topology, poll: StatusPoll) -> int | None:
-    counts = [poll.get_highest_metric(g, "done_tag_count") for g in topology.replicas if g != LEDGER_GROUP]
-    return None if None in counts else sum(filter(None, counts))
+async def _is_model_missing(router: Router, poll: StatusPoll, summary: LedgerSummary | None) -> bool:
+    """Tell whether the stores that respond are known to lack a part of the newest model version."""
+    stores = [name for name in router.topology.get_process_names(ProcessRole.STORE) if name in poll.statuses]
+    if summary is None or summary.model is None:
+        return False
+    keys = summary.model.blob_keys
+    with contextlib.suppress(RetryableError, TimeoutError):
+        async with asyncio.timeout(_FOLLOW_UP_TIMEOUT_SECONDS):
+            found = await asyncio.gather(*(find_blobs(router, store, list(keys)) for store in stores))
+            # The stores delete a version that has been superseded meanwhile.
+            return (
+                bool(keys.difference(*found)) and await router.call_leader(GetModelVersion()) == summary.model
+            )
+    return False
 
 
 def _build_status(
@@ -169,7 +192,7 @@ def _build_status(
     members = build_member_reports(cluster.list_members(), summary) if has_clipped else []
 
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
-        return confirmed_count if summary else poll.get_highest_metric(LEDGER_GROUP, metric_name)
+        return confirmed_count if summary else poll.get_current_metric(LEDGER_GROUP, metric_name)
 
     return ClusterStatus(
         run_id=cluster.read_config().plan.manifest.run_id,
@@ -177,19 +200,18 @@ def _build_status(
         and has_gateway
         and all(group.leader and _is_consistent(poll, group.name) for group in groups),
         is_healthy=not problems,
-        done_tag_count=_count_done_tags(topology, poll),
+        done_tag_count=poll.sum_current_metric(topology.replicas, "done_tag_count"),
         accepted_update_count=get_ledger_count(
             "accepted_updates_total", summary.accepted_update_count if summary else None
         ),
         accepted_record_count=get_ledger_count(
             "accepted_records_total", summary.accepted_record_count if summary else None
         ),
-        aggregated_update_count=get_ledger_count(
-            "aggregated_updates_total", model.last_update_number if model else 0
-        ),
+        aggregated_update_count=poll.get_current_metric(LEDGER_GROUP, "aggregated_updates_total"),
+        skipped_update_count=poll.get_current_metric(LEDGER_GROUP, "skipped_updates_total"),
         model_version=model.version if model else None,
-        session_count=poll.get_highest_metric(LEDGER_GROUP, "session_count"),
-        timed_out_session_count=poll.get_highest_metric(LEDGER_GROUP, "timed_out_sessions_total"),
+        session_count=poll.get_current_metric(LEDGER_GROUP, "session_count"),
+        timed_out_session_count=poll.get_current_metric(LEDGER_GROUP, "timed_out_sessions_total"),
         topology_version=topology.version,
         clipped_members=[member for member in members if member.clipped_update_count],
         problems=problems,

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, Self
 
+from bodega.ledger.aggregation_lag import AggregationLag
 from bodega.ledger.commands import TimelineCommand, TopologyCommand, decode_command, encode_command
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
@@ -57,6 +58,7 @@ class LedgerService:
         element_count = sum(math.prod(spec.shape) for spec in context.config.model_schema.values())
         self._state = LedgerState(context.config.manifest, element_count, live, database)
         self._leader: LedgerLeader | None = None
+        self._aggregation_lag = AggregationLag()
 
     @classmethod
     async def open(cls, context: ServiceContext, directory: Path) -> Self:
@@ -82,6 +84,10 @@ class LedgerService:
     def apply_command(self, index: int, command: bytes) -> object:
         decoded_command = decode_command(command)
         result = self._state.apply_command(index, decoded_command)
+        live = self._state.live
+        self._aggregation_lag.record_counts(
+            live.update_count, live.model.last_update_number if live.model else 0
+        )
         if self._leader is not None:
             self._leader.notify_applied(decoded_command)
         return result
@@ -140,12 +146,15 @@ class LedgerService:
 
     def get_metrics(self) -> dict[str, float]:
         live = self._state.live
+        last_number = live.model.last_update_number if live.model else 0
         return {
             "ledger_position": live.position,
             "session_count": len(live.sessions),
             "accepted_updates_total": live.update_count,
             "accepted_records_total": live.record_count,
-            "aggregated_updates_total": 0 if live.model is None else live.model.last_update_number,
+            "aggregated_updates_total": last_number - sum(n <= last_number for n in live.lost_update_numbers),
+            "skipped_updates_total": len(live.lost_update_numbers),
+            "aggregation_lag_seconds": self._aggregation_lag.compute_seconds(),
             "timed_out_sessions_total": live.timed_out_session_count,
             "retained_event_count": sum(len(feed.events) for feed in live.feeds),
         }

@@ -9,6 +9,7 @@ import msgspec
 
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.process_messages import GetProcessStatus, ProcessStatus
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.status import ReplicaStatus
 from bodega.transport.router import Router
 
@@ -70,7 +71,17 @@ class StatusPoll:
             for replica in self.get_replicas(group)
         )
 
+    def get_current_metric(self, group: str, name: str) -> int | None:
+        """Return a value of the group's replicated state, or None unless a replica has replayed its log."""
+        replicas = [r for r in self.get_replicas(group) if r.status.has_replayed_log and name in r.metrics]
+        return int(max(replicas, key=lambda r: r.status.applied_index).metrics[name]) if replicas else None
+
+    def sum_current_metric(self, groups: Iterable[str], name: str) -> int | None:
+        """Sum over the shards among `groups`. Return None if any value is unknown."""
+        counts = [self.get_current_metric(group, name) for group in groups if group != LEDGER_GROUP]
+        return None if None in counts else sum(filter(None, counts))
+
     def get_highest_metric(self, group: str, name: str) -> int | None:
-        """Return a counter of the group's most advanced replica, or None if no replica reports it."""
+        """Return the highest value among the group's replicas, or None if no replica reports it."""
         values = [replica.metrics[name] for replica in self.get_replicas(group) if name in replica.metrics]
         return int(max(values)) if values else None

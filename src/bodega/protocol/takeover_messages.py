@@ -12,6 +12,7 @@ class TakeoverCounts(msgspec.Struct, array_like=True):
 
 
 class CountTakeovers(ShardRequest[dict[int, TakeoverCounts]]):
-    """Count the recently freed tags, by the number of the member that held them."""
+    """Count the tags that each of these expired sessions freed, if it freed any and the shard still knows."""
 
     roles = OPERATORS
+    session_ids: list[int]

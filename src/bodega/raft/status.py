@@ -17,6 +17,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     commit_index: int = 0
     applied_index: int = 0
     last_index: int = 0
+    has_replayed_log: bool = False  # Until then, its state may be far older than when it last ran.
     # The peers whose poll answers or log a recovering replica still needs.
     waiting_for: tuple[str, ...] = ()
     error: str | None = None

@@ -21,7 +21,7 @@ from bodega.protocol.tags import TAG_BYTES, TagArray, compute_fingerprints, deco
 from bodega.raft.interface import Leadership
 from bodega.shard.claim_table import ClaimTable
 from bodega.shard.settings import ShardSettings
-from bodega.shard.state import Claim, Session
+from bodega.shard.state import Session
 
 _MAX_CLOCK_STEP_SECONDS = 5.0  # So that an outage does not count towards the retention time.
 _PAGE_TAG_COUNT = 16_384
@@ -69,7 +69,7 @@ class ExpiryLog:
         for session in expired_sessions:
             position += session.open_tag_count
             if session.open_tag_count and position > max(self.stop_position, min_position):
-                tags = b"".join(map(_select_open_tags, session.claims))
+                tags = session.select_open_tags()
                 self.expiries.append(Expiry(position, session.member_number, tags, self._clock_seconds))
         min_clock_seconds = self._clock_seconds - self._settings.freed_tag_retention_seconds
         old_count = bisect.bisect_left(self.expiries, min_clock_seconds, key=attrgetter("clock_seconds"))
@@ -174,9 +174,3 @@ class FreedTagFeed:
         if not is_unclaimed.all():  # The table has uncommitted grants, and a client passes a tag only once.
             await self._leadership.confirm_leadership()
         return is_unclaimed
-
-
-def _select_open_tags(claim: Claim) -> bytes:
-    if not claim.open_mask:
-        return claim.tags
-    return decode_tags(claim.tags).compress(np.frombuffer(claim.open_mask, np.bool_), axis=0).tobytes()

@@ -35,7 +35,7 @@ from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import decode_command
 from bodega.shard.storage import ShardStorage
-from bodega.shard.takeovers import count_takeovers
+from bodega.shard.takeovers import TakeoverSamples
 from bodega.transport.service import ServiceContext
 
 REQUEST_TYPES = (
@@ -70,6 +70,7 @@ class ShardService:
         self._storage = storage
         self._feed = LedgerFeed(context.router, shard, context.config.manifest.shard_count, settings)
         self._leader: ShardLeader | None = None
+        self._takeovers = TakeoverSamples()
         self._counters = collections.Counter(dict.fromkeys(_COUNTER_NAMES, 0))
 
     @classmethod
@@ -117,6 +118,7 @@ class ShardService:
     def apply_command(self, index: int, command: bytes) -> None:
         effects = self._storage.state.apply_command(index, decode_command(command))
         if effects is not None:
+            self._takeovers.record_expiries(effects.expired_sessions)
             self._storage.expiry_log.record_events(
                 list(effects.expired_sessions.values()), self._storage.state.progress.freed_tag_count
             )
@@ -185,8 +187,7 @@ class ShardService:
                 async def lookup_states(tags: bytes) -> bytes:
                     return (await leader.lookup_tags(LookUpTags(self._shard, tags))).states
 
-                entries = self._storage.expiry_log.expiries
-                return await count_takeovers([(e.member_number, e.tags) for e in entries], lookup_states)
+                return await self._takeovers.count_takeovers(request.session_ids, lookup_states)
         raise InputError(f"a shard does not handle {type(request).__name__}")
 
     def get_metrics(self) -> dict[str, float]:

@@ -55,12 +55,20 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def tag_count(self) -> int:
         return len(self.tags) // TAG_BYTES
 
+    def select_open_tags(self) -> bytes:
+        if not self.open_mask:
+            return self.tags
+        return decode_tags(self.tags).compress(np.frombuffer(self.open_mask, np.bool_), axis=0).tobytes()
+
 
 class Session(msgspec.Struct, array_like=True):
     member_number: int
     granted_count: int = 0
     open_tag_count: int = 0
     claims: list[Claim] = []  # The open ones, in ascending order of offset and of id.
+
+    def select_open_tags(self) -> bytes:
+        return b"".join(map(Claim.select_open_tags, self.claims))
 
 
 class Progress(msgspec.Struct):

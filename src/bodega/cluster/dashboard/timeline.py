@@ -1,19 +1,17 @@
 """Turns successive observations of a cluster into the figures and time series that the dashboard shows."""
 
 import bisect
-import collections
 import itertools
 
 import msgspec
 
 from bodega.cluster.dashboard.takeovers import LostLeaseRow
+from bodega.cluster.dashboard.training_rate import RateEstimator
 from bodega.cluster.members import MemberReport
 from bodega.cluster.status import ClusterStatus, Observation
 from bodega.protocol.latency import BUCKET_BOUNDS_SECONDS
-from bodega.protocol.topology import LEDGER_GROUP
 
 _MAX_SAMPLE_COUNT = 600
-_RATE_SAMPLE_COUNT = 30
 
 
 class Sample(msgspec.Struct):
@@ -27,9 +25,7 @@ class Sample(msgspec.Struct):
 
 class Progress(msgspec.Struct):
     registered_tag_count: int | None
-    remaining_seconds: (
-        float | None
-    )  # For the tags registered so far, at the recent rate, while members train.
+    remaining_seconds: float | None  # For the tags registered so far, at the current rate.
     samples: list[Sample]
 
 
@@ -47,37 +43,31 @@ class Timeline:
 
     def __init__(self) -> None:
         self._samples: list[Sample] = []
-        self._done_counts: collections.deque[tuple[float, int]] = collections.deque(maxlen=_RATE_SAMPLE_COUNT)
+        self._rate_estimator = RateEstimator()
         self._latency_counts: dict[tuple[str, int], list[int]] = {}  # By process name and pid.
         self._observation_count = 0
         self._stride = 1
 
     def add_observation(self, time: float, observation: Observation) -> Progress:
         status, poll, ledger = observation
-        shards = [group.name for group in status.groups if group.name != LEDGER_GROUP]
-
-        def sum_over_shards(metric_name: str) -> int | None:
-            counts = [poll.get_highest_metric(shard, metric_name) for shard in shards]
-            return None if None in counts else sum(filter(None, counts))
-
-        if status.done_tag_count is not None:
-            self._done_counts.append((time, status.done_tag_count))
+        groups = [group.name for group in status.groups]
+        rate = self._rate_estimator.add_summary(time, ledger) if ledger else None
         sample = Sample(
             time=time,
             done_tag_count=status.done_tag_count,
-            done_tags_per_second=None if status.done_tag_count is None else self._compute_rate(2),
+            done_tags_per_second=rate.records_per_second if rate else None,
             live_member_count=len({session.member_number for session in ledger.sessions}) if ledger else None,
-            freed_tag_count=sum_over_shards("released_tags_total"),
+            freed_tag_count=poll.sum_current_metric(groups, "released_tags_total"),
             claim_p99_ms=self._compute_claim_p99_ms(observation),
         )
         samples = [*self._samples, sample]
         self._retain_sample(sample)
 
-        registered_count = sum_over_shards("registered_tag_count")
-        rate, done_count = self._compute_rate(_RATE_SAMPLE_COUNT), status.done_tag_count
+        registered_count = poll.sum_current_metric(groups, "registered_tag_count")
         remaining_seconds = None
-        if rate and sample.live_member_count and registered_count is not None and done_count is not None:
-            remaining_seconds = max(0, registered_count - done_count) / rate
+        if ledger and rate and rate.records_per_second and registered_count is not None:
+            remaining_count = registered_count - ledger.accepted_record_count - rate.unsubmitted_record_count
+            remaining_seconds = max(0, remaining_count) / rate.records_per_second
         return Progress(registered_count, remaining_seconds, samples)
 
     def _retain_sample(self, sample: Sample) -> None:
@@ -87,12 +77,6 @@ class Timeline:
         if len(self._samples) > _MAX_SAMPLE_COUNT:
             del self._samples[1::2]
             self._stride *= 2
-
-    def _compute_rate(self, sample_count: int) -> float | None:
-        recent = list(self._done_counts)[-sample_count:]
-        if len(recent) < 2 or recent[-1][0] <= recent[0][0]:
-            return None
-        return max(0, recent[-1][1] - recent[0][1]) / (recent[-1][0] - recent[0][0])
 
     def _compute_claim_p99_ms(self, observation: Observation) -> float | None:
         """Use the claims since the last observation, on the processes that answered both times."""

@@ -31,6 +31,7 @@ class Replica:
         self, context: ReplicaContext, store: SegmentStore, marks: MarkStore, core: RaftCore
     ) -> None:
         self.core = core
+        self._initial_last_index = core.log.last_index
         self._context = context
         self._store = store
         self._marks = marks
@@ -47,6 +48,13 @@ class Replica:
     @property
     def runner(self) -> StateMachineRunner | None:
         return self._runner if self._runner is not None and self._runner.is_running else None
+
+    @property
+    def has_replayed_log(self) -> bool:
+        core = self.core
+        if core.leader_name is None:
+            return core.applied_index > self._initial_last_index
+        return core.applied_index >= min(self._initial_last_index, core.log.last_index)
 
     @property
     def resource_error(self) -> str | None:

@@ -124,6 +124,7 @@ class ReplicaSupervisor:
             commit_index=core.commit_index,
             applied_index=core.applied_index,
             last_index=log.last_index,
+            has_replayed_log=role not in ("recovering", "learner") and self.replica.has_replayed_log,
             waiting_for=() if core.recovery is None else core.recovery.get_status().awaited_peers,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
         )

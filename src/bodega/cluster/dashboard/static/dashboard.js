@@ -15,11 +15,12 @@ const SERIES = {
 };
 
 const formatCompact = new Intl.NumberFormat("en", { notation: "compact" }).format;
+const formatRate = (rate) => rate?.toLocaleString("en", { maximumSignificantDigits: 3 }) ?? "unknown";
 
 function formatDuration(seconds) {
   if (seconds === null) return "unknown";
   const units = [[86400, "days"], [3600, "h"], [60, "min"]];
-  const [size, name] = units.find(([size]) => seconds >= 2 * size) ?? [1, "s"];
+  const [size, name] = units.find(([size]) => seconds >= 3 * size) ?? [1, "s"];
   return `${Math.round(seconds / size)} ${name}`;
 }
 
@@ -95,7 +96,7 @@ function renderProgress(doneCount, registeredCount) {
   const isKnown = doneCount !== null && registeredCount !== null;
   const totalCount = Math.max(registeredCount, doneCount);
   const text = `${formatCount(doneCount)} records done, of about ${formatCount(totalCount)} distinct records registered so far`;
-  setChildren("progress-text", isKnown ? text : "The progress is unknown, because some shard does not answer");
+  setChildren("progress-text", isKnown ? text : "The progress is unknown, because some shard does not answer or is starting");
   Object.assign(getElement("progress"), { max: totalCount || 1, value: doneCount ?? 0, hidden: !isKnown });
 }
 
@@ -107,6 +108,7 @@ function renderSnapshot({ status, progress, members, lost_leases }) {
   setChildren("problems", ...status.problems.map(createProblem));
   renderProgress(status.done_tag_count, progress.registered_tag_count);
   const figures = {
+    "Records per second": formatRate(samples.at(-1).done_tags_per_second),
     "Time left": formatDuration(progress.remaining_seconds),
     "Live members": formatCount(samples.at(-1).live_member_count),
     "Leases lost": formatCount(status.timed_out_session_count),

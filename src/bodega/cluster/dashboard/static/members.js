@@ -10,6 +10,14 @@ let members = [];
 let sortValues = new Map(); // By member number, as of the user's choice of the order.
 let pageIndex = 0;
 
+// Search ignores case, accents, spaces and the invisible characters that a name spells out as <U+200D>.
+const foldText = (text) =>
+  text
+    .replace(/<U\+[0-9A-F]{4,6}>/g, "")
+    .normalize("NFKD")
+    .replace(/[\p{M}\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, "")
+    .toUpperCase();
+
 function formatRow(member) {
   const counts = [member.trained_record_count, member.update_count, member.clipped_update_count, member.lost_lease_count];
   return [member.name, member.state, ...counts.map(formatCount), member.last_seen_time ? formatTime(member.last_seen_time) : "–"];
@@ -17,10 +25,10 @@ function formatRow(member) {
 
 export function renderMembers(newMembers = members) {
   members = newMembers;
-  const query = getElement("member-search").value.trim().toLowerCase().normalize();
+  const query = foldText(getElement("member-search").value);
   const getSortValue = (member) => sortValues.get(member.number) ?? 0;
   const matches = members
-    .filter((member) => member.name.toLowerCase().normalize().includes(query) || member.state.startsWith(query))
+    .filter((member) => foldText(member.name).includes(query) || foldText(member.state).startsWith(query))
     .sort((first, second) => getSortValue(second) - getSortValue(first) || compareNames(first.name, second.name));
   const lastPageIndex = Math.max(0, Math.ceil(matches.length / PAGE_ROW_COUNT) - 1);
   pageIndex = Math.min(pageIndex, lastPageIndex);

@@ -1,0 +1,36 @@
+"""What `bodega status` reports while a real cluster restarts, and after it has lost its model."""
+
+import asyncio
+import shutil
+
+from bodega.cluster.launcher import launch_cluster, start_cluster, stop_cluster
+from bodega.cluster.status import fetch_status
+from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until
+
+TEXTS = [f"record {number}" for number in range(700)]
+
+
+def test_counts_are_current_or_unknown_during_a_restart_and_a_lost_model_is_an_outage(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=2)
+    train_texts(cluster, "member", TEXTS)
+    check_model(cluster, TEXTS)
+    update_count = get_status(cluster).accepted_update_count
+    wait_until(lambda: all(len(set(g.applied_indexes.values())) == 1 for g in get_status(cluster).groups))
+    stop_cluster(cluster)
+
+    async def check_status_during_start():
+        launch = asyncio.create_task(launch_cluster(cluster))
+        while not launch.done():
+            status = await fetch_status(cluster)
+            assert status.done_tag_count in (None, len(TEXTS))
+            assert status.accepted_update_count in (None, update_count)
+            await asyncio.sleep(0.02)
+        await launch
+
+    asyncio.run(check_status_during_start())
+    stop_cluster(cluster)
+    for directory in cluster.path.glob("nodes/*/data/*-store"):
+        shutil.rmtree(directory)
+    start_cluster(cluster)
+    wait_until(lambda: any("newest model version" in p.description for p in get_status(cluster).problems))
+    assert "not serving" in run_command("status", cluster.path, expected_exit_code=1).output
