@@ -1,13 +1,16 @@
 """A run that an earlier version starts and is killed in, and that this version continues.
 
-    OLD_PYTHON released_run.py write DIRECTORY sum|mean [NETWORK]
+    OLD_PYTHON released_run.py write DIRECTORY sum|mean|clipped [NETWORK]
     python released_run.py continue DIRECTORY
 
 The machines are NETWORK.1 to NETWORK.5, or on one host without it. With addresses that are not loopback,
 each runs `bodega serve` in its network namespace (benchmarks/independent_check/run_upgrade.sh).
 
-released_runs/AGGREGATION.tar.xz is such a directory from commit 4c48f5f, without its logs, with a NETWORK
-in 127.0.0.0/8. Its certificates last a century, and its keys protect nothing.
+`clipped` is a `mean` run of release 0.2.0 with a clipped update and a deferred one.
+
+released_runs/RELEASE-SCENARIO.tar.xz is such a directory from release 0.1.0 (commit 4c48f5f) or 0.2.0
+(12c6ecb), without its logs, with a NETWORK in 127.0.0.0/8. Its certificates last a century, and its keys
+protect nothing.
 """
 
 import contextlib
@@ -46,6 +49,13 @@ INITIAL_MODEL = {
 _CHECKPOINT_SETTINGS = (
     "[settings.shard]\ncheckpoint_log_bytes = 2048\n[settings.ledger]\ncheckpoint_log_bytes = 1024\n"
 )
+# The ledger's replicas save after every entry, now and then, and never.
+_LEDGER_CHECKPOINT_BYTES = {"machine-1": 1, "machine-2": 1024, "machine-3": 2**30}
+CLIPPED_RUN_DELTA = {
+    "counts": np.full(8, 128),
+    "single": np.ones(8, np.float32),
+    "half": np.full(8, 2, np.float16),
+}
 _TIMEOUT_SECONDS = 120
 _BODEGA_COMMAND = [sys.executable, "-m", "bodega"]
 
@@ -56,14 +66,20 @@ def compute_delta(record_ids):
     return {"counts": 4 * counts, "single": np.float32(counts / 8), "half": np.float16(counts / 16)}
 
 
-def compute_expected_model(aggregation, stop_id):
-    """Under `mean`, a member alone gets a full step, and the old version's pending updates are averaged."""
-    shares = (0.25, 0.75) if aggregation == "mean" else (1, 1)
+def compute_expected_model(shares, stop_id):
+    """`shares` are those of the unaggregated updates. Under `mean`, a member alone gets a full step."""
     terms = [(1, [*range(203), *range(303, stop_id)]), *zip(shares, UNAGGREGATED_IDS, strict=True)]
     return {
         name: sum((share * compute_delta(ids)[name].astype(float) for share, ids in terms), initial).astype(
             initial.dtype
         )
+        for name, initial in INITIAL_MODEL.items()
+    }
+
+
+def compute_clipped_run_model(factor):
+    return {
+        name: (initial + factor * CLIPPED_RUN_DELTA[name].astype(float)).astype(initial.dtype)
         for name, initial in INITIAL_MODEL.items()
     }
 
@@ -83,8 +99,10 @@ def wait_for_health(directory):
         assert time.monotonic() < deadline, status["problems"]
 
 
-def export_model(directory):
-    run_command("model", "export", directory / "cluster", "--output", directory / "exported.safetensors")
+def export_model(directory, *options):
+    run_command(
+        "model", "export", directory / "cluster", "--output", directory / "exported.safetensors", *options
+    )
     model = safetensors.numpy.load_file(directory / "exported.safetensors")
     (directory / "exported.safetensors").unlink()
     return model
@@ -106,6 +124,13 @@ def train_member(directory, name):
         for task in client.iter_tasks():
             assert task.submit(compute_delta(read_record_ids(task))).accepted
         return client.get_statistics()
+
+
+def submit_scaled_update(directory, name, scale):
+    with open_client(directory, name) as client:
+        tasks = client.iter_tasks(max_records=20)
+        assert len(read_record_ids(task := next(tasks))) == 20
+        assert task.submit({name: scale * values for name, values in CLIPPED_RUN_DELTA.items()}).accepted
 
 
 def start_machines(directory):
@@ -140,32 +165,41 @@ def initialize_run(directory, aggregation, network):
     for name, record_ids in RECORD_IDS.items():
         run_command("member", "add", cluster_path, name, "--output", directory / f"{name}.toml")
         (directory / f"{name}.jsonl").write_text("".join(f'{{"text": "{i}"}}\n' for i in record_ids))
+    for name, byte_count in _LEDGER_CHECKPOINT_BYTES.items() if network else ():
+        path = cluster_path / "nodes" / name / "node.toml"
+        path.write_text(path.read_text().replace("log_bytes = 1024", f"log_bytes = {byte_count}"))
     if network and not network.startswith("127."):
         (directory / "machines").mkdir()
         for path in cluster_path.glob("nodes/*"):
             path.rename(directory / "machines" / path.name)
 
 
-def write_run(directory, aggregation, network=None):
+def write_run(directory, scenario, network=None):
     directory.mkdir()
-    (directory / "aggregation").write_text(aggregation)
-    initialize_run(directory, aggregation, network)
+    (directory / "aggregation").write_text(scenario)
+    initialize_run(directory, "sum" if scenario == "sum" else "mean", network)
     supervisors = start_machines(directory)
     if not supervisors:
         run_command("up", directory / "cluster", "--detach")
     wait_for_health(directory)
-    for name in ("first", "second"):
-        train_member(directory, name)
+    for name, scale in (("first", 1), ("third" if scenario == "clipped" else "second", 64)):
+        if scenario == "clipped":
+            submit_scaled_update(directory, name, scale)
+        else:
+            train_member(directory, name)
         export_model(directory)  # Waits for the update.
     for supervisor in supervisors.values():
         supervisor.kill()  # It would restart the aggregator.
     pids = {process["name"]: process["pid"] for process in read_status(directory)["processes"]}
     os.kill(pids.pop(next(name for name in pids if name.endswith("aggregator"))), signal.SIGKILL)
-    for name in ("third", "fourth"):
+    for name in () if scenario == "clipped" else ("third", "fourth"):
         assert train_member(directory, name).accepted_update_count == 1
     with open_client(directory, "holder") as client:
-        tasks = client.iter_tasks()
-        assert len(read_record_ids(next(tasks))) == 97
+        tasks = client.iter_tasks(max_records=20 if scenario == "clipped" else 4096)
+        assert len(read_record_ids(next(tasks))) == (20 if scenario == "clipped" else 97)
+        if scenario == "clipped":  # This update is deferred while a third member trains.
+            submit_scaled_update(directory, "third", 1024)
+            time.sleep(1)  # The followers learn that it is committed.
         for pid in pids.values():
             os.kill(pid, signal.SIGKILL)
         os._exit(0)  # As if killed: the session stays open.
@@ -182,8 +216,33 @@ def upgrade_machines(directory, supervisors):
     supervisors |= start_machines(directory)
 
 
+def finish_run(directory, shares):
+    np.testing.assert_equal(export_model(directory), compute_expected_model(shares, 303))
+    for name, expected_count in (("fourth", 0), ("holder", 97)):
+        statistics = train_member(directory, name)
+        assert statistics.cached_record_count == len(RECORD_IDS[name]), statistics
+        assert statistics.trained_record_count == expected_count, statistics
+    np.testing.assert_equal(export_model(directory), compute_expected_model(shares, 400))
+
+
+def finish_clipped_run(directory):
+    """The clip factor is (4 / scale) ** 2. The deferred update shares its round with the holder's task."""
+    factors = np.cumsum([0, 1, 64 * (4 / 64) ** 2, 0.5 * 1024 * (4 / 1024) ** 2, 16])
+    np.testing.assert_equal(export_model(directory), compute_clipped_run_model(factors[3]))
+    deadline = time.monotonic() + _TIMEOUT_SECONDS
+    while read_status(directory)["session_count"]:  # The holder's task would halve the next share.
+        assert time.monotonic() < deadline
+        time.sleep(1)
+    submit_scaled_update(directory, "holder", 16)
+    np.testing.assert_equal(export_model(directory), compute_clipped_run_model(factors[4]))
+    for version, factor in enumerate(factors):
+        np.testing.assert_equal(
+            export_model(directory, "--version", version), compute_clipped_run_model(factor)
+        )
+
+
 def continue_run(directory):
-    aggregation, cluster_path = (directory / "aggregation").read_text(), directory / "cluster"
+    scenario, cluster_path = (directory / "aggregation").read_text(), directory / "cluster"
     with contextlib.ExitStack() as cleanup:
         if supervisors := start_machines(directory):
             cleanup.callback(stop_machines, supervisors)
@@ -193,12 +252,10 @@ def continue_run(directory):
             cleanup.callback(run_command, "down", cluster_path)
             run_command("down", cluster_path)
             run_command("up", cluster_path, "--detach")
-        np.testing.assert_equal(export_model(directory), compute_expected_model(aggregation, 303))
-        for name, expected_count in (("fourth", 0), ("holder", 97)):
-            statistics = train_member(directory, name)
-            assert statistics.cached_record_count == len(RECORD_IDS[name]), statistics
-            assert statistics.trained_record_count == expected_count, statistics
-        np.testing.assert_equal(export_model(directory), compute_expected_model(aggregation, 400))
+        if scenario == "clipped":
+            finish_clipped_run(directory)
+        else:  # The pending updates of a `mean` run of 0.1.0 are averaged.
+            finish_run(directory, (0.25, 0.75) if scenario == "mean" else (1, 1))
         assert not run_command("audit", cluster_path)
 
 
