@@ -105,7 +105,7 @@ def test_deadline_counts_from_when_the_renewal_was_sent():
     lease = LeaseState(lambda: clock.seconds)
     lease.start_lease(Lease(1, 0.5), send_time=0.0)
 
-    async def answer_slowly_once(*_):
+    async def answer_slowly_once(*_, slack_seconds):
         if clock.seconds > 100.0:
             raise SessionExpiredError("expired")
         clock.seconds += 0.25

@@ -97,6 +97,17 @@ async def test_slow_trainer_claims_little_beyond_its_next_update(harness, max_re
     assert max_records < held_count <= 2.5 * max_records
 
 
+@simulate(shard_count=2, lease_seconds=30.0)
+async def test_claims_of_unique_records_grow_but_leave_most_to_a_mirror(harness):
+    async with harness.create_client(create_texts(16_000), claim_tag_count=100) as client:
+        await harness.wait_until(lambda: client.get_statistics().unique_record_count == 16_000)
+        tasks = client.iter_tasks(100)
+        for _ in range(4):
+            task = await anext(tasks)
+            await task.submit(harness.compute_delta(await harness.train_task(task, 50, step_seconds=1.0)))
+    assert 400 < max(len(claim.tags) // 16 for claim in harness.list_requests(client, ClaimTags)) <= 500
+
+
 @simulate()
 async def test_small_updates_pass_done_records_in_large_claims(harness):
     texts = create_texts(10_000)

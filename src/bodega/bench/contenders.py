@@ -114,8 +114,14 @@ class _Contender(Session):
         self._pipeline = asyncio.gather(self._watcher.run(), self._claimer.run())
 
     async def claim(
-        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, skip_disk_reads: bool = False
+        self,
+        shard: int,
+        tags: TagArray,
+        timeout_seconds: float | None = None,
+        skip_disk_reads: bool = False,
+        slack_seconds: float = 0.0,
     ) -> ClaimOutcome:
+        """Every claim of these scenarios is urgent."""
         send_time = time.monotonic()
         outcome = await super().claim(shard, tags, timeout_seconds, skip_disk_reads)
         indexes = get_record_indexes(tags)

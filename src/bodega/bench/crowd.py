@@ -208,11 +208,15 @@ def _describe_latencies(logs: Sequence[CrowdLog], join: _Window, mixed: _Window)
         return float(np.percentile(values or [0.0], percent, method="higher"))
 
     claim_latencies = select_latencies("claim", mixed)
+    urgent_latencies = select_latencies("urgent_claim", mixed)
     first_batch_seconds = [seconds for log in logs for seconds in log.first_batch_seconds]
     return {
         "first_batch_p99_seconds": compute_percentile(first_batch_seconds, 99),
         "join_submit_p99_seconds": compute_percentile(select_latencies("submit", join), 99),
         "join_claim_p99_seconds": compute_percentile(select_latencies("claim", join), 99),
+        "join_urgent_claim_p99_seconds": compute_percentile(select_latencies("urgent_claim", join), 99),
+        "urgent_claim_count": len(urgent_latencies),
+        "urgent_claim_p99_ms": 1000 * compute_percentile(urgent_latencies, 99),
         "submit_p99_seconds": compute_percentile(select_latencies("submit", mixed), 99),
         "claim_p99_ms": 1000 * compute_percentile(claim_latencies, 99),
         "claim_p50_ms": 1000 * compute_percentile(claim_latencies, 50),

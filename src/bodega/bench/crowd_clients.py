@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import math
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
@@ -21,10 +21,12 @@ from bodega.client.settings import ClientSettings
 from bodega.client.task import AsyncTask
 from bodega.protocol.config import Credentials
 from bodega.protocol.manifest import Aggregation
-from bodega.protocol.request import Request
+from bodega.protocol.request import GroupRequest, ResponseT
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.topology import ProcessInfo
+from bodega.protocol.topology import ProcessInfo, Topology
+from bodega.runtime.environment import Runtime
 from bodega.runtime.network import ProtocolFactory
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 RECORDS_PER_SECOND = 50.0  # Per client.
@@ -67,9 +69,32 @@ class CrowdLog(msgspec.Struct):
     lost_lease_count: int = 0  # Of clients that were not killed.
     claim_start_times: list[float] = []
     claim_latencies: list[float] = []
+    urgent_claim_start_times: list[float] = []  # Of the claims without slack.
+    urgent_claim_latencies: list[float] = []
     submit_start_times: list[float] = []
     submit_latencies: list[float] = []
     first_batch_seconds: list[float] = []  # From each client's start; infinite if it got no batch.
+
+
+class _TimingRouter(MemberRouter):
+    """Logs the time from each claim's first attempt to its answer."""
+
+    def __init__(self, log: CrowdLog, runtime: Runtime, topology: Topology) -> None:
+        super().__init__(runtime, topology)
+        self._log = log
+
+    async def call_leader(
+        self, request: GroupRequest[ResponseT], *arguments: Any, **options: Any
+    ) -> ResponseT:
+        start_time = time.monotonic()
+        response = await super().call_leader(request, *arguments, **options)
+        if isinstance(request, ClaimTags):
+            self._log.claim_start_times.append(start_time)
+            self._log.claim_latencies.append(time.monotonic() - start_time)
+            if not options.get("slack_seconds"):
+                self._log.urgent_claim_start_times.append(start_time)
+                self._log.urgent_claim_latencies.append(self._log.claim_latencies[-1])
+        return response
 
 
 class _CrowdClient:
@@ -87,11 +112,16 @@ class _CrowdClient:
             )
             return
         runtime = create_runtime(member.credentials.tls)
-        runtime.observe_call = self._time_claim
         self._open_connection = runtime.network.connect
         runtime.network.connect = self._connect_unless_killed  # type: ignore[method-assign]
         corpus = TaggedCorpus(member.number, config.corpus, member.credentials.manifest.shard_count)
-        self.client = AsyncClient.from_parts(member.credentials, corpus, runtime, settings=config.settings)
+        self.client = AsyncClient.from_parts(
+            member.credentials,
+            corpus,
+            runtime,
+            settings=config.settings,
+            create_router=functools.partial(_TimingRouter, log),
+        )
 
     async def run(self) -> None:
         ready_time, log_index = time.monotonic(), len(self._log.first_batch_seconds)
@@ -137,16 +167,6 @@ class _CrowdClient:
             await asyncio.Future()
         self._connections.append(connection := protocol_factory())
         await self._open_connection(process, lambda: connection)
-
-    def _time_claim(self, request: Request[Any]) -> Callable[[object], None]:
-        start_time = time.monotonic()
-
-        def record_latency(outcome: object) -> None:
-            if isinstance(request, ClaimTags) and not self.is_killed:
-                self._log.claim_start_times.append(start_time)
-                self._log.claim_latencies.append(time.monotonic() - start_time)
-
-        return record_latency
 
 
 class CrowdWorker:

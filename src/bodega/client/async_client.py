@@ -27,6 +27,7 @@ from bodega.client.task_state import TaskState
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
@@ -111,6 +112,7 @@ class AsyncClient:
         state_directory: Path | None = None,
         use_renewal_process: bool = False,
         record_filter: RecordFilter | None = None,
+        create_router: Callable[[Runtime, Topology], MemberRouter] = MemberRouter,
     ) -> Self:
         """Build a client for records that are already tagged, on any Runtime. The caller closes `corpus`.
 
@@ -119,7 +121,7 @@ class AsyncClient:
         """
 
         async def create_engine(resources: contextlib.AsyncExitStack) -> Engine:
-            router = MemberRouter(runtime, credentials.topology)
+            router = create_router(runtime, credentials.topology)
             resources.push_async_callback(router.close)
             return Engine(
                 credentials,

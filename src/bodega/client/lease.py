@@ -20,6 +20,7 @@ LEASE_STATE_BYTES = 64
 EVENT_LOOP_RENEWAL_FRACTION = 0.2
 PROCESS_RENEWAL_FRACTION = 0.3
 _RETRY_FRACTION = 0.03
+_SLACK_FRACTION = 1 / 30  # Of a renewal that is on time. A gateway holds it for at most half of that.
 _MIN_ATTEMPT_SECONDS = 0.3  # A renewal waits for the ledger's next tick.
 _MAX_LEDGER_MS_PER_SECOND = 1000 * (1 + MAX_CLOCK_DRIFT)
 
@@ -101,12 +102,12 @@ async def renew_lease(
     lease_seconds = lease.lease_seconds
     refusal: asyncio.Future[BodegaError] = loop.create_future()
 
-    async def attempt_renewal() -> None:
+    async def attempt_renewal(slack_seconds: float) -> None:
         send_time = lease.get_time()
         request = RenewSession(lease.session_id, lease.progress, lease.bound_ledger_time_ms(send_time))
         try:
             with contextlib.suppress(OutcomeUnknownError):
-                reply = await router.call_leader(request, lease_seconds)
+                reply = await router.call_leader(request, lease_seconds, slack_seconds=slack_seconds)
                 observe_mark(reply.mark)
                 lease.confirm_renewal(send_time, reply.ledger_time_ms)
                 on_change()
@@ -121,13 +122,15 @@ async def renew_lease(
         while not refusal.done():
             delay_seconds = renewal_fraction * lease_seconds - lease.age_seconds
             if delay_seconds < 0.001:
-                delay_seconds = _RETRY_FRACTION * lease_seconds
+                is_on_time = -delay_seconds < _RETRY_FRACTION * lease_seconds
+                slack_seconds = _SLACK_FRACTION * lease_seconds if is_on_time else 0.0
+                delay_seconds = _RETRY_FRACTION * lease_seconds + slack_seconds / 2
                 if prepare_renewal():
                     running_attempts = {a: time for a, time in running_attempts.items() if not a.done()}
                     for attempt, start_time in list(running_attempts.items())[1:]:
                         if loop.time() - start_time >= _MIN_ATTEMPT_SECONDS:
                             attempt.cancel()  # Only the oldest and the newest are of use.
-                    running_attempts[attempts.create_task(attempt_renewal())] = loop.time()
+                    running_attempts[attempts.create_task(attempt_renewal(slack_seconds))] = loop.time()
             await asyncio.wait([refusal], timeout=delay_seconds)
             on_change()  # The other process may have renewed.
         for attempt in running_attempts:

@@ -122,7 +122,12 @@ class Session:
         return self._end_cause
 
     async def claim(
-        self, shard: int, tags: TagArray, timeout_seconds: float | None = None, skip_disk_reads: bool = False
+        self,
+        shard: int,
+        tags: TagArray,
+        timeout_seconds: float | None = None,
+        skip_disk_reads: bool = False,
+        slack_seconds: float = 0.0,
     ) -> ClaimOutcome:
         """Raise SessionExpiredError, or OutcomeUnknownError after `timeout_seconds`.
 
@@ -131,7 +136,7 @@ class Session:
         granted_count = self._receipts[shard].granted_count if shard in self._receipts else 0
         try:
             request = ClaimTags(shard, self.session_id, tags.tobytes(), granted_count, skip_disk_reads)
-            result = await self._router.call_leader(request, timeout_seconds)
+            result = await self._router.call_leader(request, timeout_seconds, slack_seconds=slack_seconds)
         except SessionExpiredError as error:
             self._mark_ended(error)
             raise

@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
-import math
 
 import numpy as np
 
 from bodega.client.pipeline.backlog import Backlog, Stage, split_by_shard
+from bodega.client.pipeline.consumption import Consumption
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState
@@ -30,6 +30,12 @@ _MIN_EXPECTED_WIN_RATIO = 0.5
 # of `claim_tag_count`.
 _CLAIM_LOOKAHEAD_FRACTION = 0.25
 _MAX_CLAIM_GROWTH_FACTOR = 16
+# Nobody waits for unique records, so a claim of them holds this much training. It stays a small fraction of
+# those that remain, in case a mirror joins (journal/member-requests.md).
+_UNIQUE_CLAIM_SECONDS = 90.0
+_MAX_UNIQUE_CLAIM_FRACTION = 1 / 32
+_SLACK_SUPPLY_FRACTION = 0.25  # Leaves time for a trainer that speeds up, and for a second claim.
+_MAX_SLACK_SECONDS = 1.0  # More would save the servers nothing, and delay passing over a failed shard.
 
 
 class Claimer:
@@ -63,9 +69,7 @@ class Claimer:
 
         self._backoff_timers: dict[Stage, asyncio.TimerHandle] = {}  # These stages are not claimed now.
         self._win_ratio = 1.0
-        self._recent_record_count = 0.0  # Consumed by the trainer, decaying over lookahead_seconds.
-        self._last_take_count = 0
-        self._last_take_time = asyncio.get_running_loop().time()
+        self._consumption = Consumption(settings.lookahead_seconds)
 
     def is_progressing(self) -> bool:
         """Whether a shard that answers has a claim in flight, or records to claim."""
@@ -77,10 +81,7 @@ class Claimer:
 
     def take_entries(self, max_count: int) -> Entries:
         entries = self.hot_queue.pop_entries(max_count)
-        now = asyncio.get_running_loop().time()
-        decay = math.exp((self._last_take_time - now) / self._settings.lookahead_seconds)
-        self._recent_record_count = (self._recent_record_count + self._last_take_count) * decay
-        self._last_take_count, self._last_take_time = len(entries), now
+        self._consumption.record_take(len(entries))
         self._backlog.changed.notify_waiters()
         return entries
 
@@ -93,9 +94,7 @@ class Claimer:
 
     def return_entries(self, entries: Entries) -> None:
         """Take back entries that no accepted update covers. They do not count as consumed."""
-        unconsumed_count = min(self._last_take_count, len(entries))
-        self._last_take_count -= unconsumed_count
-        self._recent_record_count = max(0.0, self._recent_record_count - len(entries) + unconsumed_count)
+        self._consumption.record_return(len(entries))
         if self.session.has_ended:
             self._backlog.distribute_entries(Stage.UNIQUE, entries)
         else:
@@ -115,9 +114,12 @@ class Claimer:
                 await self._backlog.changed.wait_until(self._choose_queue)
                 while choice := self._choose_queue():
                     stage, order_index = choice
-                    call = self._prepare_claim(stage, order_index)
+                    slack_seconds = 0.0 if stage == Stage.FREED else self._compute_slack_seconds()
+                    call = self._prepare_claim(stage, order_index, slack_seconds)
                     tasks.create_task(
-                        self._claim_entries(stage, call, self._backlog.search_counts[call.shard])
+                        self._claim_entries(
+                            stage, call, self._backlog.search_counts[call.shard], slack_seconds
+                        )
                     )
 
     def _choose_queue(self) -> tuple[Stage, int] | None:
@@ -148,7 +150,7 @@ class Claimer:
     def _needs_records(self) -> bool:
         settings, in_flight_count = self._settings, self.calls.active_record_count
         max_count = max(self.max_update_records, self._target_win_count)
-        lookahead = min(max_count, max(self._recent_record_count, self._target_win_count / 2))
+        lookahead = min(max_count, max(self._consumption.recent_record_count, self._target_win_count / 2))
         # After a run of losses the claims in flight may all win, which would leave a mirror without work.
         expected_count = max(self._win_ratio, _MIN_EXPECTED_WIN_RATIO) * in_flight_count
         return (
@@ -162,10 +164,15 @@ class Claimer:
         return min(self._settings.claim_tag_count, self.max_update_records)
 
     @property
+    def _max_claim_count(self) -> int:
+        return min(_MAX_CLAIM_GROWTH_FACTOR * self._settings.claim_tag_count, MAX_CLAIM_TAGS)
+
+    @property
     def _target_win_count(self) -> int:
         """The records that one claim should add to the hot queue."""
-        max_count = min(_MAX_CLAIM_GROWTH_FACTOR * self._settings.claim_tag_count, MAX_CLAIM_TAGS)
-        grown_count = min(int(_CLAIM_LOOKAHEAD_FRACTION * self._recent_record_count), max_count)
+        grown_count = min(
+            int(_CLAIM_LOOKAHEAD_FRACTION * self._consumption.recent_record_count), self._max_claim_count
+        )
         return max(self._base_claim_count, grown_count)
 
     def _find_shard_index(self, stage: Stage) -> int | None:
@@ -181,12 +188,24 @@ class Claimer:
         indexes = (is_eligible & ~self._is_probing)[self._shard_order].nonzero()[0]
         return int(indexes[indexes.searchsorted(self._order_index) % len(indexes)]) if len(indexes) else None
 
-    def _prepare_claim(self, stage: Stage, order_index: int) -> ShardCall:
+    def _compute_slack_seconds(self) -> float:
+        supply_seconds = self._consumption.estimate_supply_seconds(len(self.hot_queue))
+        return min(_MAX_SLACK_SECONDS, _SLACK_SUPPLY_FRACTION * self._win_ratio * supply_seconds)
+
+    def _prepare_claim(self, stage: Stage, order_index: int, slack_seconds: float) -> ShardCall:
         settings, shard = self._settings, int(self._shard_order[order_index])
         tag_count = max(settings.claim_tag_count, self._target_win_count)
         if stage != Stage.FREED:
             # Small updates make small claims, which grow while most tags turn out done or contested.
             tag_count = min(tag_count, round(self._target_win_count / max(self._win_ratio, 1 / tag_count)))
+        may_grow = settings.unique_first and self.max_update_records >= settings.claim_tag_count
+        if stage == Stage.UNIQUE and may_grow and self._consumption.seconds_per_record:
+            unique_count = min(
+                _UNIQUE_CLAIM_SECONDS / self._consumption.seconds_per_record,
+                _MAX_UNIQUE_CLAIM_FRACTION * self._backlog.total_counts[stage],
+                self._max_claim_count,
+            )
+            tag_count = max(tag_count, int(unique_count))
         entries = self._backlog.pop_entries(stage, shard, tag_count)
         if settings.shuffle:  # Tags are pseudorandom, so this interleaves the queue's blocks.
             entries = entries.take(entries["tag"][:, 0].argsort())
@@ -194,7 +213,7 @@ class Claimer:
             self._advance_shard_walk(order_index, len(entries))
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
         stall_factor = min(2**self.calls.stalled_shard_count, _MAX_STALL_FACTOR)
-        call = self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor)
+        call = self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor + slack_seconds)
         call.is_unique = stage == Stage.UNIQUE
         return call
 
@@ -207,11 +226,16 @@ class Claimer:
         if self._visit_record_count >= visit_limit:
             self._order_index, self._visit_record_count = order_index + 1, 0
 
-    async def _claim_entries(self, stage: Stage, call: ShardCall, search_count: int) -> None:
+    async def _claim_entries(
+        self, stage: Stage, call: ShardCall, search_count: int, slack_seconds: float
+    ) -> None:
         # There is no timeout: an unanswered claim may have been granted, so it must be asked again.
         with contextlib.suppress(SessionExpiredError):
             outcome = await self.session.claim(
-                call.shard, call.entries["tag"], skip_disk_reads=stage == Stage.UNIQUE
+                call.shard,
+                call.entries["tag"],
+                skip_disk_reads=stage == Stage.UNIQUE,
+                slack_seconds=slack_seconds,
             )
             self.calls.remove_call(call)
             backlog, shard, entries = self._backlog, call.shard, call.entries
