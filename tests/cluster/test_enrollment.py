@@ -48,7 +48,7 @@ def call_process(cluster, tls, name, request):
 def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cluster, tmp_path):
     cluster = start_new_cluster(node_count=1)
     tokens = invite_members(cluster, 'Bibliothèque "A", Nord', "revoked", "late")
-    token, revoked_token, late_token = tokens.values()
+    token, _, late_token = tokens.values()
     path = tmp_path / "member.toml"
     (tmp_path / "token.txt").write_text(textwrap.fill(token, 72), encoding="utf-8-sig")
     run_command("enroll", tmp_path / "token.txt", "--output", path)
@@ -56,7 +56,9 @@ def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cl
     result = run_command("enroll", token, "--output", tmp_path / "again.toml", expected_exit_code=2)
     assert "already been used" in result.stderr
 
-    run_command("enroll", revoked_token, "--output", tmp_path / "revoked.toml")
+    arguments = ["enroll", *cluster.path.parent.glob("tokens-*.csv"), "--output", tmp_path / "revoked.toml"]
+    assert "has 3 tokens, expected one; pass --name" in run_command(*arguments, expected_exit_code=2).stderr
+    run_command(*arguments, "--name", "revoked")
     run_command("member", "revoke", cluster.path, "revoked")
     members = json.loads(run_command("member", "list", cluster.path, "--json").stdout)
     assert [(member["state"], member["trained_record_count"]) for member in members] == [
@@ -78,7 +80,10 @@ def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cl
         run_command("up", second.path, "--detach")
         with pytest.raises(TagKeyMismatchError, match="bodega refresh"):
             train_texts(second, "unrefreshed", TEXTS, path)
+        (tmp_path / "member.toml.tmp").write_text("unrelated")
         run_command("refresh", "--credentials", path)
+        assert [file.read_text() for file in tmp_path.glob("*.tmp")] == ["unrelated"]
+        assert path.stat().st_mode & 0o777 == 0o600
         train_texts(second, "refreshed", TEXTS, path)
         check_model(second, TEXTS)
         result = run_command("refresh", "--credentials", tmp_path / "revoked.toml", expected_exit_code=2)
@@ -97,14 +102,16 @@ def test_an_interrupted_enrolment_resumes_and_an_issuer_certifies_only_its_membe
     cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
     token = invite_members(cluster, "library")["library"]
 
+    (tmp_path / "member.toml.key").write_text("unrelated")
+
     def fail_to_write(path, credentials):
         raise OSError("interrupted")
 
     with monkeypatch.context() as patch:
         patch.setattr(enrollment, "create_config_file", fail_to_write)
         run_command("enroll", token, "--output", tmp_path / "member.toml", expected_exit_code=1)
-    run_command("enroll", token, "--output", tmp_path / "member.toml")
-    assert not (tmp_path / "member.toml.key").exists()
+    run_command("enroll", cluster.path.parent / "tokens-library.csv", "--output", tmp_path / "member.toml")
+    assert [file.read_text() for file in tmp_path.glob("*.key")] == ["unrelated"]
 
     token, member = decode_token(token), Peer(Role.MEMBER, "library", cluster.get_member("library").number)
     issuer_key = member_issuer._derive_issuer_key(

@@ -1,23 +1,29 @@
 """`bodega enroll` and `bodega refresh`."""
 
 import asyncio
+import re
 from pathlib import Path
 
 import click
 
 from bodega.cli.options import PATH, output_option, print_progress
 from bodega.client import enrollment
-from bodega.protocol.enrollment_token import TOKEN_PREFIX, decode_token
+from bodega.protocol.enrollment_token import TOKEN_PREFIX, EnrollmentToken, decode_token
 from bodega.protocol.errors import InputError
+
+_MIN_TOKEN_LENGTH = 256  # Above the length of a member's name, which might start like a token.
+_MAX_LISTED_NAMES = 3
 
 
 @click.command()
 @click.argument("token")
+@click.option("--name", metavar="NAME", help="The member, if TOKEN is a CSV file with several.")
 @output_option
-def enroll_member(token: str, output_path: Path) -> None:
+def enroll_member(token: str, name: str | None, output_path: Path) -> None:
     """Create a private key, and a credentials file with its certificate.
 
-    TOKEN is the operator's token, or a file that holds it. It works once.
+    TOKEN is the operator's token, a file that holds it, or the CSV file of `bodega member invite`. It works
+    once.
     """
     if not token.lstrip().startswith(TOKEN_PREFIX):
         try:
@@ -26,8 +32,23 @@ def enroll_member(token: str, output_path: Path) -> None:
             raise InputError(
                 f"TOKEN neither starts with {TOKEN_PREFIX!r} nor is a readable file: {error.strerror}"
             ) from error
-    credentials = asyncio.run(enrollment.enroll_member(decode_token(token), output_path))
+    credentials = asyncio.run(enrollment.enroll_member(_select_token(token, name), output_path))
     print_progress(f"Enrolled as {credentials.name!r}. Wrote {output_path}, which holds your private key.")
+
+
+def _select_token(text: str, name: str | None) -> EnrollmentToken:
+    """A token holds its member's name, so a table needs no header, and may have any delimiter."""
+    cells = re.findall(rf"{TOKEN_PREFIX}[\w=-]{{{_MIN_TOKEN_LENGTH},}}", text)
+    is_table = cells and (len(cells) > 1 or not text.lstrip().startswith(TOKEN_PREFIX))
+    tokens = list(map(decode_token, cells if is_table else [text]))
+    matches = [token for token in tokens if name in (None, token.name)]
+    if len(matches) != 1:
+        names = [token.name for token in tokens[:_MAX_LISTED_NAMES]]
+        raise InputError(
+            f"TOKEN has {len(matches)} tokens{f' for {name!r}' if name else ''}, expected one; "
+            f"pass --name with one of its members, such as {names}"
+        )
+    return matches[0]
 
 
 @click.command()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import itertools
 import os
 from collections.abc import Iterable
@@ -39,7 +40,9 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
     if os.path.lexists(output_path):
         raise InputError(f"{output_path} already exists; it was not overwritten, and the token was not used")
     run = await _fetch_run(token.tls, token.gateways, token.tag_public_key)
-    key_path = output_path.with_name(f"{output_path.name}.key")
+    # The token's hash in the name ensures that only a key created for this token is used and deleted.
+    token_hash = hashlib.sha256(token.issuer_certificate.encode()).hexdigest()[:16]
+    key_path = output_path.with_name(f"{output_path.name}.{token_hash}.key")
     if not key_path.exists():
         create_private_file(key_path, encode_private_key(ec.generate_private_key(ec.SECP256R1())).encode())
     key = load_private_key(private_key := key_path.read_text(errors="replace"), str(key_path))

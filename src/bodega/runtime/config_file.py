@@ -10,6 +10,7 @@ import msgspec
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError, check_format_version
 from bodega.runtime.disk import Disk
+from bodega.runtime.temporary_files import open_output_file
 
 ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
 
@@ -31,9 +32,10 @@ def write_config_file(path: Path, config: msgspec.Struct) -> None:
     """Write atomically, with mode 0600. The owner stays, so that a service can read what root has changed."""
     try:
         owner = path.stat() if path.exists() else None
-        Disk().replace_file(path, msgspec.toml.encode(config))
-        if owner is not None and owner.st_uid != os.geteuid():
-            os.chown(path, owner.st_uid, owner.st_gid)
+        with open_output_file(path.resolve()) as descriptor:
+            Disk().write_at(descriptor, msgspec.toml.encode(config), 0)
+            if owner is not None and owner.st_uid != os.geteuid():
+                os.fchown(descriptor, owner.st_uid, owner.st_gid)
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from error
 

@@ -1,14 +1,36 @@
-"""Names the temporary directory in errors, which otherwise read as if the user's own directory were full."""
+"""Temporary files in directories that other processes and the user also write to."""
 
 import contextlib
+import os
 import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 
 from bodega.protocol.errors import InputError
+from bodega.runtime.disk import Disk
+
+
+@contextlib.contextmanager
+def open_output_file(path: Path) -> Iterator[int]:
+    """Yield the descriptor of a new file with mode 0600, which then replaces `path` atomically and durably.
+
+    Unlike `Disk.open_replacement`, this creates its temporary file exclusively, under a random name.
+    """
+    disk = Disk()
+    descriptor, temporary_name = tempfile.mkstemp(".tmp", f"{path.name[:48]}.", path.parent)
+    try:
+        yield descriptor
+        disk.sync_file(descriptor)
+        os.replace(temporary_name, path)
+    finally:
+        os.close(descriptor)
+        Path(temporary_name).unlink(missing_ok=True)
+    disk.sync_directory(path.parent)
 
 
 @contextlib.contextmanager
 def explain_temporary_file_errors() -> Iterator[None]:
+    """Name the temporary directory in errors, which otherwise read as if the user's directory were full."""
     try:
         yield
     except OSError as error:
