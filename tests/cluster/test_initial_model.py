@@ -49,6 +49,13 @@ def test_incomplete_model_is_refused(tmp_path, name, weight_map, message):
         load_initial_model(tmp_path / name)
 
 
+def test_single_file_takes_precedence_over_shards_as_in_transformers(tmp_path, caplog):
+    write_shards(tmp_path)
+    safetensors.numpy.save_file({"single": np.zeros(1)}, tmp_path / "model.safetensors")
+    assert list(load_initial_model(tmp_path).schema) == ["single"]
+    assert "also has shards" in caplog.text
+
+
 def test_model_past_the_limit_is_refused_without_being_read(tmp_path):
     header = encode_header({"weights": TensorSpec("U8", [MAX_MODEL_BYTES + 1])})
     with (tmp_path / "model.safetensors").open("wb") as file:

@@ -3,6 +3,7 @@
 import itertools
 import sys
 
+import pytest
 import torch
 from transformers import TrainingArguments
 
@@ -27,6 +28,17 @@ class LabelledModel(CountingModel):
 
 def split_row(row):
     return [{"input_ids": torch.tensor([row["id"]]), "labels": torch.tensor([0])}] * (1 + row["id"] % 3)
+
+
+class RowError(RuntimeError):
+    """Its instances cannot be unpickled."""
+
+    def __init__(self, row, reason):
+        super().__init__(f"{row}: {reason}")
+
+
+def raise_row_error(row):
+    raise RowError(row, "too long")
 
 
 def train_steps(task, module, model):
@@ -61,6 +73,15 @@ def main(framework, credentials_path, records_path, directory):
             train_steps(next(client.iter_tasks(8)), unwrapped_model, unwrapped_model)
         except bodega.InputError as error:
             print(error)
+        for split_badly, error_type in [
+            (lambda row: row["absent"], KeyError),
+            (raise_row_error, RuntimeError),
+            (lambda row: [lambda: row], bodega.InputError),
+        ]:
+            with pytest.raises(error_type):
+                TaskDataset(next(client.iter_tasks(8)), split_row=split_badly)
+        with pytest.raises(bodega.InputError, match="unexpected"):
+            load_weights(next(client.iter_tasks(8)), model if client.client else torch.nn.Linear(1, 1))
         # A task of one record has fewer windows than ranks, or an odd number of them.
         for max_records in itertools.chain([1] * 8, itertools.repeat(13)):
             if (task := next(client.iter_tasks(max_records), None)) is None:

@@ -1,6 +1,8 @@
 """A run pins its base model and adapter settings, and its result loads in PEFT."""
 
 # ruff: noqa: E402
+import json
+
 import pytest
 
 from tests.integrations.extras import require_modules
@@ -8,11 +10,13 @@ from tests.integrations.extras import require_modules
 require_modules("torch", "transformers", "peft")
 
 import peft
+import safetensors.torch
 import torch
 import transformers
 
 import bodega
 from bodega.cluster.initial_model import load_initial_model
+from bodega.integrations.model_tensors import hash_tensors
 from bodega.integrations.pytorch import (
     TaskDataset,
     iter_steps,
@@ -40,8 +44,8 @@ def create_model(seed=0, **settings):
 
 @pytest.fixture
 def start_run(tmp_path, start_new_cluster):
-    def start_run(model):
-        save_initial_model(model, tmp_path / "initial.safetensors")
+    def start_run(model, save_model=save_initial_model):
+        save_model(model, tmp_path / "initial.safetensors")
         cluster = start_new_cluster(shard_count=1, model_path=tmp_path / "initial.safetensors")
         cluster.add_member("member", tmp_path / "member.toml")
         return cluster, bodega.Client(
@@ -56,7 +60,8 @@ def test_other_frozen_weights_and_adapter_settings_are_refused(start_run):
     with client:
         task = next(client.iter_tasks())
         for model, message in [
-            (create_model(seed=1), "frozen weights have fingerprint"),
+            (create_model(seed=1), r"frozen tensors differ.*h\.\*\.attn"),
+            (create_model().requires_grad_(False), "0 trainable tensors, but the run has 4"),
             (create_model(lora_alpha=8), "lora_alpha=8, but the run has 4"),
             (create_model(use_rslora=True), "use_rslora=True"),
         ]:
@@ -65,12 +70,27 @@ def test_other_frozen_weights_and_adapter_settings_are_refused(start_run):
         load_weights(task, create_model(lora_dropout=0.5))
 
 
-@pytest.mark.parametrize("settings", [{}, {"use_dora": True, "modules_to_save": ["ln_f"]}], ids=str)
+def save_model_as_release_0_2(model, path):
+    tensors = {name: tensor for name, tensor in model.named_parameters() if tensor.requires_grad}
+    frozen_tensors = {name: tensor for name, tensor in model.named_parameters() if name not in tensors}
+    suffixes = {f"lora_{matrix}.default.weight": f"lora_{matrix}.weight" for matrix in "AB"}
+    metadata = {
+        "bodega.frozen_weights": hash_tensors(frozen_tensors),
+        "bodega.adapter_config": json.dumps(model.peft_config["default"].to_dict(), default=sorted),
+        "bodega.adapter_names": json.dumps(suffixes),
+    }
+    safetensors.torch.save_file(tensors, path, metadata)
+
+
+@pytest.mark.parametrize(
+    ("settings", "save_model"),
+    [({}, save_model_as_release_0_2), ({"use_dora": True, "modules_to_save": ["ln_f"]}, save_initial_model)],
+)
 @pytest.mark.filterwarnings("error:Found missing adapter keys")
-def test_trained_adapter_loads_in_peft(start_run, tmp_path, settings):
+def test_trained_adapter_loads_in_peft(start_run, tmp_path, settings, save_model):
     model = create_model(**settings).eval()
     initial_logits = model(TOKENS).logits
-    cluster, client = start_run(model)
+    cluster, client = start_run(model, save_model)
     with client:
         for task in client.iter_tasks(2):
             load_weights(task, model)

@@ -209,3 +209,23 @@ def test_optimizer_prepared_by_accelerate(counting_run):
                 optimizer.step()
             submit_weights(task, model)
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("accumulation_steps", [2, 3])
+def test_accumulation_by_accelerate_stays_aligned_after_a_short_step(counting_run, accumulation_steps):
+    accelerator, model = Accelerator(cpu=True, gradient_accumulation_steps=3), CountingModel()
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(14):
+            load_weights(task, model)
+            optimizer = accelerator.prepare(torch.optim.SGD(model.parameters(), lr=3))
+            dataset = TaskDataset(task, lambda row: row["id"])
+            for batches in iter_steps(
+                dataset, optimizer, batch_size=2, accumulation_steps=accumulation_steps
+            ):
+                for ids in batches:
+                    with accelerator.accumulate(model):
+                        accelerator.backward(model(ids)["loss"])
+                        optimizer.step()
+                        optimizer.zero_grad()
+            assert submit_weights(task, model).record_count == len(dataset)
+    assert counting_run.fetch_counts() == ONCE_EACH

@@ -1,5 +1,6 @@
 # ruff: noqa: E402
 import asyncio
+import contextlib
 import itertools
 import operator
 
@@ -260,3 +261,67 @@ def test_step_at_learning_rate_zero_is_refused(counting_run):
         compute_gradients(model, next(steps))
         with pytest.raises(bodega.InputError, match="learning rate 0"):
             optimizer.step()
+
+
+@pytest.mark.parametrize(
+    ("operations", "message"),
+    [
+        ("backward step backward", "computed after optimizer.step"),
+        ("backward zero_grad backward step", "cleared between two batches"),
+        ("backward backward zero_grad step", "no parameter has a gradient"),
+    ],
+)
+def test_step_without_the_gradient_of_a_batch_is_refused(counting_run, operations, message):
+    def run_operations(batches):
+        for operation in operations.split():
+            if operation == "backward":
+                compute_gradients(model, [batches.pop()])
+            else:
+                getattr(optimizer, operation)()
+
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        dataset, optimizer = start_task(task := next(client.iter_tasks(22)), model)
+        with (
+            contextlib.closing(iter_steps(dataset, optimizer, batch_size=4, accumulation_steps=2)) as steps,
+            pytest.raises(bodega.InputError, match=message),
+        ):
+            run_operations(next(steps))
+        with contextlib.suppress(bodega.InputError):
+            submit_weights(task, model)
+        for task in client.iter_tasks(22):  # One backward pass may cover all batches.
+            dataset, optimizer = start_task(task, model)
+            for batches in iter_steps(dataset, optimizer, batch_size=4, accumulation_steps=2):
+                compute_gradients(model, [torch.cat(batches)])
+                optimizer.step()
+            submit_weights(task, model)
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_buffers_of_modules_without_parameters_are_exchanged_or_frozen(start_new_cluster, tmp_path):
+    def create_model():
+        norms = [torch.nn.BatchNorm1d(3, affine=False) for _ in range(2)]
+        model = torch.nn.Sequential(torch.nn.Linear(1, 3), norms[0], norms[1].eval())
+        model.register_buffer("mask", torch.full([2], -torch.inf))
+        return model
+
+    def train_task(task):
+        load_weights(task, torch.compile(model, backend="eager"))
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        dataset = TaskDataset(task, lambda row: torch.tensor([float(row["text"])]))
+        for (inputs,) in iter_steps(dataset, optimizer, batch_size=4):
+            model(inputs)[0].sum().backward()
+            optimizer.step()
+        return submit_weights(task, model)
+
+    save_initial_model(create_model(), tmp_path / "initial.safetensors", frozen_buffers=["2.*"])
+    cluster = start_new_cluster(node_count=1, shard_count=1, model_path=tmp_path / "initial.safetensors")
+    credentials, model = cluster.add_member("member", tmp_path / "member.toml"), create_model().train()
+    with bodega.Client(credentials, bodega.Texts(list("1234")), tmp_path / "state") as client:
+        with pytest.raises(bodega.InputError, match=r"has changed the buffer '2\.running_mean'"):
+            train_task(next(client.iter_tasks()))
+        model = create_model()
+        assert train_task(next(client.iter_tasks())).accepted
+        path, loaded = client.download_model(tmp_path / "trained.safetensors").path, create_model()
+    loaded.load_state_dict(safetensors.torch.load_file(path), strict=False)
+    torch.testing.assert_close(loaded.eval()(torch.ones(1, 1)), model.eval()(torch.ones(1, 1)))

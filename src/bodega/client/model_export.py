@@ -1,16 +1,16 @@
 """Downloads the model with every update accepted so far, for the operator or a member."""
 
 import asyncio
-import contextlib
 import logging
-import os
+import mmap
+import tempfile
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
-from bodega.client.model_files import choose_output_file, map_file, write_exported_model
+from bodega.client.model_files import choose_output_file, write_exported_model
 from bodega.protocol.errors import InputError, NotFoundError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
     CountAcceptedUpdates,
@@ -19,8 +19,8 @@ from bodega.protocol.ledger_messages import (
     ModelVersion,
 )
 from bodega.protocol.tensors import view_tensors
-from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
+from bodega.runtime.temporary_files import open_output_file
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model_file
 
@@ -48,25 +48,24 @@ async def export_model(
     `metadata` is the manifest's.
     """
     path = choose_output_file(path, metadata)
-    download_path = path.with_name(f"{path.name}.download")
 
     async def download_file(router: Router, model: ModelVersion) -> None:
-        with Disk().open_replacement(download_path if metadata else path) as descriptor:
-            await download_model_file(router, model, descriptor)
+        if not metadata:
+            with open_output_file(path) as descriptor:
+                await download_model_file(router, model, descriptor)
+            return
+        with tempfile.TemporaryFile(dir=path.parent) as file:
+            await download_model_file(router, model, file.fileno())
+            data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+            await run_blocking(write_exported_model, path, view_tensors(data), metadata)
 
     try:
         if version is None:
             model, _ = await download_final_model(router, download_file)
         else:
             model = await _download_retained_version(router, download_file, version)
-        if metadata:
-            await run_blocking(write_exported_model, path, view_tensors(map_file(download_path)), metadata)
     except OSError as error:
         raise InputError(f"cannot write --output {path}: {error.strerror}") from error
-    finally:
-        for suffix in (".tmp", ".download", ".download.tmp"):
-            with contextlib.suppress(OSError):
-                os.unlink(f"{path}{suffix}")
     return ExportedModel(path, model.version, model.last_update_number)
 
 

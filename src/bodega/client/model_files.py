@@ -1,18 +1,19 @@
 """Model files that users give and get: plain safetensors, and PEFT's adapter directories."""
 
-import json
 import mmap
 from collections.abc import Mapping
 from pathlib import Path
 
+from bodega.client.adapter_export import convert_to_adapter
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import ADAPTER_CONFIG_KEY, ADAPTER_NAMES_KEY
+from bodega.protocol.model_metadata import ADAPTER_CONFIG_KEY
 from bodega.protocol.tensors import Tensors, view_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.temporary_files import open_output_file
 
-_ADAPTER_FILE_NAME = "adapter_model.safetensors"
-_ADAPTER_CONFIG_FILE_NAME = "adapter_config.json"
+ADAPTER_FILE_NAME = "adapter_model.safetensors"
+ADAPTER_CONFIG_FILE_NAME = "adapter_config.json"
 _FRAMEWORK_METADATA = {"format": "pt"}  # Transformers refuses a file that has metadata without this.
 
 
@@ -25,7 +26,7 @@ def map_file(path: Path) -> memoryview:
 
 def write_model_file(path: Path, data: BufferList) -> None:
     disk = Disk()
-    with disk.open_replacement(path) as descriptor:
+    with open_output_file(path) as descriptor:
         offset = 0
         for part in data.iter_parts():
             disk.write_at(descriptor, part, offset)
@@ -36,7 +37,7 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
     """In a run that trains a PEFT adapter, a directory stands for the adapter's file in it."""
     path = path.resolve()
     if ADAPTER_CONFIG_KEY in metadata and path.is_dir():
-        path /= _ADAPTER_FILE_NAME
+        path /= ADAPTER_FILE_NAME
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
         raise InputError(f"--output {path} must name a regular file in an existing directory")
     return path
@@ -47,14 +48,8 @@ def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, st
 
     Under PEFT's file name, the tensors get the names that PEFT expects, and its configuration is added.
     """
-    if ADAPTER_CONFIG_KEY in metadata and path.name == _ADAPTER_FILE_NAME:
-        suffixes = json.loads(metadata[ADAPTER_NAMES_KEY])
-        tensors = {_replace_suffix(name, suffixes): tensor for name, tensor in tensors.items()}
-        Disk().replace_file(path.with_name(_ADAPTER_CONFIG_FILE_NAME), metadata[ADAPTER_CONFIG_KEY].encode())
+    if ADAPTER_CONFIG_KEY in metadata and path.name == ADAPTER_FILE_NAME:
+        tensors, config = convert_to_adapter(tensors, metadata), metadata[ADAPTER_CONFIG_KEY].encode()
+        write_model_file(path.with_name(ADAPTER_CONFIG_FILE_NAME), BufferList([config]))
         metadata = {}
     write_model_file(path, view_file(tensors, {**_FRAMEWORK_METADATA, **metadata}))
-
-
-def _replace_suffix(name: str, suffixes: Mapping[str, str]) -> str:
-    matches = [suffix for suffix in suffixes if f".{name}".endswith(f".{suffix}")]
-    return name.removesuffix(suffix := max(matches, key=len, default="")) + suffixes.get(suffix, "")

@@ -1,5 +1,6 @@
 """Reads the model that a run starts from: one safetensors file, or the shards that an index names."""
 
+import logging
 import re
 from pathlib import Path
 from typing import NamedTuple
@@ -11,7 +12,8 @@ from bodega.client.model_files import map_file
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
-from bodega.protocol.manifest import MODEL_METADATA_PREFIX, TensorSpec
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.model_metadata import MODEL_METADATA_PREFIX
 from bodega.protocol.tensors import (
     Tensors,
     describe_tensors,
@@ -21,7 +23,11 @@ from bodega.protocol.tensors import (
     view_tensors,
 )
 
+logger = logging.getLogger(__name__)
+
 _INDEX_SUFFIX = ".safetensors.index.json"
+# Transformers prefers it to an index, and saving a model in the other layout leaves both in the directory.
+_SINGLE_FILE_NAME = "model.safetensors"
 _MAX_INDEX_BYTES = 64 * 2**20
 _match_shard_name = re.compile(r".*-\d{5}-of-(?!00001)\d{5}\.safetensors").fullmatch
 
@@ -53,7 +59,11 @@ def load_initial_model(path: Path | None) -> InitialModel:
 
 
 def _map_model(path: Path) -> tuple[Tensors, dict[str, str]]:
-    if path.is_dir():
+    if (path / _SINGLE_FILE_NAME).is_file():
+        if (path / f"model{_INDEX_SUFFIX}").exists() and any(path.glob("model-*-of-*.safetensors")):
+            logger.warning("%s also has shards; using its %s, as Transformers does", path, _SINGLE_FILE_NAME)
+        path /= _SINGLE_FILE_NAME
+    elif path.is_dir():
         candidates = sorted(path.glob(f"*{_INDEX_SUFFIX}")) or sorted(path.glob("*.safetensors"))
         if len(candidates) != 1:
             names = [candidate.name for candidate in candidates[:5]]

@@ -6,6 +6,7 @@ runs it, and all get its result or its error.
 
 import contextlib
 import datetime
+import pickle
 from collections.abc import Callable, Iterator
 from typing import Any, Self, TypeAlias, TypeVar
 
@@ -14,7 +15,7 @@ import torch.distributed
 from bodega.client.async_client import DEFAULT_MAX_RECORDS
 from bodega.client.blocking_client import Client
 from bodega.client.task import Task
-from bodega.protocol.errors import BodegaError, InputError
+from bodega.protocol.errors import InputError
 
 ResultT = TypeVar("ResultT")
 
@@ -39,17 +40,24 @@ class Ranks:
     def call_on_first(self, function: Callable[[], ResultT]) -> ResultT:
         if self.count == 1:
             return function()
-        outcome: list[Any] = [None]
-        if self.index == 0:
-            try:
-                outcome = [function()]
-            except BodegaError as error:
-                outcome = [error]
-        torch.distributed.broadcast_object_list(outcome, 0, self._group)
-        if isinstance(outcome[0], BodegaError):
-            raise outcome[0]
-        result: ResultT = outcome[0]
-        return result
+        result, error = _capture_outcome(function) if self.index == 0 else (None, None)
+        messages = [_encode_outcome(result, error)]
+        torch.distributed.broadcast_object_list(messages, 0, self._group)
+        if error is not None:
+            raise error
+        return _decode_outcome(messages[0])
+
+    def call_on_all(self, function: Callable[[], None]) -> None:
+        """Run `function` on every rank. If it raises on one, every rank raises."""
+        if self.count == 1:
+            function()
+            return
+        _, error = _capture_outcome(function)
+        messages = self.gather_values(_encode_outcome(None, error))
+        if error is not None:
+            raise error
+        for message in messages:
+            _decode_outcome(message)
 
     def broadcast_tensor(self, tensor: torch.Tensor) -> None:
         """Give `tensor` the value that it has on rank 0."""
@@ -59,22 +67,52 @@ class Ranks:
             tensor.copy_(values)
 
 
+def _capture_outcome(function: Callable[[], object]) -> tuple[object, BaseException | None]:
+    try:
+        return function(), None
+    except BaseException as error:  # After KeyboardInterrupt too, the other ranks wait for this call.
+        return None, error
+
+
+def _encode_outcome(result: object, error: BaseException | None) -> bytes:
+    """Never raises, because the other ranks already wait for the message."""
+    try:
+        message = pickle.dumps((result, error))
+        if error is not None:
+            pickle.loads(message)  # Fails for an exception class with its own parameters.
+    except Exception as cause:
+        error = (
+            InputError(f"rank 0 cannot pickle its result for the other ranks: {cause!r}")
+            if error is None
+            else RuntimeError(f"another rank raised {error!r}")
+        )
+        return pickle.dumps((None, error))
+    return message
+
+
+def _decode_outcome(message: bytes) -> Any:
+    result, error = pickle.loads(message)
+    if error is not None:
+        raise error
+    return result
+
+
 class DistributedTask:
     """A task for `train_task`, `TaskDataset`, `load_weights` and `submit_weights` on every rank."""
 
     def __init__(self, ranks: Ranks, update_id: str, local_task: Task | None) -> None:
         self.ranks = ranks
         self.update_id = update_id
-        self._local_task: Any = local_task  # Only on rank 0.
+        self.local_task: Any = local_task  # Only on rank 0.
 
     def call_task(self, function: Callable[[Task], ResultT]) -> ResultT:
         """Return `function(task)` of rank 0 on every rank."""
-        return self.ranks.call_on_first(lambda: function(self._local_task))
+        return self.ranks.call_on_first(lambda: function(self.local_task))
 
     def stop(self) -> None:
         """See `Task.stop`. It takes effect when rank 0 calls it."""
-        if self._local_task is not None:
-            self._local_task.stop()
+        if self.local_task is not None:
+            self.local_task.stop()
 
 
 AnyTask: TypeAlias = Task | DistributedTask

@@ -4,18 +4,28 @@ A delta is meaningful only for the function that it was trained in. The fingerpr
 model's file, which `bodega init` copies into the run's manifest.
 """
 
-import importlib
-import itertools
 import json
+import re
 import weakref
-from collections.abc import Iterable, Mapping
-from typing import Any
+from collections.abc import Collection, Mapping
 
 import torch
-import xxhash
 
+from bodega.integrations.adapters import read_adapter_config
+from bodega.integrations.model_tensors import (
+    NamedTensors,
+    hash_tensors,
+    is_buffer,
+    list_tensors,
+    unwrap_model,
+)
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import ADAPTER_CONFIG_KEY, ADAPTER_NAMES_KEY, FROZEN_WEIGHTS_KEY
+from bodega.protocol.model_metadata import (
+    ADAPTER_CONFIG_KEY,
+    FROZEN_HASH_KEY,
+    FROZEN_TENSORS_KEY,
+    TRAINABLE_COUNT_KEY,
+)
 
 # These do not change what an adapter's weights mean, or else show in the tensor names.
 _LOCAL_ADAPTER_SETTINGS = frozenset(
@@ -32,89 +42,113 @@ _LOCAL_ADAPTER_SETTINGS = frozenset(
     }
 )
 
-# A model is hashed once: that reads every weight, and training changes the buffers of a frozen BatchNorm.
-_frozen_digests: weakref.WeakKeyDictionary[torch.nn.Module, str] = weakref.WeakKeyDictionary()
+_MAX_LISTED_NAMES = 3
+# Larger buffers are tables or quantized weights, which would take too long to hash after every task.
+_MAX_WATCHED_BUFFER_BYTES = 2**18
+
+# A model is compared with a run's fingerprint once, because that reads every weight.
+_verified_fingerprints: weakref.WeakKeyDictionary[torch.nn.Module, str] = weakref.WeakKeyDictionary()
+_buffer_hashes: weakref.WeakKeyDictionary[torch.nn.Module, dict[str, str]] = weakref.WeakKeyDictionary()
 
 
-def create_fingerprint(model: torch.nn.Module, shared_tensors: Mapping[str, torch.Tensor]) -> dict[str, str]:
-    metadata = {FROZEN_WEIGHTS_KEY: _hash_frozen_tensors(model, shared_tensors)}
-    if config := _read_adapter_config(model):
-        metadata[ADAPTER_CONFIG_KEY] = json.dumps(config)
-        metadata[ADAPTER_NAMES_KEY] = json.dumps(_map_adapter_suffixes(model, shared_tensors))
-    return metadata
+def create_fingerprint(model: torch.nn.Module, shared_names: Collection[str]) -> dict[str, str]:
+    return {
+        FROZEN_TENSORS_KEY: json.dumps(_hash_by_pattern(_list_frozen_tensors(model, shared_names))),
+        TRAINABLE_COUNT_KEY: str(sum(parameter.requires_grad for parameter in model.parameters())),
+    }
 
 
 def check_fingerprint(
-    model: torch.nn.Module, shared_tensors: Mapping[str, torch.Tensor], metadata: Mapping[str, str]
+    model: torch.nn.Module, tensors: NamedTensors, shared_names: Collection[str], metadata: Mapping[str, str]
 ) -> None:
-    """A run whose initial model has no fingerprint accepts any model."""
+    """`tensors` are all of the model's. A run whose initial model has no fingerprint accepts any model."""
+    model = unwrap_model(model)
     if ADAPTER_CONFIG_KEY in metadata:
-        expected, found = json.loads(metadata[ADAPTER_CONFIG_KEY]), _read_adapter_config(model)
-        # A setting that only one side has comes from another version of PEFT.
-        for name in sorted(expected.keys() & found.keys() - _LOCAL_ADAPTER_SETTINGS):
-            if found[name] != expected[name]:
+        _check_adapter_config(model, metadata[ADAPTER_CONFIG_KEY])
+    _check_trainable_count({name: tensors[name] for name in shared_names}, metadata)
+    fingerprint = metadata.get(FROZEN_TENSORS_KEY, metadata.get(FROZEN_HASH_KEY))
+    if fingerprint is None or _verified_fingerprints.get(model) == fingerprint:
+        return
+    if FROZEN_TENSORS_KEY in metadata:
+        frozen_tensors = _list_frozen_tensors(model, shared_names)
+        differences = _hash_by_pattern(frozen_tensors).items() ^ json.loads(fingerprint).items()
+        if patterns := sorted({pattern for pattern, _ in differences}):
+            raise _create_mismatch_error(f"{len(patterns)} groups, such as {patterns[:_MAX_LISTED_NAMES]}")
+        _buffer_hashes[model] = _hash_small_buffers(frozen_tensors)
+    else:
+        frozen_names = [name for name in tensors.keys() - shared_names if tensors[name].dtype != torch.bool]
+        if (digest := hash_tensors({name: tensors[name] for name in frozen_names})) != fingerprint:
+            raise _create_mismatch_error(f"their hash, which is {digest} instead of {fingerprint}")
+    _verified_fingerprints[model] = fingerprint
+
+
+def check_frozen_buffers(model: torch.nn.Module) -> None:
+    """Raise InputError if a buffer that members do not exchange has changed since `check_fingerprint`."""
+    if expected_hashes := _buffer_hashes.get(unwrap_model(model)):
+        tensors = list_tensors(model, remove_duplicate=False)
+        for name, expected_hash in expected_hashes.items():
+            if hash_tensors({name: tensors[name]}) != expected_hash:
                 raise InputError(
-                    f"the adapter has {name}={found[name]!r}, but the run has {expected[name]!r}"
+                    f"training has changed the buffer {name!r}, which the run's model does not have; keep "
+                    "its module in evaluation mode, or have the operator start a run that exchanges it"
                 )
-    if FROZEN_WEIGHTS_KEY in metadata:
-        if _frozen_digests.get(model) != metadata[FROZEN_WEIGHTS_KEY]:
-            _frozen_digests[model] = _hash_frozen_tensors(model, shared_tensors)
-        if _frozen_digests[model] != metadata[FROZEN_WEIGHTS_KEY]:
-            raise InputError(
-                f"the model's frozen weights have fingerprint {_frozen_digests[model]}, but the run has "
-                f"{metadata[FROZEN_WEIGHTS_KEY]}; load the same base model, revision, dtype and quantization "
-                "as the operator gave to save_initial_model"
-            )
 
 
-def hash_tensors(tensors: Mapping[str, torch.Tensor]) -> str:
-    digest = xxhash.xxh3_128()  # It guards against mistakes, not against a member who lies.
-    for name, tensor in sorted(tensors.items()):
-        digest.update(f"{name} {tensor.dtype} {list(tensor.shape)}".encode())
-        digest.update(tensor.detach().cpu().contiguous().reshape(-1).view(torch.uint8).numpy().data)
-    return digest.hexdigest()
+def _check_adapter_config(model: torch.nn.Module, config_text: str) -> None:
+    expected, found = json.loads(config_text), read_adapter_config(model)
+    # A setting that only one side has comes from another version of PEFT.
+    for name in sorted(expected.keys() & found.keys() - _LOCAL_ADAPTER_SETTINGS):
+        if found[name] != expected[name]:
+            raise InputError(f"the adapter has {name}={found[name]!r}, but the run has {expected[name]!r}")
 
 
-def _hash_frozen_tensors(model: torch.nn.Module, shared_tensors: Mapping[str, torch.Tensor]) -> str:
-    frozen_names = model.state_dict().keys() - shared_tensors.keys()
-    tensors = itertools.chain(model.named_parameters(), model.named_buffers())
-    return hash_tensors(
-        {name: tensor for name, tensor in tensors if name in frozen_names and tensor.dtype != torch.bool}
+def _check_trainable_count(shared_tensors: NamedTensors, metadata: Mapping[str, str]) -> None:
+    """A member that freezes more than the operator would make records done that it has trained in part."""
+    parameters = {name: tensor for name, tensor in shared_tensors.items() if not is_buffer(tensor)}
+    frozen_names = [name for name, parameter in parameters.items() if not parameter.requires_grad]
+    count, expected_count = (
+        len(parameters) - len(frozen_names),
+        metadata.get(TRAINABLE_COUNT_KEY, len(parameters)),
+    )
+    if count != int(expected_count):
+        raise InputError(
+            f"the model has {count} trainable tensors, but the run has {expected_count}; of the run's "
+            f"tensors, {frozen_names[:_MAX_LISTED_NAMES] or 'none'} have requires_grad=False"
+        )
+
+
+def _create_mismatch_error(difference: str) -> InputError:
+    return InputError(
+        f"the model's frozen tensors differ from the run's in {difference}; load the same base model, "
+        "revision, dtype and quantization as the operator gave to save_initial_model, and if these tensors "
+        "are initialized at random, use the same seed"
     )
 
 
-def _read_adapter_config(model: Any) -> dict[str, Any]:
-    """Return the contents of PEFT's adapter_config.json, or nothing for a model without an adapter."""
-    if not getattr(model, "peft_config", None):
-        return {}
-    config: dict[str, Any] = json.loads(
-        json.dumps(model.peft_config[_get_adapter_name(model)].to_dict(), default=_encode_setting)
-    )
-    return config | {"inference_mode": True}
+def _list_frozen_tensors(model: torch.nn.Module, shared_names: Collection[str]) -> NamedTensors:
+    """PEFT keeps the original of each module in `modules_to_save`. It is unused, and random in a new head."""
+    tensors = list_tensors(model, remove_duplicate=False)
+    shared_ids = {id(tensors[name]) for name in shared_names}
+    parts = (name.partition("modules_to_save.") for name in tensors)
+    unused_prefixes = tuple({f"{prefix}original_module." for prefix, separator, _ in parts if separator})
+    return {
+        name: tensor
+        for name, tensor in tensors.items()
+        if id(tensor) not in shared_ids and not name.startswith(unused_prefixes)
+    }
 
 
-def _encode_setting(value: object) -> object:
-    return sorted(value) if isinstance(value, set) else str(value)
+def _hash_by_pattern(tensors: NamedTensors) -> dict[str, str]:
+    """Names that differ only in layer or expert numbers share a hash, which keeps the manifest small."""
+    groups: dict[str, NamedTensors] = {}
+    for name, tensor in tensors.items():
+        groups.setdefault(re.sub(r"\b\d+\b", "*", name), {})[name] = tensor
+    return {pattern: hash_tensors(group) for pattern, group in groups.items()}
 
 
-def _get_adapter_name(model: Any) -> str:
-    names: Iterable[str] | Any = getattr(model, "active_adapters", model.peft_config)
-    return next(iter(names() if callable(names) else names))  # It is a method in Transformers.
-
-
-def _map_adapter_suffixes(model: Any, shared_tensors: Mapping[str, torch.Tensor]) -> dict[str, str]:
-    """Return how PEFT renames tensors when it saves them, as `lora_A.default.weight` to `lora_A.weight`."""
-    peft = importlib.import_module("peft")  # Not a dependency of the pytorch extra.
-    saved_tensors = peft.get_peft_model_state_dict(
-        model, adapter_name=_get_adapter_name(model), save_embedding_layers=False
-    )
-    saved_names = {tensor.data_ptr(): name for name, tensor in saved_tensors.items()}
-    suffixes = {}
-    for name, tensor in shared_tensors.items():
-        saved_name = saved_names.get(tensor.data_ptr(), name)
-        if saved_name != name:
-            parts, saved_parts = name.split("."), saved_name.split(".")
-            while len(saved_parts) > 1 and parts[:2] == saved_parts[:2]:
-                del parts[0], saved_parts[0]
-            suffixes[".".join(parts)] = ".".join(saved_parts)
-    return suffixes
+def _hash_small_buffers(tensors: NamedTensors) -> dict[str, str]:
+    return {
+        name: hash_tensors({name: tensor})
+        for name, tensor in tensors.items()
+        if is_buffer(tensor) and tensor.nbytes <= _MAX_WATCHED_BUFFER_BYTES
+    }

@@ -12,7 +12,7 @@ from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState,
 from bodega.client.optimizer_steps import has_learning_rate
 from bodega.client.task_state import SubmitResult
 from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.pytorch import check_learning_rate
+from bodega.integrations.step_tracker import check_learning_rate
 from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset
 from bodega.integrations.weights import load_weights, submit_weights
 from bodega.protocol.errors import InputError

@@ -7,11 +7,12 @@ from typing import Any
 import torch
 from torch.utils.data import DataLoader, Dataset, default_collate
 
-from bodega.client.optimizer_steps import has_learning_rate, is_step_skipped
 from bodega.client.task import check_positive_integer
 from bodega.integrations.distributed import DistributedClient
+from bodega.integrations.initial_model import save_initial_model
+from bodega.integrations.step_tracker import StepTracker
 from bodega.integrations.task_dataset import TaskDataset
-from bodega.integrations.weights import load_weights, save_initial_model, submit_weights
+from bodega.integrations.weights import load_weights, submit_weights
 from bodega.protocol.errors import InputError
 
 __all__ = [
@@ -51,10 +52,7 @@ def iter_steps(
         raise InputError(
             "iter_steps deals the records to the ranks itself; pass shuffle instead of a sampler"
         )
-    # Accelerate's wrapper has no hooks, and calls the step of the optimizer that it wraps.
-    while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
-        optimizer = wrapped
-    tracker = _StepTracker(dataset, optimizer)
+    tracker = StepTracker(dataset, optimizer)
 
     def iter_pass(
         indexes: Sequence[int], sampling: dict[str, Any], can_start_step: Callable[[], bool]
@@ -63,13 +61,11 @@ def iter_steps(
             _IndexedDataset(dataset), collate_fn=_IndexedCollator(collate_fn), **sampling, **loader_options
         )
         indexed_batches = iter(loader)
-        parameters = (parameter for group in optimizer.param_groups for parameter in group["params"])
-        with dataset.ignore_padding(len(indexes), parameters):
+        with dataset.ignore_padding(len(indexes), tracker.list_parameters()):
             while (step := list(itertools.islice(indexed_batches, accumulation_steps))) and can_start_step():
-                tracker.indexes = [index for batch_indexes, _ in step for index in batch_indexes]
-                dataset.check_untrained(tracker.indexes)
-                optimizer.zero_grad()
-                yield [batch for _, batch in step]
+                step_indexes = [index for batch_indexes, _ in step for index in batch_indexes]
+                with tracker.track_step(step_indexes, len(step)):
+                    yield [batch for _, batch in step]
 
     def plan_batches(indexes: Sequence[int], drop_last: bool) -> dict[str, Any]:
         batches = dataset.plan_rank_batches(indexes, batch_size, shuffle=shuffle, drop_last=drop_last)
@@ -82,43 +78,9 @@ def iter_steps(
         sampling = plan_batches(all_indexes, drop_last)
     else:
         sampling |= {"batch_size": batch_size, "drop_last": drop_last and len(dataset) >= batch_size}
-    try:
-        yield from iter_pass(all_indexes, sampling, lambda: dataset.can_start_step)
-        for indexes in dataset.iter_completion_passes():
-            yield from iter_pass(indexes, plan_batches(indexes, drop_last=False), dataset.wait_for_lease)
-    finally:
-        tracker.indexes = []
-
-
-def check_learning_rate(optimizer: torch.optim.Optimizer) -> None:
-    if not has_learning_rate(optimizer):
-        raise InputError(
-            "a step at learning rate 0 would make its records done without changing the model; "
-            "start a warmup above 0, and end a decay above 0"
-        )
-
-
-class _StepTracker:
-    """Its hooks are never removed, so that a step outside the loop, or in a later task, is refused."""
-
-    def __init__(self, dataset: TaskDataset, optimizer: torch.optim.Optimizer) -> None:
-        self.indexes: list[int] = []  # The items of the step that may run now.
-        self._dataset = dataset
-        optimizer.register_step_pre_hook(self._check_step)
-        optimizer.register_step_post_hook(self._mark_step)
-
-    def _check_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        if not self.indexes:
-            raise InputError(
-                f"optimizer.step() was called outside a step of task {self._dataset.task.update_id}; "
-                "call it at most once per iteration of iter_steps, and create a new optimizer for each task"
-            )
-        check_learning_rate(optimizer)
-
-    def _mark_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        if not is_step_skipped(optimizer):
-            self._dataset.mark_trained(self.indexes)
-        self.indexes = []
+    yield from iter_pass(all_indexes, sampling, lambda: dataset.can_start_step)
+    for indexes in dataset.iter_completion_passes():
+        yield from iter_pass(indexes, plan_batches(indexes, drop_last=False), dataset.wait_for_lease)
 
 
 class _IndexedDataset(Dataset[tuple[int, Any]]):

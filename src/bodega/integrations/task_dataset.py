@@ -94,6 +94,11 @@ class TaskDataset(Dataset[Any]):
 
         self._task.call_task(mark_records)
 
+    def mark_partly_trained(self, indexes: Sequence[int]) -> None:
+        """Correct `mark_trained` for a step that lacked some of its gradients. The update is then refused."""
+        if self._task.local_task is not None:
+            self._task.local_task.mark_partly_trained({self._task_indexes[index] for index in indexes})
+
     def iter_completion_passes(self) -> Iterator[list[int]]:
         """Yield the required indexes, for the caller to train, until there are none or the lease is lost."""
         attempt_count = 0

@@ -4,12 +4,6 @@ import enum
 
 import msgspec
 
-# Keys of RunManifest.model_metadata, which `save_initial_model` writes.
-MODEL_METADATA_PREFIX = "bodega."
-FROZEN_WEIGHTS_KEY = "bodega.frozen_weights"  # A hash of the tensors that members do not exchange.
-ADAPTER_CONFIG_KEY = "bodega.adapter_config"  # PEFT's adapter_config.json.
-ADAPTER_NAMES_KEY = "bodega.adapter_names"  # JSON: the end of a tensor's name -> its end in PEFT's file.
-
 
 class TagScheme(enum.StrEnum):
     RISTRETTO255 = "ristretto255"  # RFC 9497 OPRF.
@@ -53,6 +47,4 @@ class RunManifest(msgspec.Struct, frozen=True):
     aggregation: Aggregation
     lease_seconds: float = 30.0
     progress_timeout_seconds: float = 3600.0
-    model_metadata: dict[
-        str, str
-    ] = {}  # The initial model's safetensors metadata with MODEL_METADATA_PREFIX.
+    model_metadata: dict[str, str] = {}  # From the initial model's file; see model_metadata.py.

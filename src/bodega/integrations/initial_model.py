@@ -1,0 +1,75 @@
+"""Chooses the tensors that the members of a run exchange, and writes the run's initial model."""
+
+import fnmatch
+import os
+from collections.abc import Collection
+
+import safetensors.torch
+import torch
+
+from bodega.integrations.adapters import describe_adapter, has_adapter
+from bodega.integrations.fingerprint import create_fingerprint
+from bodega.integrations.model_tensors import NamedTensors, is_buffer, list_tensors, unwrap_model
+from bodega.protocol.errors import InputError
+
+_FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
+_INTEGER_DTYPES = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8)
+
+
+def save_initial_model(
+    model: torch.nn.Module, path: str | os.PathLike[str], *, frozen_buffers: Collection[str] = ()
+) -> None:
+    """Write the file for `bodega init --model`: the tensors that training changes, and a fingerprint.
+
+    Those are the trainable parameters and the persistent numeric buffers, or, with PEFT, what
+    `save_pretrained` writes. `frozen_buffers` are glob patterns of buffers that training never changes, which
+    then stay local. InputError means that a download could not reproduce the trained model.
+    """
+    model = unwrap_model(model)
+    tensors = list_tensors(model)
+    trainable_names = {name for name, tensor in tensors.items() if tensor.requires_grad}
+    if not trainable_names:
+        raise InputError(
+            "the model has no parameter with requires_grad=True; load an adapter with is_trainable=True"
+        )
+    buffer_names = _list_variable_buffers(tensors, frozen_buffers)
+    if has_adapter(model):
+        names, metadata = describe_adapter(model)
+        _check_adapter_is_complete(trainable_names - names, buffer_names - names)
+    else:
+        names, metadata = trainable_names | buffer_names, {}
+    copies = {
+        name: tensors[name].detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
+        for name in names
+    }
+    safetensors.torch.save_file(copies, os.fspath(path), metadata | create_fingerprint(model, names))
+
+
+def _list_variable_buffers(tensors: NamedTensors, frozen_patterns: Collection[str]) -> set[str]:
+    """A buffer without a delta, such as a mask of booleans or infinities, is taken for a constant."""
+    names = {name for name, tensor in tensors.items() if is_buffer(tensor)}
+    frozen_names: set[str] = set()
+    for pattern in [frozen_patterns] if isinstance(frozen_patterns, str) else frozen_patterns:
+        if not (matches := fnmatch.filter(names, pattern)):
+            raise InputError(f"frozen_buffers has {pattern!r}, which matches no persistent buffer")
+        frozen_names.update(matches)
+    return {
+        name
+        for name in names - frozen_names
+        if tensors[name].dtype in _FLOAT_DTYPES + _INTEGER_DTYPES and tensors[name].isfinite().all()
+    }
+
+
+def _check_adapter_is_complete(parameter_names: set[str], buffer_names: set[str]) -> None:
+    """The arguments are the trainable parameters and the buffers that PEFT does not save."""
+    if parameter_names:
+        raise InputError(
+            f"PEFT does not save the trainable parameter {min(parameter_names)!r}, so a download would lack "
+            "its training; add its module to modules_to_save, or set requires_grad=False"
+        )
+    for name in sorted(buffer_names):
+        if name.endswith(".running_mean") and ".original_module." not in name:
+            raise InputError(
+                f"PEFT does not save the buffer {name!r}, which changes in training mode; add its module to "
+                "modules_to_save, or keep the module in evaluation mode and list the buffer in frozen_buffers"
+            )

@@ -1,0 +1,31 @@
+"""The entries of RunManifest.model_metadata, which `save_initial_model` writes. A key has one format."""
+
+import base64
+import zlib
+
+import msgspec
+
+MODEL_METADATA_PREFIX = "bodega."
+# JSON: a pattern of the names of tensors that members do not exchange -> their hash.
+FROZEN_TENSORS_KEY = "bodega.frozen_tensors"
+TRAINABLE_COUNT_KEY = "bodega.trainable_count"  # Of the parameters with requires_grad, in decimal.
+ADAPTER_CONFIG_KEY = "bodega.adapter_config"  # PEFT's adapter_config.json.
+ADAPTER_LAYOUT_KEY = "bodega.adapter_layout"  # An encoded AdapterLayout.
+
+# Written by release 0.2.0.
+FROZEN_HASH_KEY = "bodega.frozen_weights"  # One hash of all the tensors that members do not exchange.
+ADAPTER_SUFFIXES_KEY = "bodega.adapter_names"  # JSON: the end of a tensor's name -> its end in PEFT's file.
+
+
+class AdapterLayout(msgspec.Struct, frozen=True):
+    source_names: dict[str, str]  # A name in PEFT's file -> the run's tensor with that value.
+    prompt_encoder_prefix: str = ""  # Of the tensors of a module whose output PEFT's file holds.
+
+
+def encode_adapter_layout(layout: AdapterLayout) -> str:
+    """Compressed, because every credentials file has a copy."""
+    return base64.b64encode(zlib.compress(msgspec.json.encode(layout))).decode()
+
+
+def decode_adapter_layout(text: str) -> AdapterLayout:
+    return msgspec.json.decode(zlib.decompress(base64.b64decode(text)), type=AdapterLayout)
