@@ -237,16 +237,19 @@ def test_feed_keeps_each_shards_events_until_it_has_asked_past_them(with_ledger)
         await ledger.call(update)
         await ledger.call(messages.CloseSession(session_id))
         opened, expired = messages.SessionOpened(session_id, 1), messages.SessionExpired(session_id)
-        assert await ledger.call(messages.ReadEvents(0, 0, 0), NODE) == messages.EventBatch(
-            3, [opened, expired]
-        )
-        await ledger.call(messages.ReadEvents(0, 3, 0), NODE)
+
+        async def read_events(*cursors):
+            return await ledger.call(messages.ReadEvents([messages.FeedCursor(*c) for c in cursors], 0), NODE)
+
+        assert (await read_events((0, 0, 0))).batches[0].events == [opened, expired]
+        reply = await read_events((0, 3, 3), (1, 0, 3))  # Shard 1 has read its events, but not saved them.
+        assert (reply.ledger_position, reply.batches) == (3, {})
         while ledger.service.get_metrics()["retained_event_count"] != 3:
             await asyncio.sleep(0.002)
         accepted = messages.UpdateAccepted(session_id, 1, update.claims[0].ranges)
-        assert (await ledger.call(messages.ReadEvents(1, 0, 0), NODE)).events == [opened, accepted, expired]
-        with pytest.raises(errors.ConflictError):
-            await ledger.call(messages.ReadEvents(0, 0, 0), NODE)
+        reply = await read_events((0, 0, 0), (1, 0, 0))
+        assert reply.batches[1].events == [opened, accepted, expired]
+        assert isinstance(errors.decode_error(reply.refusals[0]), errors.ConflictError)
 
     with_ledger(run_scenario)
 

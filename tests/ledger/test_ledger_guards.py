@@ -53,7 +53,7 @@ def apply_command(ledger, command):
         messages.GetModelVersion(),
         messages.ListModelVersions(0),
         messages.GetBlobRetention([]),
-        messages.ReadEvents(0, 2, 0.0),
+        messages.ReadEvents([messages.FeedCursor(0, 2, 2)], 0.0),
         messages.WatchControlState(0),
         messages.GetLedgerSummary(),
         messages.VerifyHistory([LOST_MARK]),
@@ -77,9 +77,7 @@ def test_deposed_leader_gives_no_answer_that_its_successor_could_have_changed(ch
 @pytest.mark.parametrize(
     ("request_message", "expected_error", "expected_message"),
     [
-        (messages.ReadEvents(2, 0, 0.0), errors.InputError, "out of range"),
-        (messages.ReadEvents(0, 2, 0.0), errors.HistoryLostError, "past the ledger's position"),
-        (messages.ReadEvents(0, 0, 0.0, mark=LOST_MARK), errors.HistoryLostError, "lost entries"),
+        (messages.ReadEvents([messages.FeedCursor(2, 0, 0)], 0.0), errors.InputError, "out of range"),
         (messages.VerifyHistory([LOST_MARK]), errors.HistoryLostError, "lost entries"),
         (
             msgspec.structs.replace(build_update(1, "a", 0, 1), marks=[LOST_MARK]),
@@ -179,9 +177,49 @@ def test_batch_that_reaches_a_limit_ends_at_its_last_event(check_ledger, monkeyp
     async def run_scenario(ledger):
         for number in range(3):
             await ledger.call(build_update(1, str(number), number, number + 1))
-        batch = await ledger.call(messages.ReadEvents(0, 1, 0.0))
+        batch = (await ledger.call(messages.ReadEvents([messages.FeedCursor(0, 1, 1)], 0.0))).batches[0]
         assert (len(batch.events), batch.ledger_position) == (1, 2)
         assert not ledger.service._state.has_events(0, 4)
+
+    check_ledger(run_scenario)
+
+
+@pytest.mark.parametrize(
+    ("cursor", "expected_message"),
+    [
+        (messages.FeedCursor(0, 2, 2), "past the ledger's position"),
+        (messages.FeedCursor(0, 1, 1, LOST_MARK), "lost entries"),
+    ],
+)
+def test_cursor_from_a_lost_history_is_refused_and_drops_no_event(check_ledger, cursor, expected_message):
+    async def run_scenario(ledger):
+        reply = await ledger.call(messages.ReadEvents([cursor, messages.FeedCursor(1, 0, 0)], 0.0))
+        with pytest.raises(errors.HistoryLostError, match=expected_message):
+            raise errors.decode_error(reply.refusals[0])
+        assert list(reply.batches) == [1]
+        assert not ledger.service._leader._feed.saved_positions
+
+    check_ledger(run_scenario)
+
+
+def test_full_reply_does_not_advance_the_remaining_shards(check_ledger, monkeypatch):
+    monkeypatch.setattr("bodega.ledger.feed._MAX_REPLY_BYTES", 1)
+
+    async def run_scenario(ledger):
+        reply = await ledger.call(messages.ReadEvents([messages.FeedCursor(s, 0, 0) for s in (0, 1)], 0.0))
+        assert [batch.ledger_position for batch in reply.batches.values()] == [1, 0]
+
+    check_ledger(run_scenario)
+
+
+def test_only_an_expiry_ends_a_poll_of_the_feed(check_ledger):
+    async def run_scenario(ledger):
+        poll = asyncio.create_task(ledger.call(messages.ReadEvents([messages.FeedCursor(0, 1, 1)], 3600.0)))
+        await ledger.call(build_update(1, "a", 0, 1))
+        await asyncio.sleep(0.01)
+        assert not poll.done()
+        await ledger.call(messages.CloseSession(1))
+        assert len((await poll).batches[0].events) == 2
 
     check_ledger(run_scenario)
 

@@ -79,7 +79,7 @@ def test_member_is_confined_to_its_own_sessions_and_role(run_with_members):
             acceptance,
             msgspec.structs.replace(acceptance, session_id=other_session.session_id),  # Another's receipts.
             ledger.GetLedgerSummary(),
-            ledger.ReadEvents(0, 0, 0),
+            ledger.ReadEvents([], 0),
             ledger.RevokeMember(1),
             ledger.SetTopology(cluster.read_topology()),
             DeliverRaftPayload(b""),

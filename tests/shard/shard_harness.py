@@ -4,17 +4,26 @@ import asyncio
 import contextlib
 import random
 import types
+from unittest import mock
 
 import numpy as np
 
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import NotLeaderError, OutcomeUnknownError
+from bodega.protocol.history import START_MARK
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.ledger_messages import EventBatch, SessionExpired, SessionOpened, UpdateAccepted
+from bodega.protocol.ledger_messages import (
+    EventBatch,
+    FeedReply,
+    SessionExpired,
+    SessionOpened,
+    UpdateAccepted,
+)
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags, WaitUntilSaved
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.waiting import ChangeSignal
+from bodega.shard import feed_subscription
 from bodega.shard.service import ShardService
 from bodega.transport.service import ServiceContext
 
@@ -50,9 +59,11 @@ class ScriptedLedger:
         self._signal.notify_waiters()
 
     async def call_leader(self, request, timeout_seconds, hedge_delay_seconds=None):
-        await self._signal.wait_until(lambda: len(self.events) > request.after_position, request.wait_seconds)
-        events = [event for event in self.events[request.after_position :] if event is not None]
-        return EventBatch(len(self.events), events)
+        """Unlike the real ledger, end the wait for any event."""
+        position = request.cursors[0].read_position if request.cursors else len(self.events)
+        await self._signal.wait_until(lambda: len(self.events) > position, request.wait_seconds)
+        events = [event for event in self.events[position:] if event is not None]
+        return FeedReply(len(self.events), START_MARK, {0: EventBatch(len(self.events), events)})
 
 
 class ScriptedLeadership:
@@ -111,8 +122,6 @@ class ShardHarness:
         self.log = []
         self.members = {}
         settings = {
-            "feed_interval_seconds": 0.0,
-            "max_feed_polls_per_second": float("inf"),
             "batch_interval_seconds": 0.0,
             "readiness_timeout_seconds": 30.0,
             **settings,
@@ -125,12 +134,18 @@ class ShardHarness:
         self.context = ServiceContext("registry", config, runtime, self.ledger, directory, directory)
 
     async def __aenter__(self):
+        self._interval_patch = mock.patch.object(feed_subscription, "_MIN_READ_INTERVAL_SECONDS", 0.0)
+        self._interval_patch.start()
+        self.subscription = feed_subscription.FeedSubscription(self.context, lambda: 0)
+        self._subscription_task = asyncio.create_task(self.subscription.run())
         self.replicas = [await self.open_replica(name) for name in ("first", "second")]
         await self.start_term()
         return self
 
     async def __aexit__(self, *_):
         await self.end_term()
+        self._subscription_task.cancel()
+        self._interval_patch.stop()
         for replica in self.replicas:
             await replica.close()
 
@@ -141,7 +156,7 @@ class ShardHarness:
     async def open_replica(self, name):
         """Open the replica in directory `name`, and replay the log past its checkpoint."""
         (self.directory / name).mkdir(exist_ok=True)
-        replica = await ShardService.open(self.context, 0, self.directory / name)
+        replica = await ShardService.open(self.context, 0, self.directory / name, self.subscription)
         for index in range(replica.applied_index, len(self.log)):
             replica.apply_command(index + 1, self.log[index])
         return replica

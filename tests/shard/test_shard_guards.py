@@ -7,7 +7,8 @@ import pytest
 
 from bodega.index.row_table import RowTable
 from bodega.protocol import errors, limits
-from bodega.protocol.ledger_messages import EventBatch, UpdateAccepted
+from bodega.protocol.history import START_MARK
+from bodega.protocol.ledger_messages import EventBatch, FeedReply, UpdateAccepted
 from bodega.protocol.shard_messages import LookUpTags, RegisterTags, TagState, WaitUntilSaved
 from bodega.protocol.tags import TAG_BYTES, decode_tags
 from bodega.shard import leader
@@ -92,19 +93,19 @@ def test_leader_refuses_requests_until_it_has_loaded_its_claims(tmp_path):
 
 def test_shard_that_is_inconsistent_with_the_ledger_refuses_requests_once_its_term_is_confirmed(tmp_path):
     async def refuse_feed(*_):
-        raise errors.HistoryLostError("injected")
+        return FeedReply(0, START_MARK, {}, {0: errors.encode_error(errors.HistoryLostError("injected"))})
 
     async def scenario(harness):
         await harness.wait_until_saved()
         harness.leadership.is_paused, harness.ledger.call_leader = True, refuse_feed
-        await wait_until(lambda: harness.leadership.pending or harness.leader._feed.inconsistency)
-        assert harness.leader._feed.inconsistency is None
+        await wait_until(lambda: harness.leadership.pending or harness.leader._leader.feed.inconsistency)
+        assert harness.leader._leader.feed.inconsistency is None
         harness.leadership.resume_commits()
-        await wait_until(lambda: harness.leader._feed.inconsistency)
+        await wait_until(lambda: harness.leader._leader.feed.inconsistency)
         with pytest.raises(errors.RequestRefusedError, match="different times"):
             await harness.lookup_tags([1])
 
-    run_scenario(tmp_path, scenario, feed_wait_seconds=0.01)
+    run_scenario(tmp_path, scenario)
 
 
 def test_session_cannot_overflow_its_offsets(tmp_path, monkeypatch):

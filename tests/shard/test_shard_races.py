@@ -304,10 +304,12 @@ def test_position_without_events_is_committed_once(tmp_path):
     async def scenario(harness):
         harness.ledger.append_event(None)
         await harness.wait_until_saved()
-        await asyncio.sleep(0.1)
+        with harness.leader._leader.feed.suspend_delays():
+            harness.subscription.request_read()
+            await asyncio.sleep(0.1)
         assert len(harness.log) == 1
 
-    run_scenario(tmp_path, scenario, feed_wait_seconds=0.005, position_commit_seconds=0.01)
+    run_scenario(tmp_path, scenario)
 
 
 def test_claims_of_one_batch_fail_separately(tmp_path):

@@ -87,7 +87,7 @@ def test_ledger_outage_causes_no_election_in_a_shard():
             assert cluster.find_leader(LEDGER_GROUP) is None
         member = await ScriptedMember(cluster).open_session()
         await member.train_texts(create_texts("record", 5))
-        assert count_log_lines(cluster, "feed of shard %d is stale") == 1
+        assert count_log_lines(cluster, "ledger feed is stale") == 1
         assert get_status(cluster.find_leader(SHARD_GROUP)).term == term
 
     check_scenario(run_faults)

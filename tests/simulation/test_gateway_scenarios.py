@@ -273,7 +273,7 @@ def test_only_gateways_speak_for_members_and_for_nobody_else():
         with pytest.raises(RequestRefusedError, match="only through a gateway"):
             await call_ledger(owner, close)
         with pytest.raises(AccessDeniedError, match="role gateway may not send"):
-            await call_ledger(gateway, ReadEvents(0, 0, 0.0))
+            await call_ledger(gateway, ReadEvents([], 0.0))
         with pytest.raises(AccessDeniedError, match="may not speak for role operator"):
             await call_ledger(gateway, GetLedgerSummary(), Peer(Role.OPERATOR, "operator"))
         await cluster.router.call_leader(RevokeMember(owner.member_number))

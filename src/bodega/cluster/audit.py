@@ -286,12 +286,12 @@ class _Audit:
         self._report.done_tag_count = int(done_counts[: len(record_counts)].sum())
 
     async def _count_done_tags(self, shard: int, ledger_position: int) -> np.typing.NDArray[np.uint32]:
-        """Count on the shard's leader, once it has saved the ledger's events up to `ledger_position`."""
+        """Count on the shard's leader, once it has read the ledger's events up to `ledger_position`."""
         group = format_shard_group(shard)
         deadline = asyncio.get_running_loop().time() + _CALL_TIMEOUT_SECONDS
         while True:
             leader = (await self._poll_group(group)).find_leader(group)
-            if leader is not None and leader.metrics.get("ledger_position", -1) >= ledger_position:
+            if leader is not None and leader.metrics.get("read_ledger_position", -1) >= ledger_position:
                 with contextlib.suppress(NotLeaderError):
                     return await self._read_count_pages(shard, leader.process_name)
             if asyncio.get_running_loop().time() > deadline:

@@ -11,6 +11,7 @@ from bodega.ledger import commands
 from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.downloads import ModelDownloads
+from bodega.ledger.feed import LOST_HISTORY_MESSAGE, FeedServer
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.submissions import Submissions
@@ -18,9 +19,7 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
     BodegaError,
-    ConflictError,
     HistoryLostError,
-    InputError,
     NotLeaderError,
     OutcomeUnknownError,
     RequestRefusedError,
@@ -67,13 +66,11 @@ class LedgerLeader:
         )
         self._is_leading = True
         self._lease_requests: list[tuple[commands.Opening | commands.Renewal, asyncio.Future[Any]]] = []
-        self._feed_cursors: dict[int, int] = {}
-        self._feed_signals = [ChangeSignal() for _ in self._live.feeds]
+        self._feed = FeedServer(state, leadership)
         self._update_signal = ChangeSignal()
         self._model_signal = ChangeSignal()
         self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
         self._control_signal = ChangeSignal()
-        self._notified_position = self._live.position
         self._notified_final_count = self._live.final_update_count
 
     async def run(self) -> None:
@@ -86,18 +83,18 @@ class LedgerLeader:
                 elapsed_ms += self._clock.take_elapsed_ms(loop.time())
                 if not self._live.sessions and not self._lease_requests:
                     elapsed_ms = 0  # No lease is running. No renewal will carry the feed's cursors either.
-                    if self._feed_cursors:
+                    if self._feed.saved_positions:
                         await self._commit_tick(elapsed_ms)
                 elif self._lease_requests or self._state.is_tick_due(elapsed_ms):
                     await self._commit_tick(elapsed_ms)
                     elapsed_ms = 0
         finally:
             self._is_leading = False
+            self._feed.end_term()
             self._answer_lease_requests(
                 [OutcomeUnknownError("the ledger's leader changed")] * len(self._lease_requests)
             )
             for signal in (
-                *self._feed_signals,
                 self._update_signal,
                 self._model_signal,
                 self._control_signal,
@@ -109,17 +106,11 @@ class LedgerLeader:
         if isinstance(command, commands.AcceptCommand) or final_count != self._notified_final_count:
             self._notified_final_count = final_count
             self._update_signal.notify_waiters()
-        if isinstance(command, commands.AcceptCommand):
-            for shard in command.shard_ranges:
-                self._feed_signals[shard].notify_waiters()
-        elif isinstance(command, commands.PublishCommand):
+        if isinstance(command, commands.PublishCommand):
             self._model_signal.notify_waiters()
         elif isinstance(command, commands.TopologyCommand | commands.RevokeCommand):
             self._control_signal.notify_waiters()
-        elif self._live.position != self._notified_position:
-            for signal in self._feed_signals:
-                signal.notify_waiters()
-        self._notified_position = self._live.position
+        self._feed.notify_applied()
 
     # Sessions
 
@@ -253,28 +244,8 @@ class LedgerLeader:
 
     # The event feed and control
 
-    async def read_events(self, peer: Peer, request: messages.ReadEvents) -> messages.EventBatch:
-        shard, after_position = request.shard, request.after_position
-        if shard >= len(self._live.feeds):
-            raise InputError(f"{shard=} is out of range for {len(self._live.feeds)} shards")
-        await self._check_marks([request.mark])
-        if after_position > self._live.position:
-            await self._leadership.confirm_leadership()
-        if after_position > self._live.position:
-            raise HistoryLostError(f"{after_position=} is past the ledger's position {self._live.position}")
-        feed = self._live.feeds[shard]
-        if after_position > feed.cursor:
-            self._feed_cursors[shard] = after_position
-        await self._wait_until(
-            self._feed_signals[shard],
-            lambda: self._state.has_events(shard, after_position),
-            request.wait_seconds,
-        )
-        if after_position < feed.cursor:
-            raise ConflictError(
-                f"{after_position=} is behind position {feed.cursor}, which shard {shard} has committed"
-            )
-        return self._state.read_events(shard, after_position)
+    async def read_events(self, peer: Peer, request: messages.ReadEvents) -> messages.FeedReply:
+        return await self._feed.read_events(request)
 
     async def watch_control_state(
         self, peer: Peer, request: messages.WatchControlState
@@ -347,10 +318,7 @@ class LedgerLeader:
             return
         await self._leadership.confirm_leadership()  # A mark may be from this leader's successor.
         if not all(map(self._live.contains_mark, marks)):
-            raise HistoryLostError(
-                "the ledger has lost entries that it had confirmed: the cluster was restored from an older "
-                "copy, or recovered with data loss"
-            )
+            raise HistoryLostError(LOST_HISTORY_MESSAGE)
 
     def _enqueue_lease_request(self, request: commands.Opening | commands.Renewal) -> asyncio.Future[Any]:
         result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
@@ -361,10 +329,10 @@ class LedgerLeader:
         tick = commands.TickCommand(
             elapsed_ms,
             [request for request, _ in self._lease_requests],
-            self._feed_cursors,
+            self._feed.saved_positions,
             int(self._get_unix_time()),
         )
-        self._feed_cursors = {}
+        self._feed.saved_positions = {}
         try:
             results = await self._commit_command(tick)
         except RetryableError as error:

@@ -75,6 +75,7 @@ class LedgerState:
         self.member_session_counts = collections.Counter(s.member_number for s in live.sessions.values())
         self._history = history
         self._opened_session_ids = {(s.member_number, s.opening_id): key for key, s in live.sessions.items()}
+        self.expiry_position = live.position  # No SessionExpired event has a later position.
         self._earliest_deadline_ms = 0  # A lower bound: renewals and openings only set later ones.
         # For each session opened since `live` was loaded, an upper bound of its accepted update ids, as
         # (length, id). Ids usually count upward, so a new one needs no lookup in the history.
@@ -276,6 +277,7 @@ class LedgerState:
         self._opened_session_ids.pop((session.member_number, session.opening_id), None)
         self._update_id_bounds.pop(session_id, None)
         self._broadcast_event(SessionExpired(session_id))
+        self.expiry_position = live.position
         live.weighting.end_session(session_id)
         self.updates.finalize_updates()
         if live.has_left_format_1:

@@ -27,18 +27,19 @@ from bodega.protocol.process_messages import (
 )
 from bodega.protocol.request import GroupRequest, Request
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
-from bodega.shard.feed_reader import call_ledger
+from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.settings import ShardSettings
 from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
 
 _RUNNING_CLAIM_BYTES = 2 * 2**20  # Per shard. Further claims wait, in a fair order.
+_RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this process again meanwhile.
 
 
 class RegistryService:
@@ -61,6 +62,9 @@ class RegistryService:
                 name, DeliverRaftPayload(payload)
             ),
             min_free_disk_bytes=context.config.get_settings("shard", ShardSettings).min_free_disk_bytes,
+        )
+        self._feed = FeedSubscription(
+            context, lambda: len(context.router.topology.get_process_names(ProcessRole.REGISTRY))
         )
         self._topology_controller = TopologyController(
             context.router,
@@ -110,6 +114,7 @@ class RegistryService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_topology())
             tasks.create_task(self.host.run())
+            tasks.create_task(self._feed.run())
             tasks.create_task(self._topology_controller.run())
 
     async def _follow_topology(self) -> None:
@@ -128,7 +133,9 @@ class RegistryService:
     async def open_state_machine(self, group: str, directory: Path) -> StateMachine:
         if group == LEDGER_GROUP:
             return await ledger_service.LedgerService.open(self._context, directory)
-        return await shard_service.ShardService.open(self._context, parse_shard_group(group), directory)
+        return await shard_service.ShardService.open(
+            self._context, parse_shard_group(group), directory, self._feed
+        )
 
     def _get_group_service(self, group: str) -> GroupService:
         state_machine = self.host.get_state_machine(group)
@@ -149,9 +156,11 @@ class RegistryService:
             ) from None
 
     async def _read_events(self, peer: Peer, request: ReadEvents) -> Any:
-        if request.may_relay:
-            return await call_ledger(self._context.router, request)
-        return await self._call_group(peer, request)
+        leader = self.host.get_leader(LEDGER_GROUP)
+        if request.is_relayed or leader is None or leader == self._context.process_name:
+            return await self._call_group(peer, request)
+        request.is_relayed = True
+        return await self._context.router.call_process(leader, request, _RELAY_TIMEOUT_SECONDS)
 
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
         loop = asyncio.get_running_loop()

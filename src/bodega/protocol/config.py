@@ -20,6 +20,7 @@ _RETIRED_SETTINGS = {
     "relay_timeout_seconds",
     "raft": "batch_bytes batch_interval_seconds resignation_ticks",
     "shard": "max_remembered_releases max_stale_feed_seconds max_wake_spread_seconds min_stale_feed_seconds "
+    "feed_interval_seconds feed_wait_seconds max_feed_polls_per_second position_commit_seconds "
     "min_wake_count wake_interval_seconds",
     "store": "max_late_key_count max_reads_per_member max_superseded_model_bytes min_model_retention_seconds "
     "partial_sync_bytes repair_concurrency repair_stall_seconds",

@@ -8,6 +8,7 @@ import msgspec
 
 from bodega.protocol.blobs import BlobLocation, BlobReceipt, format_model_blob_name, format_update_blob_name
 from bodega.protocol.contributions import LostLease, MemberTotals
+from bodega.protocol.errors import ErrorBody
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
@@ -344,23 +345,39 @@ class EventBatch(msgspec.Struct, array_like=True):
     events: list[LedgerEvent]
     mark: HistoryMark = START_MARK  # At or after `ledger_position`.
 
+    def estimate_byte_count(self) -> int:
+        range_bytes = sum(len(event.ranges) for event in self.events if isinstance(event, UpdateAccepted))
+        return 24 * len(self.events) + range_bytes
 
-class ReadEvents(LedgerRequest[EventBatch]):
-    """Wait for a shard's next events. The shard must have committed those up to `after_position`.
 
-    An empty batch may still advance the position. The shard should commit such a position now and
-    then, because the ledger keeps each event until every shard has asked past it.
+class FeedCursor(msgspec.Struct, array_like=True, gc=False):
+    shard: Count
+    saved_position: Count  # The shard has committed the events up to here, so the ledger may drop them.
+    read_position: Count  # Its leader has those up to here.
+    mark: HistoryMark = START_MARK  # Of the batch that reached `read_position`.
 
-    Fails with HistoryLostError if the shard has events that the ledger lacks, and with ConflictError if it
-    has asked past `after_position` before.
+
+class FeedReply(msgspec.Struct, array_like=True):
+    """A shard in neither mapping has no events after its `read_position`, up to `ledger_position`."""
+
+    ledger_position: int
+    mark: HistoryMark
+    batches: dict[int, EventBatch]
+    # HistoryLostError if the shard has events that the ledger lacks. ConflictError if it has reported a
+    # `saved_position` past its `read_position`.
+    refusals: dict[int, ErrorBody] = {}
+
+
+class ReadEvents(LedgerRequest[FeedReply]):
+    """Return the next events of several shards. Only the expiry of a session ends the wait early.
+
+    A follower of the ledger relays it to its leader, which the caller may be unable to reach.
     """
 
     roles = NODES
-    shard: Count
-    after_position: Count
+    cursors: list[FeedCursor]
     wait_seconds: WaitSeconds
-    may_relay: bool = False  # Any registry process then asks the leader, instead of redirecting.
-    mark: HistoryMark = START_MARK  # Of the last batch that the shard has committed.
+    is_relayed: bool = False
 
 
 # Control

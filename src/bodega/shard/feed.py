@@ -1,75 +1,140 @@
-"""Copies a shard's events from the ledger into the shard's own log."""
+"""Copies a shard's events from the ledger into the shard's own log, in as few rounds as possible.
+
+A round of replication costs the three replicas as much as several thousand tags do, whatever it carries.
+Acceptance and expiry are final, so a shard may save them late. The leader therefore buffers the events that
+it has read, and proposes them with the next claim or registration. They get a round of their own only if
+they free tags, if a request waits for them, or after the delays below (journal/ledger-feed.md).
+"""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+import math
+from collections.abc import Callable, Iterator
 
-from bodega.protocol.errors import BodegaError, ConflictError, HistoryLostError, RetryableError
-from bodega.protocol.history import HistoryMark
-from bodega.protocol.ledger_messages import EventBatch, ReadEvents
+from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.ledger_messages import (
+    EventBatch,
+    FeedCursor,
+    LedgerEvent,
+    SessionExpired,
+    UpdateAccepted,
+)
 from bodega.raft.interface import Leadership
-from bodega.shard.feed_reader import FeedReader
-from bodega.shard.settings import ShardSettings
-from bodega.shard.state import Progress
-from bodega.transport.router import Router
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
+from bodega.runtime.waiting import ChangeSignal
+from bodega.shard.state import ApplyEvents, Progress, encode_command
 
 logger = logging.getLogger(__name__)
 
-_ERROR_RETRY_SECONDS = 1.0
+# Both are checked after each read of the ledger, which is once per batch interval.
+_ACCEPTANCE_DELAY_SECONDS = BATCH_INTERVAL_SECONDS / 2
+_MAX_DELAY_SECONDS = 15.0  # Of events that change no tag. The ledger retains them until they are saved.
+_MAX_ROUND_AGE_SECONDS = 2.0  # A shard without a round for this long expects none.
+_MAX_BUFFER_BYTES = 2**18  # Plus one batch.
 
 
-class LedgerFeed:
-    def __init__(self, router: Router, shard: int, shard_count: int, settings: ShardSettings) -> None:
-        self._reader = FeedReader(router)
-        self._shard = shard
-        self._settings = settings
-        self._interval_seconds = max(
-            settings.feed_interval_seconds, shard_count / settings.max_feed_polls_per_second
-        )
-        self.mark: HistoryMark | None = None  # The ledger's newest; None until it has answered in this term.
-        self.has_caught_up = False  # In this term, the shard has applied a batch of the ledger.
-        self.inconsistency: ConflictError | HistoryLostError | None = None
+class ShardFeed:
+    """Lives for one term of leadership. `holds_claims` tells whether a session id has open claims.
 
-    def reset_term_state(self) -> None:
-        self.mark, self.has_caught_up, self.inconsistency = None, False, None
+    Invariant: progress.ledger_position <= _proposed_position <= read_position.
+    """
 
-    async def run(
-        self,
-        progress: Progress,
-        commit_batch: Callable[[EventBatch], Awaitable[object]],
-        leadership: Leadership,
+    def __init__(
+        self, shard: int, progress: Progress, leadership: Leadership, holds_claims: Callable[[int], bool]
     ) -> None:
-        """Follow the ledger until cancelled or found inconsistent. `commit_batch` advances `progress`."""
-        settings = self._settings
-        loop = asyncio.get_running_loop()
-        commit_time = loop.time()
-        while True:
-            poll_time = loop.time()
-            try:
-                batch = await self._read_batch(progress)
-                self.mark = batch.mark
-                if batch.ledger_position > progress.ledger_position and (
-                    batch.events or loop.time() - commit_time >= settings.position_commit_seconds
-                ):
-                    await commit_batch(batch)
-                    commit_time = loop.time()
-                self.has_caught_up = True
-            except (ConflictError, HistoryLostError) as error:
-                with contextlib.suppress(RetryableError):
-                    await leadership.confirm_leadership()  # A deposed leader is behind too.
-                    logger.error("shard %d is inconsistent with the ledger: %s", self._shard, error)
-                    self.inconsistency = error
-                    return
-            except RetryableError as error:
-                logger.debug("shard %d could not read or commit ledger events: %s", self._shard, error)
-            except BodegaError as error:
-                logger.warning("the ledger refuses the feed of shard %d: %s", self._shard, error)
-                await asyncio.sleep(_ERROR_RETRY_SECONDS)
-            await asyncio.sleep(max(0.0, poll_time + self._interval_seconds - loop.time()))
+        self.shard = shard
+        self.read_position = self._proposed_position = progress.ledger_position
+        self.mark = progress.mark  # The ledger's newest.
+        self.expiring_session_ids: set[int] = set()  # Their expiry is in the log but not applied.
+        self.inconsistency: BodegaError | None = None
+        self._progress = progress
+        self._leadership = leadership
+        self._holds_claims = holds_claims
+        self._loop = asyncio.get_running_loop()
+        self._read_mark = progress.mark  # Of the batch that reached `read_position`.
+        self._first_position = math.inf  # Of this term's first batch.
+        self._events: list[LedgerEvent] = []  # Those after `_proposed_position`.
+        self._byte_count = 0  # Of `_events`.
+        self._due_time = math.inf
+        self._round_time = -math.inf
+        self._waiter_count = 0
+        self._refusal: BodegaError | None = None
+        self._refusal_signal = ChangeSignal()
 
-    async def _read_batch(self, progress: Progress) -> EventBatch:
-        wait_seconds = self._settings.feed_wait_seconds if self.mark else 0.0
-        return await self._reader.read_events(
-            ReadEvents(self._shard, progress.ledger_position, wait_seconds, mark=progress.mark)
-        )
+    @property
+    def has_caught_up(self) -> bool:
+        """Whether the shard has applied a batch of the ledger in this term."""
+        return self._progress.ledger_position >= self._first_position
+
+    def get_cursor(self) -> FeedCursor | None:
+        """Return None while the feed takes no more events."""
+        if self._refusal is not None or self._byte_count >= _MAX_BUFFER_BYTES:
+            return None
+        return FeedCursor(self.shard, self._progress.ledger_position, self.read_position, self._read_mark)
+
+    def add_batch(self, batch: EventBatch) -> None:
+        """`batch` must answer the last cursor."""
+        self.mark = batch.mark
+        is_first = self._first_position == math.inf
+        if is_first:
+            self._first_position = batch.ledger_position
+        if batch.ledger_position <= self.read_position:
+            return
+        now, delay_seconds = self._loop.time(), 0.0 if is_first else _MAX_DELAY_SECONDS
+        expects_round = now < self._round_time + _MAX_ROUND_AGE_SECONDS
+        for event in batch.events:
+            if isinstance(event, UpdateAccepted):
+                delay_seconds = min(delay_seconds, _ACCEPTANCE_DELAY_SECONDS if expects_round else 0.0)
+            elif isinstance(event, SessionExpired) and self._holds_claims(event.session_id):
+                delay_seconds = 0.0
+        self._events += batch.events
+        self._byte_count += batch.estimate_byte_count()
+        self._due_time = min(self._due_time, now + delay_seconds)
+        self.read_position, self._read_mark = batch.ledger_position, batch.mark
+
+    def record_refusal(self, error: BodegaError) -> None:
+        self._refusal = error
+        self._refusal_signal.notify_waiters()
+
+    async def wait_for_inconsistency(self) -> None:
+        """Return once the ledger has refused the cursor of a leader whose term is confirmed."""
+        while self.inconsistency is None:
+            await self._refusal_signal.wait_until(lambda: self._refusal)
+            try:
+                await self._leadership.confirm_leadership()  # A deposed leader is behind too.
+            except RetryableError:
+                self._refusal = None
+            self.inconsistency = self._refusal
+        logger.error("shard %d is inconsistent with the ledger: %s", self.shard, self.inconsistency)
+
+    def propose_due_events(self) -> None:
+        if self._waiter_count or self._byte_count >= _MAX_BUFFER_BYTES or self._loop.time() >= self._due_time:
+            self._propose_events()
+
+    def join_round(self) -> None:
+        """Call this before a request is evaluated that will start a round."""
+        self._round_time = self._loop.time()
+        self._propose_events()
+
+    @contextlib.contextmanager
+    def suspend_delays(self) -> Iterator[None]:
+        """For a request that waits for events."""
+        self._waiter_count += 1
+        try:
+            yield
+        finally:
+            self._waiter_count -= 1
+
+    def _propose_events(self) -> None:
+        """After a refusal the events stay in the buffer, and the next read or round proposes them."""
+        if self._proposed_position == self.read_position:
+            return
+        batch = EventBatch(self.read_position, self._events, self._read_mark)
+        with contextlib.suppress(RetryableError):
+            self._leadership.propose_command(encode_command(ApplyEvents(batch)))
+            self.expiring_session_ids.update(
+                event.session_id for event in batch.events if isinstance(event, SessionExpired)
+            )
+            self._proposed_position, self._due_time = self.read_position, math.inf
+            self._events, self._byte_count = [], 0

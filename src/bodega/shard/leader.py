@@ -52,8 +52,8 @@ from bodega.shard.batching import ClaimBatcher, DoneLookup, PendingClaim, fail_c
 from bodega.shard.claim_kernels import DONE_VALUE, find_foreign_tag
 from bodega.shard.claim_outcomes import ClaimOutcomes
 from bodega.shard.claim_table import ClaimTable, SessionTail
-from bodega.shard.event_committer import EventCommitter
-from bodega.shard.feed import LedgerFeed
+from bodega.shard.feed import ShardFeed
+from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.freed_tags import FreedTagFeed
 from bodega.shard.settings import ShardSettings
 from bodega.shard.sharing_hints import SharingHints
@@ -77,7 +77,7 @@ class ShardLeader:
         storage: ShardStorage,
         leadership: Leadership,
         counters: collections.Counter[str],
-        feed: LedgerFeed,
+        subscription: FeedSubscription,
     ) -> None:
         self._context = context
         self._shard = shard
@@ -86,7 +86,7 @@ class ShardLeader:
         self._state = storage.state
         self._leadership = leadership
         self._counters = counters
-        self._feed = feed
+        self._subscription = subscription
         seed = context.runtime.random.getrandbits(64)
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
         self.outcomes = ClaimOutcomes(self._state)
@@ -101,14 +101,14 @@ class ShardLeader:
         self.is_ready = False
         self._has_ended = False
         self._progress_signal = ChangeSignal()  # Readiness, the ledger position and the end of the term.
-        self._events = EventCommitter(leadership, self.claim_table.has_claims)
+        self.feed = ShardFeed(shard, self._state.progress, leadership, self.claim_table.has_claims)
         self._free_disk_bytes = 0
         self._disk_check_time = -math.inf
 
     @property
     def history_mark(self) -> HistoryMark:
         """At or after every ledger event that an answer can reflect."""
-        return self._feed.mark or self._state.progress.mark
+        return self.feed.mark
 
     async def run(self) -> None:
         try:
@@ -126,11 +126,11 @@ class ShardLeader:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.claim_table.run_rebuilds())
-                await self._feed.run(self._state.progress, self._events.commit_events, self._leadership)
+                with self._subscription.subscribe_feed(self.feed):
+                    await self.feed.wait_for_inconsistency()
         finally:
             self.is_ready = False
             self._has_ended = True
-            self._feed.reset_term_state()
             self._batcher.close()
             self.claim_table.close()
             self._progress_signal.notify_waiters()
@@ -140,7 +140,7 @@ class ShardLeader:
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)
         self.outcomes.apply_effects(effects)
-        self._events.expiring_session_ids.difference_update(effects.expired_sessions)
+        self.feed.expiring_session_ids.difference_update(effects.expired_sessions)
         self._progress_signal.notify_waiters()
 
     async def wait_until_ready(self) -> None:
@@ -184,7 +184,7 @@ class ShardLeader:
             registrants = combine_registrants(
                 registrants, self._proposed_registrants.lookup_values(undone_tags)
             )
-        self._events.join_round()
+        self.feed.join_round()
         registrant_value = get_registrant_value(peer.member_number)
         is_foreign = registrants != registrant_value
         is_new = is_foreign & (registrants != SHARED_VALUE)
@@ -210,6 +210,9 @@ class ShardLeader:
         await self._wait_for_position(request.ledger_position, request.wait_seconds)
         return SavedPosition(self._state.progress.ledger_position)
 
+    async def save_read_events(self) -> None:
+        await self._wait_for_position(self.feed.read_position, None)
+
     async def _evaluate_claims(self, claims: list[PendingClaim]) -> None:
         tags = decode_tags(b"".join([claim.request.tags for claim in claims]))
         has_foreign_tags = self._find_foreign_tag(tags) >= 0
@@ -221,7 +224,7 @@ class ShardLeader:
         if len(unread_indexes):  # The claim table answers for a claimed or recently done tag.
             states = self.claim_table.lookup_states(tags[unread_indexes], done_values[unread_indexes])
             unread_indexes = np.unique(unread_indexes[states == TagState.UNCLAIMED.value])
-        self._events.join_round()
+        self.feed.join_round()
         self._last_commit = None
         outcomes: list[ClaimResult | BodegaError | None] = []
         stop = 0
@@ -259,7 +262,7 @@ class ShardLeader:
     ) -> ClaimResult:
         session_id = claim.request.session_id
         claim_id = self._leadership.next_index
-        if session_id not in self._state.sessions or session_id in self._events.expiring_session_ids:
+        if session_id not in self._state.sessions or session_id in self.feed.expiring_session_ids:
             raise SessionExpiredError(f"session {session_id} has expired")
         tail = self.claim_table.get_session_tail(session_id)
         if tail.member_number != claim.member_number:
@@ -295,9 +298,13 @@ class ShardLeader:
             mark=self.history_mark,
         )
 
-    async def _wait_for_position(self, ledger_position: int, timeout_seconds: float) -> None:
+    async def _wait_for_position(self, ledger_position: int, timeout_seconds: float | None) -> None:
         if self._state.progress.ledger_position < ledger_position:
-            with self._events.suspend_delays():
+            with self.feed.suspend_delays():
+                if self.feed.read_position < ledger_position:
+                    self._subscription.request_read()
+                else:
+                    self.feed.propose_due_events()
                 await self._progress_signal.wait_until(
                     lambda: self._state.progress.ledger_position >= ledger_position or self._has_ended,
                     timeout_seconds,

@@ -30,7 +30,7 @@ from bodega.protocol.shard_messages import (
 from bodega.protocol.takeover_messages import CountTakeovers
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
-from bodega.shard.feed import LedgerFeed
+from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import decode_command
@@ -62,19 +62,26 @@ _COUNTER_NAMES = (
 
 class ShardService:
     def __init__(
-        self, context: ServiceContext, shard: int, settings: ShardSettings, storage: ShardStorage
+        self,
+        context: ServiceContext,
+        shard: int,
+        settings: ShardSettings,
+        storage: ShardStorage,
+        subscription: FeedSubscription,
     ) -> None:
         self._context = context
         self._shard = shard
         self._settings = settings
         self._storage = storage
-        self._feed = LedgerFeed(context.router, shard, context.config.manifest.shard_count, settings)
+        self._subscription = subscription
         self._leader: ShardLeader | None = None
         self._takeovers = TakeoverSamples()
         self._counters = collections.Counter(dict.fromkeys(_COUNTER_NAMES, 0))
 
     @classmethod
-    async def open(cls, context: ServiceContext, shard: int, directory: Path) -> Self:
+    async def open(
+        cls, context: ServiceContext, shard: int, directory: Path, subscription: FeedSubscription
+    ) -> Self:
         config = context.config
         settings = config.get_settings("shard", ShardSettings)
         spread = settings.checkpoint_spread * context.runtime.random.uniform(-1, 1)
@@ -90,7 +97,7 @@ class ShardService:
             config.get_settings("index", IndexSettings),
             int.from_bytes(seed),
         )
-        return cls(context, shard, settings, storage)
+        return cls(context, shard, settings, storage, subscription)
 
     @property
     def applied_index(self) -> int:
@@ -144,7 +151,13 @@ class ShardService:
 
     async def run_leader(self, leadership: Leadership) -> None:
         self._leader = ShardLeader(
-            self._context, self._shard, self._settings, self._storage, leadership, self._counters, self._feed
+            self._context,
+            self._shard,
+            self._settings,
+            self._storage,
+            leadership,
+            self._counters,
+            self._subscription,
         )
         self._context.groups_changed.notify_waiters()
         try:
@@ -161,10 +174,10 @@ class ShardService:
         leader = self._leader
         if leader is None:
             raise NotLeaderError(f"{self._context.process_name} does not lead shard {self._shard}")
-        if self._feed.inconsistency is not None and not isinstance(request, CountDoneTags):
+        if leader.feed.inconsistency is not None and not isinstance(request, CountDoneTags):
             raise RequestRefusedError(
                 f"shard {self._shard} and the ledger hold data from different times, as after the restore of "
-                f"a copy of a running cluster: {self._feed.inconsistency}",
+                f"a copy of a running cluster: {leader.feed.inconsistency}",
                 retry_after_seconds=5.0,
             )
         if not leader.is_ready:
@@ -181,6 +194,7 @@ class ShardService:
             case WaitUntilSaved():
                 return await leader.wait_until_saved(request)
             case CountDoneTags():
+                await leader.save_read_events()
                 return await self._storage.count_done_tags(request)
             case CountTakeovers():
 
@@ -193,14 +207,16 @@ class ShardService:
     def get_metrics(self) -> dict[str, float]:
         storage = self._storage
         state = storage.state
+        feed = self._leader.feed if self._leader else None
         return {
             "done_tag_count": state.progress.done_tag_count,
             "released_tags_total": state.progress.freed_tag_count,
             "registered_tag_count": state.progress.registered_tag_count,
             "ledger_position": state.progress.ledger_position,
-            "has_read_ledger": int(self._feed.has_caught_up),
-            "is_ahead_of_ledger": int(isinstance(self._feed.inconsistency, HistoryLostError)),
-            "is_behind_ledger": int(isinstance(self._feed.inconsistency, ConflictError)),
+            "read_ledger_position": feed.read_position if feed else state.progress.ledger_position,
+            "has_read_ledger": int(feed is not None and feed.has_caught_up),
+            "is_ahead_of_ledger": int(isinstance(feed and feed.inconsistency, HistoryLostError)),
+            "is_behind_ledger": int(isinstance(feed and feed.inconsistency, ConflictError)),
             "lost_tag_count": state.progress.lost_tag_count,
             "open_claim_tag_count": state.open_tag_count,
             "open_claim_count": len(state.claim_owners),

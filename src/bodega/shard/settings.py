@@ -23,11 +23,6 @@ class ShardSettings(msgspec.Struct, frozen=True):
     # After this many overlapping batches, one waits for the previous one, for at most two intervals.
     saturation_batch_count: int = 2
 
-    feed_wait_seconds: float = 1.0  # Of each ReadEvents long poll.
-    feed_interval_seconds: float = 0.05  # The least time between two polls, so that events form batches.
-    max_feed_polls_per_second: float = 600.0  # Of all shards together, which share the ledger's one core.
-    position_commit_seconds: float = 3.0  # The least time between two commits without events.
-
     # Freed tags are listed for this long, but only this many and the rest of the oldest one's session.
     freed_tag_retention_seconds: float = 120.0
     max_retained_freed_tags: int = 2_000_000

@@ -1,0 +1,100 @@
+"""A registry process's one subscription to the ledger, which brings the events of all shards that it leads.
+
+One long poll is outstanding at a time. The ledger ends it at once for an expiry, and otherwise after the
+common batch interval. If a request needs an event sooner, the poll is replaced by one that does not wait.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Iterator
+
+from bodega.protocol.errors import BodegaError, decode_error
+from bodega.protocol.ledger_messages import EventBatch, FeedReply, ReadEvents
+from bodega.runtime.batch_interval import compute_batch_delay
+from bodega.runtime.waiting import ChangeSignal
+from bodega.shard.feed import ShardFeed
+from bodega.transport.service import ServiceContext
+
+logger = logging.getLogger(__name__)
+
+# A poll ends this long after the batch interval. By then the interval's updates are accepted, and its claims
+# have taken the earlier events along.
+_BATCH_OFFSET_SECONDS = 0.05
+_MIN_READ_INTERVAL_SECONDS = 0.05
+_MAX_READS_PER_SECOND = 1000.0  # Of all processes together, which share the ledger's one core.
+_HEDGE_DELAY_SECONDS = 0.25  # Registries are few, so they can look for a new leader sooner than members do.
+_TIMEOUT_SECONDS = 1.5  # After the poll's own wait.
+
+
+class FeedSubscription:
+    def __init__(self, context: ServiceContext, count_subscribers: Callable[[], int]) -> None:
+        self._context = context
+        self._count_subscribers = count_subscribers
+        self._feeds: dict[int, ShardFeed] = {}  # By shard.
+        self._feeds_changed = ChangeSignal()
+        self._is_read_urgent = False
+        self._poll_scope: asyncio.Timeout | None = None  # Of the outstanding poll, if that waits.
+        self._is_stale = False
+
+    @contextlib.contextmanager
+    def subscribe_feed(self, feed: ShardFeed) -> Iterator[None]:
+        self._feeds[feed.shard] = feed
+        self._feeds_changed.notify_waiters()
+        self.request_read()
+        try:
+            yield
+        finally:
+            del self._feeds[feed.shard]
+
+    def request_read(self) -> None:
+        """Read the events that the ledger has now, without waiting for the batch interval."""
+        self._is_read_urgent = True
+        if self._poll_scope is not None:
+            self._poll_scope.reschedule(asyncio.get_running_loop().time())
+            self._poll_scope = None
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            await self._feeds_changed.wait_until(lambda: self._feeds)
+            start_time, is_urgent, self._is_read_urgent = loop.time(), self._is_read_urgent, False
+            unix_time = self._context.runtime.get_unix_time()
+            try:
+                async with asyncio.timeout(None) as scope:
+                    self._poll_scope = None if is_urgent else scope
+                    await self._read_events(
+                        0.0 if is_urgent else compute_batch_delay(unix_time - _BATCH_OFFSET_SECONDS)
+                    )
+            except TimeoutError:
+                continue
+            finally:
+                self._poll_scope = None
+            for feed in self._feeds.values():
+                feed.propose_due_events()
+            interval_seconds = max(
+                _MIN_READ_INTERVAL_SECONDS, self._count_subscribers() / _MAX_READS_PER_SECOND
+            )
+            await asyncio.sleep(max(0.0, start_time + interval_seconds - loop.time()))
+
+    async def _read_events(self, wait_seconds: float) -> None:
+        cursors = {feed: cursor for feed in self._feeds.values() if (cursor := feed.get_cursor())}
+        try:
+            reply: FeedReply = await self._context.router.call_leader(
+                ReadEvents(list(cursors.values()), wait_seconds),
+                wait_seconds + _TIMEOUT_SECONDS,
+                _HEDGE_DELAY_SECONDS,
+            )
+        except BodegaError as error:
+            if not self._is_stale:
+                logger.warning("the ledger feed is stale: %s", error)
+            self._is_stale = self._is_read_urgent = True
+            return
+        self._is_stale = False
+        empty_batch = EventBatch(reply.ledger_position, [], reply.mark)
+        for feed in cursors:
+            if feed.shard in reply.refusals:
+                feed.record_refusal(decode_error(reply.refusals[feed.shard]))
+            else:
+                feed.add_batch(reply.batches.get(feed.shard, empty_batch))
+                self._is_read_urgent |= feed.read_position < reply.ledger_position
