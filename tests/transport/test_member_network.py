@@ -46,9 +46,8 @@ async def ping_gateway(gateway, runtime=None):
 
 
 @contextlib.asynccontextmanager
-async def serve_proxy(target_address, status):
-    """Yield its port and the requests that it got. It connects every client to `target_address`."""
-    requests = []
+async def serve_relay(target_address, negotiate):
+    """Yield its port. It connects every client to `target_address`, once `negotiate` has returned."""
 
     async def copy_stream(reader, writer):
         with contextlib.suppress(OSError), contextlib.closing(writer):
@@ -56,20 +55,25 @@ async def serve_proxy(target_address, status):
                 writer.write(data)
 
     async def serve_client(reader, writer):
-        requests.append((await reader.readuntil(b"\r\n\r\n")).decode())
-        writer.write(f"HTTP/1.1 {status} Status\r\n\r\n".encode())
         target_reader, target_writer = await asyncio.open_connection(*split_address(target_address))
+        await negotiate(reader, writer, target_writer)
         await asyncio.gather(copy_stream(reader, target_writer), copy_stream(target_reader, writer))
 
     with contextlib.closing(await asyncio.start_server(serve_client, "127.0.0.1", 0)) as server:
-        yield server.sockets[0].getsockname()[1], requests
+        yield server.sockets[0].getsockname()[1]
 
 
 @pytest.mark.parametrize("status", [200, 407])
 def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
+    requests = []
+
+    async def negotiate_http(reader, writer, _):
+        requests.append((await reader.readuntil(b"\r\n\r\n")).decode())
+        writer.write(f"HTTP/1.1 {status} Status\r\n\r\n".encode())
+
     async def run_scenario():
-        async with serve_gateway() as gateway, serve_proxy(gateway.address, status) as (port, requests):
-            monkeypatch.setenv("https_proxy", f"http://user:secret@127.0.0.1:{port}")
+        async with serve_gateway() as gateway, serve_relay(gateway.address, negotiate_http) as port:
+            monkeypatch.setenv("https_proxy", f"http://user:secret%E2%82%AC@127.0.0.1:{port}")
             published = msgspec.structs.replace(gateway, member_address="registry.test:443")
             if status == 200:
                 assert await ping_gateway(published) == MEMBER.member_number
@@ -78,7 +82,7 @@ def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
                     await ping_gateway(published)
                 assert "secret" not in str(refusal.value)
             assert requests[0].startswith("CONNECT registry.test:443 ")
-            assert "Basic dXNlcjpzZWNyZXQ=" in requests[0]
+            assert "Basic dXNlcjpzZWNyZXTigqw=" in requests[0]
 
     asyncio.run(run_scenario())
 
@@ -87,11 +91,49 @@ def test_malformed_proxy_is_named_unless_no_proxy_covers_the_host(monkeypatch):
     async def run_scenario():
         async with serve_gateway() as gateway:
             monkeypatch.setenv("https_proxy", "gopher://127.0.0.1:1")
-            monkeypatch.setenv("no_proxy", "other.test")
+            monkeypatch.setenv("no_proxy", "other.test,127.1.0.0/16,127.0.0.1:1")
             with pytest.raises(InputError, match="HTTPS_PROXY must be"):
                 await ping_gateway(gateway)
-            monkeypatch.setenv("no_proxy", "127.0.0.1")
-            assert await ping_gateway(gateway) == MEMBER.member_number
+            for no_proxy in ["127.0.0.1", gateway.address, "::1/128, 127.0.0.0/30"]:
+                monkeypatch.setenv("no_proxy", no_proxy)
+                assert await ping_gateway(gateway) == MEMBER.member_number
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("password", ["right", "wrong"])
+def test_socks5h_proxy_resolves_the_name_or_refuses_the_password(monkeypatch, password):
+    async def negotiate_socks(reader, writer, _):
+        await reader.readexactly((await reader.readexactly(2))[1])
+        writer.write(b"\5\2")
+        is_authorized = await reader.readexactly(12) == b"\1\4user\5right"
+        writer.write(bytes([1, not is_authorized]))
+        if is_authorized:
+            await reader.readuntil(b"registry.test\1\xbb")
+            writer.write(b"\5\0\0\1" + bytes(6))
+
+    async def run_scenario():
+        async with serve_gateway() as gateway, serve_relay(gateway.address, negotiate_socks) as port:
+            monkeypatch.setenv("https_proxy", "")
+            monkeypatch.setenv("all_proxy", f"socks5h://user:{password}@127.0.0.1:{port}")
+            return await ping_gateway(msgspec.structs.replace(gateway, member_address="registry.test:443"))
+
+    if password == "right":
+        assert asyncio.run(run_scenario()) == MEMBER.member_number
+    else:
+        with pytest.raises(AccessDeniedError, match="authentication failure"):
+            asyncio.run(run_scenario())
+
+
+def test_failed_handshake_names_the_proxy_protocol():
+    async def send_header(reader, writer, target_writer):
+        target_writer.write(b"PROXY UNKNOWN\r\n")
+
+    async def run_scenario():
+        async with serve_gateway() as gateway, serve_relay(gateway.address, send_header) as port:
+            balanced = msgspec.structs.replace(gateway, address=f"127.0.0.1:{port}")
+            with pytest.raises(ConnectionError, match="PROXY protocol"):
+                await create_peer_runtime(MEMBER).network.connect(balanced, asyncio.Protocol)
 
     asyncio.run(run_scenario())
 

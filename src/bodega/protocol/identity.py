@@ -40,6 +40,7 @@ class TlsIdentity(msgspec.Struct, frozen=True, omit_defaults=True):
     private_key: str
     # Follows a node's name in its DNS name. It keeps the nodes of runs that share an authority apart.
     node_name_suffix: str = ""
+    run_id: str = ""  # Set by `bind_to_run`, and never stored.
 
     def __repr__(self) -> str:
         return "TlsIdentity(...)"

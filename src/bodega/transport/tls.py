@@ -7,11 +7,12 @@ import random
 import socket
 import ssl
 import tempfile
-import urllib.request
 
 import aiohappyeyeballs
+import msgspec
 
-from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.protocol.config import Credentials, NodeConfig
+from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
 from bodega.protocol.identity import SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole
@@ -19,6 +20,7 @@ from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, ProtocolFactory
 from bodega.runtime.temporary_files import explain_temporary_file_errors
+from bodega.transport.proxy import connect_through_proxy, find_proxy_url
 
 _LISTEN_BACKLOG = 4096
 # libuv accepts one connection per descriptor and iteration. On a gateway at peak load that was a few per
@@ -29,6 +31,15 @@ _ACCEPTS_PER_ITERATION = 32
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
 _TCP_CONNECT_TIMEOUT_SECONDS = 5.0
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25  # RFC 8305.
+
+
+def bind_to_run(config: Credentials | NodeConfig) -> TlsIdentity:
+    """Return the identity with which a member connects only to gateways of the same run.
+
+    Consecutive runs share their certificate authority and addresses. So each side offers its run's id as
+    the ALPN protocol of the TLS handshake, which costs no round trip.
+    """
+    return msgspec.structs.replace(config.tls, run_id=config.manifest.run_id)
 
 
 def create_runtime(identity: TlsIdentity, role: Role = Role.MEMBER) -> Runtime:
@@ -44,6 +55,22 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
+class _RunCheck(asyncio.Protocol):
+    """Hands a connection to its protocol only if ALPN has agreed on the run."""
+
+    def __init__(self, protocol_factory: ProtocolFactory) -> None:
+        self.is_same_run = False
+        self._protocol_factory = protocol_factory
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.is_same_run = transport.get_extra_info("ssl_object").selected_alpn_protocol() is not None
+        if self.is_same_run:
+            transport.set_protocol(protocol := self._protocol_factory())
+            protocol.connection_made(transport)
+        else:
+            transport.close()
+
+
 class TlsNetwork:
     def __init__(self, identity: TlsIdentity, role: Role) -> None:
         """`role` is that of `identity`. Only members use the proxy that HTTPS_PROXY names."""
@@ -55,6 +82,8 @@ class TlsNetwork:
         for context in (self._client_context, self._server_context):
             context.minimum_version = ssl.TLSVersion.TLSv1_3
             context.verify_mode = ssl.CERT_REQUIRED
+            if identity.run_id:
+                context.set_alpn_protocols([f"bodega-run-{identity.run_id}"])
         self.load_identity(identity)
 
     def load_identity(self, identity: TlsIdentity) -> None:
@@ -85,8 +114,10 @@ class TlsNetwork:
         async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
             tcp_socket = await self._open_socket(*split_address(process.address))
         server_name = _get_server_name(process, self._identity.node_name_suffix)
+        if self._role == Role.MEMBER and self._identity.run_id and process.role == ProcessRole.GATEWAY:
+            protocol_factory = functools.partial(_RunCheck, protocol_factory)
         try:
-            await asyncio.get_running_loop().create_connection(
+            _, protocol = await asyncio.get_running_loop().create_connection(
                 protocol_factory,
                 sock=tcp_socket,
                 ssl=self._client_context,
@@ -98,6 +129,16 @@ class TlsNetwork:
                 f"the server at {process.address} is not {server_name} of the cluster that issued these "
                 f"credentials: {error.verify_message}"
             ) from error
+        except (ConnectionResetError, ssl.SSLError) as error:
+            raise ConnectionError(
+                f"the TLS handshake failed ({error.strerror or 'the peer closed the connection'}); a load "
+                "balancer must pass TCP through to a running server, without TLS or a PROXY protocol header"
+            ) from error
+        if isinstance(protocol, _RunCheck) and not protocol.is_same_run:
+            raise TagKeyMismatchError(
+                f"the gateway at {process.address} does not serve run {self._identity.run_id} of these "
+                "credentials, or has an older release; if the next run has started, run `bodega refresh`"
+            )
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:
         create_server = functools.partial(
@@ -126,10 +167,7 @@ class TlsNetwork:
         )
 
     async def _open_socket(self, host: str, port: int) -> socket.socket:
-        proxy_url = urllib.request.getproxies().get("https") if self._role == Role.MEMBER else None
-        if proxy_url and not urllib.request.proxy_bypass(host):
-            from bodega.transport.proxy import connect_through_proxy
-
+        if self._role == Role.MEMBER and (proxy_url := find_proxy_url(host, port)):
             return await connect_through_proxy(proxy_url, host, port)
         tcp_socket = await aiohappyeyeballs.start_connection(
             await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM),
