@@ -6,7 +6,7 @@ from bodega.ledger.retained_models import add_retained_model
 from bodega.protocol.ledger_messages import ModelSlice, ModelVersion
 
 
-@pytest.mark.parametrize(("byte_count", "expected_count"), [(1024, 64), (2**28, 16), (2**34, 4)])
+@pytest.mark.parametrize(("byte_count", "expected_count"), [(1024, 64), (2**26, 16), (2**34, 4)])
 def test_history_is_bounded_and_thins_out_with_age(byte_count, expected_count):
     retained = ()
     for version in range(1, 3001):

@@ -9,9 +9,10 @@ import pytest
 
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.cluster.lost_updates import discard_updates, find_lost_updates
+from bodega.node.blob_copies import count_version_copies
 from bodega.protocol import slices
 from bodega.protocol.errors import ConflictError, InputError
-from bodega.protocol.ledger_messages import DiscardUpdate, GetModelVersion, ListUpdates
+from bodega.protocol.ledger_messages import DiscardUpdate, ForgetModelVersion, GetModelVersion, ListUpdates
 from bodega.protocol.store_messages import UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_update
 from bodega.protocol.topology import LEDGER_GROUP
@@ -223,6 +224,31 @@ def test_operator_lets_aggregation_pass_an_update_with_no_copy():
     result = run_scenario(run_with_member, 0, SHAPE)
     assert outcomes == ["passed"], result.failures
     assert result.report.promises["P1"].violation_count  # The checker still sees the loss.
+
+
+def test_lost_retained_version_is_reported_until_the_operator_forgets_it():
+    async def scenario(cluster, member):
+        async def count_copies():
+            counts = await count_version_copies(cluster.router, cluster.router.topology)
+            return {model.version: copy_count for model, copy_count, _ in counts}
+
+        await member.train_texts(["text"])
+        await asyncio.sleep(15)
+        copy_counts = await count_copies()
+        assert copy_counts.keys() == {0, 1}
+        assert min(copy_counts.values()) >= 2
+        services = [cluster.servers[f"{node}-store"].server.service for node in cluster.nodes]
+        for service in services:
+            service._index.remove_blob(service._collector.retained_models[0].weight_locations[0].key)
+        await cluster.wait_until(lambda: any(s.get_metrics()["lost_version_count"] for s in services))
+        assert await count_copies() == {0: 0, 1: 3}
+        with pytest.raises(InputError, match="version=1 is not older"):
+            await cluster.router.call_leader(ForgetModelVersion(1))
+        await cluster.router.call_leader(ForgetModelVersion(0))
+        assert await count_copies() == {1: 3}
+        await cluster.wait_until(lambda: not any(s.get_metrics()["lost_version_count"] for s in services))
+
+    check_scenario(scenario, SHAPE)
 
 
 @pytest.mark.parametrize("seed", [100, 101])

@@ -251,3 +251,26 @@ def test_third_copy_waits_but_a_receipt_store_restores_its_copy_at_once(tmp_path
         await cluster.wait_for_stores(key, cluster.stores)
 
     run_scenario(tmp_path, scenario, third_copy_delay_seconds=3600.0)
+
+
+@both_sizes
+def test_retained_version_follows_its_stores_and_its_loss_is_reported(tmp_path, element_count):
+    async def scenario(cluster):
+        retained, newest = [await upload_model(cluster, version) for version in (0, 1)]
+        cluster.ledger.versions += [retained, newest]
+        cluster.ledger.retained_models = [retained, newest]
+        [location] = retained.weight_locations
+        await cluster.stop_process(location.receipt_stores[0], wipe=True)
+        await cluster.start_store(location.receipt_stores[0])
+        await cluster.wait_for_stores(location.key, location.receipt_stores)
+        cluster.change_topology(retiring_stores=list(location.receipt_stores))
+        await cluster.wait_for_stores(location.key, cluster.stores)
+        for store in cluster.stores:
+            cluster.services[store]._index.remove_blob(location.key)
+        store = cluster.ledger.topology.active_stores[0]
+        await wait_until(lambda: cluster.get_metric(store, "lost_version_count") == 1)
+        await wait_until(lambda: cluster.get_metric(store, "missing_blob_count") == 0)
+        cluster.ledger.retained_models = [newest]
+        await wait_until(lambda: cluster.get_metric(store, "lost_version_count") == 0)
+
+    run_scenario(tmp_path, scenario, element_count, store_count=4, model_retention_seconds=0.0)

@@ -9,12 +9,15 @@ from bodega.cli.member_options import credentials_option
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, output_option, print_json, print_progress
 from bodega.client.blocking_client import download_model
-from bodega.client.model_export import ExportedModel, export_model, list_retained_versions
+from bodega.client.model_export import ExportedModel, export_model
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.lost_updates import discard_updates, find_lost_updates
 from bodega.cluster.members import escape_name
 from bodega.cluster.update_reports import iter_update_reports
+from bodega.node.blob_copies import count_version_copies
 from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ForgetModelVersion
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 
 _UPDATE_ROW_FORMAT = "{:>10} {:>8} {:>10} {:>10} {:>10} {:>12}  {}"
 
@@ -68,17 +71,41 @@ def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
 
     async def fetch_versions() -> list[dict[str, int]]:
         async with cluster.connect_as_operator() as router:
-            models = await list_retained_versions(router)
+            await router.refresh_topology()
+            counts = await count_version_copies(router, router.topology)
+        if missing_versions := [model.version for model, copy_count, _ in counts if not copy_count]:
+            print_progress(f"No store that responds has these retained versions: {missing_versions}.")
         return [
-            {"version": model.version, "last_update_number": model.last_update_number} for model in models
+            {
+                "version": model.version,
+                "last_update_number": model.last_update_number,
+                "copy_count": copy_count,
+            }
+            for model, copy_count, _ in counts
+            if copy_count
         ]
 
     versions = asyncio.run(fetch_versions())
     if as_json:
         print_json(versions)
         return
-    for row in [("VERSION", "LAST UPDATE"), *(version.values() for version in versions)]:
-        click.echo("{:>10} {:>12}".format(*row))
+    for row in [("VERSION", "LAST UPDATE", "COPIES"), *(version.values() for version in versions)]:
+        click.echo("{:>10} {:>12} {:>7}".format(*row))
+
+
+@manage_models.command("forget")
+@cluster_argument
+@click.option("--version", type=click.IntRange(0, 2**48), required=True, help="Any but the newest.")
+def forget_version(cluster: ClusterDirectory, version: int) -> None:
+    """Delete a retained version for good, or acknowledge that it is lost."""
+    cluster.check_started()
+
+    async def send_request() -> None:
+        async with cluster.connect_as_operator() as router:
+            await router.call_leader(ForgetModelVersion(version), CALL_TIMEOUT_SECONDS)
+
+    asyncio.run(send_request())
+    print_progress(f"Version {version} is not retained any more.")
 
 
 @manage_models.command("updates")

@@ -16,7 +16,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.status import poll_cluster
 from bodega.node import layout
-from bodega.node.blob_copies import count_blob_copies, iter_accepted_updates
+from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, NotFoundError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
@@ -240,6 +240,17 @@ class _Audit:
             if not copies.has_quorum:
                 self._report.findings.append(
                     f"{copies.key[0]} is on only {copies.copy_count} of its {copies.store_count} stores"
+                )
+        retained_versions = await count_version_copies(self._router, self._router.topology)
+        for retained, copy_count, is_moving in retained_versions[:-1]:
+            if not copy_count:
+                self._report.findings.append(
+                    f"no store that responds has the retained model version {retained.version}; "
+                    "if it is lost, run `bodega model forget`"
+                )
+            elif is_moving:
+                self._report.notes.append(
+                    f"a store lacks its copy of the retained model version {retained.version}"
                 )
 
     async def _compute_blob_digest(self, store: str, blob_name: str, digest: bytes) -> bytes:

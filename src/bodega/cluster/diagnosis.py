@@ -46,6 +46,10 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
         "Refusing updates",
         "Free or add disk space, or add a node. If many updates are not aggregated, check the aggregators.",
     ),
+    "lost_version_count": Problem(
+        "Unable to restore a retained model version, which no store that responds has",
+        "`bodega model list` names it. Bring its stores back with their disks, or run `bodega model forget`.",
+    ),
     "is_blocked": Problem(
         "No store that responds has the next accepted update, so the model waits",
         "Bring the stores back with their disks. The operator's guide has the steps if every copy is lost.",

@@ -54,6 +54,7 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):
     model: ModelVersion
+    max_retained_bytes: int = 4 * 2**30  # The default is the limit of release 0.2.0.
 
 
 class TopologyCommand(msgspec.Struct, array_like=True, tag=4):
@@ -75,6 +76,10 @@ class DiscardCommand(msgspec.Struct, array_like=True, tag=12):
     update_number: int
 
 
+class ForgetVersionCommand(msgspec.Struct, array_like=True, tag=40):
+    version: int
+
+
 class TimelineCommand(msgspec.Struct, array_like=True, tag=16):
     timeline_id: int  # See protocol/history.py.
 
@@ -93,6 +98,7 @@ Command = (
     | RevokeCommand
     | TaskCommand
     | DiscardCommand
+    | ForgetVersionCommand
     | TimelineCommand
     | EnrollCommand
 )

@@ -192,6 +192,9 @@ class LedgerLeader:
     async def discard_update(self, peer: Peer, request: messages.DiscardUpdate) -> None:
         await self._commit_command(commands.DiscardCommand(request.update_number))
 
+    async def forget_model_version(self, peer: Peer, request: messages.ForgetModelVersion) -> None:
+        await self._commit_command(commands.ForgetVersionCommand(request.version))
+
     async def get_model_version(
         self, peer: Peer, request: messages.GetModelVersion
     ) -> messages.ModelVersion | None:

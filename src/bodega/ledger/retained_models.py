@@ -8,22 +8,24 @@ RetainedModels: TypeAlias = tuple[tuple[int, int], ...]  # Of (version, last upd
 
 MAX_RETAINED_COUNT = 64
 MIN_RETAINED_COUNT = 4
-MAX_RETAINED_BYTES = 4 * 2**30
+MAX_RETAINED_BYTES = 2**30
 
 
-def add_retained_model(retained: RetainedModels, model: ModelVersion) -> RetainedModels:
+def add_retained_model(
+    retained: RetainedModels, model: ModelVersion, max_byte_count: int = MAX_RETAINED_BYTES
+) -> RetainedModels:
     """Add the newest version, and evict the one that leaves the smallest gap for its age.
 
     So recent versions stay dense, and the gaps grow geometrically toward the first one, which stays.
     """
     byte_count = max(1, sum(part.byte_count for part in model.slices))
-    max_count = min(max(MAX_RETAINED_BYTES // byte_count, MIN_RETAINED_COUNT), MAX_RETAINED_COUNT)
+    max_count = min(max(max_byte_count // byte_count, MIN_RETAINED_COUNT), MAX_RETAINED_COUNT)
     retained = (*retained, (model.version, model.last_update_number))
-    if len(retained) <= max_count:
-        return retained
-    numbers = [number for _, number in retained]
-    index = min(
-        range(1, len(retained) - 1),
-        key=lambda index: (numbers[index + 1] - numbers[index - 1]) / (numbers[-1] - numbers[index - 1]),
-    )
-    return retained[:index] + retained[index + 1 :]
+    while len(retained) > max_count:
+        numbers = [number for _, number in retained]
+        _, index = min(
+            ((numbers[index + 1] - numbers[index - 1]) / (numbers[-1] - numbers[index - 1]), index)
+            for index in range(1, len(retained) - 1)
+        )
+        retained = retained[:index] + retained[index + 1 :]
+    return retained

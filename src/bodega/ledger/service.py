@@ -37,6 +37,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.GetModelVersion: LedgerLeader.get_model_version,
     messages.ListModelVersions: LedgerLeader.list_model_versions,
     messages.PublishModelVersion: LedgerLeader.publish_model_version,
+    messages.ForgetModelVersion: LedgerLeader.forget_model_version,
     messages.GetBlobRetention: LedgerLeader.get_blob_retention,
     messages.ReadEvents: LedgerLeader.read_events,
     messages.WatchControlState: LedgerLeader.watch_control_state,

@@ -17,6 +17,7 @@ from bodega.ledger.commands import (
     Command,
     DiscardCommand,
     EnrollCommand,
+    ForgetVersionCommand,
     Opening,
     PublishCommand,
     Renewal,
@@ -96,11 +97,13 @@ class LedgerState:
             case CloseCommand():
                 return self._close_session(command)
             case PublishCommand():
-                return self._publish_model(command.model)
+                return self._publish_model(command.model, command.max_retained_bytes)
             case TopologyCommand():
                 return self._set_topology(command.topology)
             case DiscardCommand():
                 return self._discard_update(command.update_number)
+            case ForgetVersionCommand():
+                return self._forget_version(command.version)
             case TimelineCommand():
                 self.live.timeline_ends = self.live.timeline_ends | {self.live.timeline_id: previous_index}
                 self.live.timeline_id = command.timeline_id
@@ -354,7 +357,7 @@ class LedgerState:
             is_deferred=update.update_number > self.live.final_update_count,
         )
 
-    def _publish_model(self, model: ModelVersion) -> ModelVersion | BodegaError:
+    def _publish_model(self, model: ModelVersion, max_retained_bytes: int) -> ModelVersion | BodegaError:
         newest = self.live.model
         if newest is not None and model.version != newest.version + 1:
             return newest
@@ -369,8 +372,17 @@ class LedgerState:
         self.live.model = model
         self._history.add_model(model)
         if self.live.has_left_format_1:
-            self.live.retained_models = add_retained_model(self.live.retained_models, model)
+            self.live.retained_models = add_retained_model(
+                self.live.retained_models, model, max_retained_bytes
+            )
         return model
+
+    def _forget_version(self, version: int) -> BodegaError | None:
+        live = self.live
+        if live.model is None or version >= live.model.version:
+            return InputError(f"{version=} is not older than the newest model version")
+        live.retained_models = tuple(item for item in live.retained_models if item[0] != version)
+        return None
 
     def _discard_update(self, update_number: int) -> BodegaError | None:
         live = self.live

@@ -6,6 +6,7 @@ Like the state machine, the methods return a final refusal instead of raising it
 
 from bodega.ledger import commands
 from bodega.ledger.incarnations import Copies, StoreIncarnations
+from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
 from bodega.ledger.validation import build_accept_command, verify_receipts
 from bodega.protocol.blobs import format_update_blob_name
@@ -56,7 +57,7 @@ class Submissions:
             if not self._has_quorum(copies):
                 return _create_quorum_error(key)
         return await self._leadership.propose_command(
-            commands.encode_command(commands.PublishCommand(request.model))
+            commands.encode_command(commands.PublishCommand(request.model, MAX_RETAINED_BYTES))
         )
 
     def _has_quorum(self, copies: Copies) -> bool:

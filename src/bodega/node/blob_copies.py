@@ -4,11 +4,18 @@ import asyncio
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
-from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation
 from bodega.protocol.errors import RetryableError
-from bodega.protocol.ledger_messages import AcceptedUpdate, GetLedgerSummary, GetModelVersion, ListUpdates
+from bodega.protocol.ledger_messages import (
+    AcceptedUpdate,
+    GetLedgerSummary,
+    GetModelVersion,
+    ListModelVersions,
+    ListUpdates,
+    ModelVersion,
+)
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobKey, FindBlobs
-from bodega.protocol.topology import Topology
+from bodega.protocol.topology import ProcessRole, Topology
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 
@@ -18,6 +25,12 @@ class BlobCopies(NamedTuple):
     store_count: int
     has_quorum: bool
     is_on_retiring_store: bool
+
+
+class VersionCopies(NamedTuple):
+    model: ModelVersion
+    copy_count: int  # Of the slice with the fewest, on any store.
+    is_moving: bool  # A slice exists, but not yet on all the stores that should hold it.
 
 
 async def iter_accepted_updates(
@@ -68,6 +81,39 @@ async def count_blob_copies(router: Router, topology: Topology) -> list[BlobCopi
             has_quorum = topology.is_blob_quorum(receipt_stores)
             copies.append(BlobCopies(key, len(receipt_stores), len(stores), has_quorum, is_retiring))
     return copies
+
+
+async def count_version_copies(router: Router, topology: Topology) -> list[VersionCopies]:
+    """Cover the weights of the retained versions, oldest first. A silent store has no copies."""
+    request = ListModelVersions(0, is_retained=True)
+    models = await router.call_leader(request, CALL_TIMEOUT_SECONDS)
+    keys = [location.key for model in models for location in model.weight_locations]
+    stores = topology.get_process_names(ProcessRole.STORE)
+    found = await asyncio.gather(*(_find_reachable_blobs(router, store, keys) for store in stores))
+    stores_by_key: dict[BlobKey, set[str]] = {key: set() for key in keys}
+    for store, found_keys in zip(stores, found, strict=True):
+        for key in found_keys:
+            stores_by_key[key].add(store)
+
+    def is_moving(location: BlobLocation) -> bool:
+        expected_stores = topology.get_blob_stores(location.name, location.receipt_stores)[
+            :RETAINED_COPY_COUNT
+        ]
+        return bool(stores_by_key[location.key]) and not stores_by_key[location.key].issuperset(
+            expected_stores
+        )
+
+    # The stores may have deleted the versions that were evicted meanwhile.
+    versions = {model.version for model in await router.call_leader(request, CALL_TIMEOUT_SECONDS)}
+    return [
+        VersionCopies(
+            model,
+            min(len(stores_by_key[location.key]) for location in model.weight_locations),
+            any(map(is_moving, model.weight_locations)),
+        )
+        for model in models
+        if model.version in versions or model is models[-1]
+    ]
 
 
 async def find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:

@@ -11,7 +11,7 @@ from collections.abc import Callable
 import msgspec
 
 from bodega.node import topology_changes
-from bodega.node.blob_copies import count_blob_copies
+from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import SetTopology
@@ -109,7 +109,7 @@ class TopologyController:
         return all(
             copies.copy_count == copies.store_count if copies.is_on_retiring_store else copies.has_quorum
             for copies in await count_blob_copies(self._router, topology)
-        )
+        ) and not any(copies.is_moving for copies in await count_version_copies(self._router, topology))
 
 
 def has_moved(topology: Topology, group: str, poll: StatusPoll) -> bool:

@@ -7,6 +7,8 @@ import msgspec
 
 from bodega.protocol.errors import InputError
 
+RETAINED_COPY_COUNT = 2  # That the stores restore of a superseded model version in the history.
+
 _match_blob_name = re.compile(r"(update|model)\.(0|[1-9][0-9]{0,14})\.([A-Za-z0-9_-]{1,64})").fullmatch
 
 

@@ -274,6 +274,13 @@ class ListModelVersions(LedgerRequest[list[ModelVersion]]):
     is_retained: bool = False  # List only the newest version and those that the stores keep.
 
 
+class ForgetModelVersion(LedgerRequest[None]):
+    """Stop retaining a superseded version. The stores then delete its weights."""
+
+    roles = OPERATORS
+    version: Count
+
+
 class PublishModelVersion(LedgerRequest[ModelVersion]):
     """Publish `model` if it follows the newest version, and return the newest version either way.
 

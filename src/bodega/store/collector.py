@@ -42,6 +42,7 @@ class Collector:
     ) -> None:
         """Below `required_free_bytes`, superseded models are deleted even if they are in use."""
         self.model: ModelVersion | None = None
+        self.retained_models: dict[int, ModelVersion] = {}  # By version. Only their weights are kept.
         self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
         self.collected_update_number = 0
         self.session_owners: dict[int, int] = {}  # Expired sessions are removed.
@@ -58,7 +59,7 @@ class Collector:
         self._required_free_bytes = required_free_bytes
         self._contact_deadline = math.inf  # Of the request to the ledger that is in flight.
         self._supersession_times: dict[int, float] = {}  # By model version.
-        self._retained_keys: dict[int, set[BlobKey]] = {}  # Of the weights of the ledger's retained versions.
+        self._retained_keys: set[BlobKey] = set()
         self._listed_update_number = 0
         self._listed_session_id = 0
         # Recently aggregated updates. A retried upload or replication may still bring a copy.
@@ -72,6 +73,14 @@ class Collector:
     @property
     def has_ledger_contact(self) -> bool:
         return bool(self.pass_count) and asyncio.get_running_loop().time() < self._contact_deadline
+
+    @property
+    def spare_byte_count(self) -> int:
+        """The free space that superseded models may use. Negative if they must give some up."""
+        return self._storage.free_byte_count - self._required_free_bytes
+
+    def is_retained(self, key: BlobKey) -> bool:
+        return key in self._retained_keys
 
     async def run(self) -> None:
         while True:
@@ -92,7 +101,7 @@ class Collector:
                 self._name,
                 self.incarnation,
                 versions,
-                max(self._retained_keys, default=-1),
+                max(self.retained_models, default=-1),
             )
         )
         self._contact_deadline = math.inf
@@ -100,6 +109,12 @@ class Collector:
         self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
         if retention.model and (self.model is None or retention.model.version > self.model.version):
             self.model = retention.model
+        for model in retention.retained_models:
+            self.retained_models[model.version] = model
+            self._retained_keys.update(location.key for location in model.weight_locations)
+        for version in self.retained_models.keys() - retention.retained_versions:
+            locations = self.retained_models.pop(version).weight_locations
+            self._retained_keys.difference_update(location.key for location in locations)
         aggregated_number = self.model.last_update_number if self.model else 0
         await self._refresh_pending_updates(aggregated_number, retention.last_update_number)
         if not self.pass_count:
@@ -114,10 +129,6 @@ class Collector:
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)
-        for model in retention.retained_models:
-            self._retained_keys[model.version] = {location.key for location in model.weight_locations}
-        for version in self._retained_keys.keys() - retention.retained_versions:
-            del self._retained_keys[version]
         self._collect_models(retention.downloaded_versions)
         await self._collect_aggregated_updates(aggregated_number)
         await self._discard_abandoned_uploads(frozenset(retention.expired_session_ids))
@@ -177,17 +188,18 @@ class Collector:
             return
         now = asyncio.get_running_loop().time()
         published_keys = self.model.blob_keys
-        missing_byte_count = self._required_free_bytes - self._storage.free_byte_count
+        missing_byte_count = -self.spare_byte_count
         supersession_times = {}
         for key, blob in list(self._index.models.items()):  # The oldest come first.
-            version = parse_blob_name(*key).model_version
-            if key in published_keys or version > self.model.version:
+            if key in published_keys or (key in self._retained_keys and missing_byte_count <= 0):
+                continue
+            if (version := parse_blob_name(*key).model_version) > self.model.version:
                 continue
             supersession_times[version] = time = self._supersession_times.get(version, now)
             is_due = (
                 now - time >= self._settings.model_retention_seconds and version not in downloaded_versions
             )
-            if (is_due and key not in self._retained_keys.get(version, ())) or missing_byte_count > 0:
+            if is_due or missing_byte_count > 0:
                 self._delete_blob(key)
                 missing_byte_count -= blob.info.byte_count
         self._supersession_times = supersession_times

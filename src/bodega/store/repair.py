@@ -6,8 +6,8 @@ import logging
 from collections.abc import Iterator
 
 from bodega.protocol.blob_sizes import compute_batch_size
-from bodega.protocol.blobs import BlobLocation
-from bodega.protocol.errors import BodegaError
+from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation, parse_blob_name
+from bodega.protocol.errors import BodegaError, NotFoundError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
@@ -22,6 +22,8 @@ logger = logging.getLogger(__name__)
 
 _WORKER_COUNT = 4
 _STALL_TIMEOUT_SECONDS = 30.0
+_MAX_RETAINED_BLOBS_PER_PASS = 64  # So that a lost copy of an update does not wait for the whole history.
+_LOST_VERSION_RETRY_SECONDS = 30.0
 
 
 class Repairer:
@@ -36,6 +38,7 @@ class Repairer:
         self.missing_blob_count = 0
         self.repaired_blob_count = 0
         self.has_caught_up = False  # It has every needed blob that it lacked at its start.
+        self.lost_versions: dict[int, float] = {}  # Retained versions that no store had, and when.
         self._name = context.process_name
         self._router = context.router
         self._storage = storage
@@ -46,6 +49,9 @@ class Repairer:
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
         self._assignments: dict[BlobKey, bool] = {}  # Whether an absent blob belongs here.
         self._assignment_topology: Topology | None = None
+        self._retained_assignments: dict[
+            int, list[BlobLocation]
+        ] = {}  # By version, the slices for this store.
 
     async def run(self) -> None:
         """Repair after each pass of the collector."""
@@ -54,8 +60,10 @@ class Repairer:
             await self._wait_for_pass(pass_count + 1)
             locations = self._find_missing_blobs(is_first_pass=not pass_count)
             pass_count = self._collector.pass_count
+            due_count = len(locations) + _MAX_RETAINED_BLOBS_PER_PASS
+            locations += self._iter_missing_retained_blobs()
             self.missing_blob_count = len(locations)
-            await self._repair_blobs(locations)
+            await self._repair_blobs(locations[:due_count])
             self.missing_blob_count = sum(self._is_missing(location.key) for location in locations)
             self.has_caught_up = self.has_caught_up or not self.missing_blob_count
 
@@ -67,7 +75,9 @@ class Repairer:
         now, topology = asyncio.get_running_loop().time(), self._router.topology
         model = self._collector.model
         pending_locations = (update.location for update in self._collector.pending_updates.values())
-        known_assignments = self._assignments if topology is self._assignment_topology else {}
+        if topology is not self._assignment_topology:
+            self._assignments, self._retained_assignments = {}, {}
+        known_assignments = self._assignments
         known_times, self._absence_times, self._assignments = self._absence_times, {}, {}
         self._assignment_topology = topology
         delay_seconds = self._settings.third_copy_delay_seconds
@@ -93,10 +103,39 @@ class Repairer:
                     locations.append(location)
         return locations
 
+    def _iter_missing_retained_blobs(self) -> Iterator[BlobLocation]:
+        """The newest come first. A version that would use up the spare space would be deleted again."""
+        collector, topology = self._collector, self._router.topology
+        min_time = asyncio.get_running_loop().time() - _LOST_VERSION_RETRY_SECONDS
+        known_assignments, self._retained_assignments = self._retained_assignments, {}
+        lost_versions, self.lost_versions = self.lost_versions, {}
+        spare_byte_count = collector.spare_byte_count
+        for version, model in reversed(collector.retained_models.items()):
+            if collector.model is None or version >= collector.model.version:
+                continue
+            if (locations := known_assignments.get(version)) is None:
+                locations = [
+                    location
+                    for location in model.weight_locations
+                    if self._name
+                    in topology.get_blob_stores(location.name, location.receipt_stores)[:RETAINED_COPY_COUNT]
+                ]
+            self._retained_assignments[version] = locations
+            if locations := [location for location in locations if self._is_missing(location.key)]:
+                if version in lost_versions:
+                    self.lost_versions[version] = lost_versions[version]
+                if lost_versions.get(version, min_time) <= min_time:
+                    spare_byte_count -= len(locations) * max(
+                        (part.byte_count for part in model.slices), default=0
+                    )
+                    yield from locations if spare_byte_count > 0 else ()
+
     def _is_missing(self, key: BlobKey) -> bool:
         model = self._collector.model
         return key not in self._storage.index.blobs and (
-            key in self._collector.pending_updates or (model is not None and key in model.blob_keys)
+            key in self._collector.pending_updates
+            or self._collector.is_retained(key)
+            or (model is not None and key in model.blob_keys)
         )
 
     async def _repair_blobs(self, locations: list[BlobLocation]) -> None:
@@ -129,6 +168,10 @@ class Repairer:
         except (BodegaError, TimeoutError) as error:
             if self._is_missing(key):
                 logger.warning("cannot repair %s yet: %r", key[0], error)
+                if isinstance(error, NotFoundError) and self._collector.is_retained(key):
+                    self.lost_versions[parse_blob_name(*key).model_version] = (
+                        asyncio.get_running_loop().time()
+                    )
         if key in self._storage.index.blobs:
             self.repaired_blob_count += 1
             self.missing_blob_count -= 1

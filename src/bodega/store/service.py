@@ -95,6 +95,7 @@ class StoreService:
             "partial_upload_count": len(self._storage.partial_uploads),
             "pending_update_count": len(self._collector.pending_updates),
             "missing_blob_count": self._repairer.missing_blob_count,
+            "lost_version_count": len(self._repairer.lost_versions),
             "receipts_total": self._receipt_count,
             "refused_uploads_total": self._refusal_count,
             "log_commits_total": self._storage.log.commit_count,
