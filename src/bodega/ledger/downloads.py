@@ -6,16 +6,16 @@ starts again with the newest version.
 
 import asyncio
 
-_DOWNLOAD_TIMEOUT_SECONDS = 60.0  # Without a chunk.
+_DOWNLOAD_TIMEOUT_SECONDS = 30.0  # Without a chunk.
 
 
 class ModelDownloads:
     def __init__(self) -> None:
-        self._deadlines: dict[int, float] = {}
+        self._deadlines: dict[str, float] = {}
 
-    def exchange_versions(self, reported_versions: list[int]) -> list[int]:
+    def exchange_versions(self, download_names: list[str]) -> list[str]:
         """Record one store's report, and return the recent reports of all."""
         now = asyncio.get_running_loop().time()
         self._deadlines = {version: time for version, time in self._deadlines.items() if time > now}
-        self._deadlines |= dict.fromkeys(reported_versions, now + _DOWNLOAD_TIMEOUT_SECONDS)
+        self._deadlines |= dict.fromkeys(download_names, now + _DOWNLOAD_TIMEOUT_SECONDS)
         return list(self._deadlines)

@@ -1,5 +1,6 @@
 """Names and receipts of the blobs in the update store."""
 
+import enum
 import re
 from typing import Annotated, NamedTuple
 
@@ -7,14 +8,30 @@ import msgspec
 
 from bodega.protocol.errors import InputError
 
+SHA256_BYTES = 32  # The length of the digests that releases before 0.3.0 wrote.
 RETAINED_COPY_COUNT = 2  # That the stores restore of a superseded model version in the history.
 
-_match_blob_name = re.compile(r"(update|model)\.(0|[1-9][0-9]{0,14})\.([A-Za-z0-9_-]{1,64})").fullmatch
+_match_blob_name = re.compile(
+    r"(update|model|rounded|state)\.(0|[1-9][0-9]{0,14})\.([A-Za-z0-9_-]{1,64})"
+).fullmatch
+
+
+class BlobKind(enum.StrEnum):
+    UPDATE = "update"
+    MODEL = "model"  # A slice of a version's exact weights. Before release 0.3.0, also one of its state.
+    ROUNDED = "rounded"  # The same slice as tasks download it.
+    STATE = "state"
 
 
 class ParsedBlobName(msgspec.Struct, frozen=True):
+    kind: BlobKind
     session_id: int | None = None  # None for a model.
     model_version: int = 0
+
+    @property
+    def download_name(self) -> str:
+        """The same for all slices that one download reads."""
+        return f"{self.kind}.{self.model_version}"
 
 
 class BlobReceipt(msgspec.Struct, frozen=True):
@@ -55,15 +72,16 @@ def format_update_blob_name(session_id: int, update_id: str) -> str:
     return f"update.{session_id}.{update_id}"
 
 
-def format_model_blob_name(version: int, digest: bytes) -> str:
+def format_model_blob_name(version: int, digest: bytes, kind: BlobKind = BlobKind.MODEL) -> str:
     """The digest keeps apart what two competing aggregators write for one version."""
-    return f"model.{version}.{digest.hex()}"
+    return f"{kind}.{version}.{digest.hex()}"
 
 
 def parse_blob_name(blob_name: str, digest: bytes) -> ParsedBlobName:
     match = _match_blob_name(blob_name)
-    if match is None or (match[1] == "model" and match[3] != digest.hex()):
+    if match is None or (match[1] != BlobKind.UPDATE and match[3] != digest.hex()):
         raise InputError(
-            f"blob_name={blob_name!r} is neither update.SESSION_ID.UPDATE_ID nor model.VERSION.DIGEST"
+            f"blob_name={blob_name!r} is neither update.SESSION_ID.UPDATE_ID nor KIND.VERSION.DIGEST"
         )
-    return ParsedBlobName(None, int(match[2])) if match[1] == "model" else ParsedBlobName(int(match[2]))
+    kind, number = BlobKind(match[1]), int(match[2])
+    return ParsedBlobName(kind, number) if kind == BlobKind.UPDATE else ParsedBlobName(kind, None, number)

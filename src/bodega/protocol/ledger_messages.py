@@ -6,7 +6,14 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from bodega.protocol.blobs import BlobLocation, BlobReceipt, format_model_blob_name, format_update_blob_name
+from bodega.protocol.blobs import (
+    SHA256_BYTES,
+    BlobKind,
+    BlobLocation,
+    BlobReceipt,
+    format_model_blob_name,
+    format_update_blob_name,
+)
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import ErrorBody
 from bodega.protocol.history import START_MARK, HistoryMark
@@ -213,6 +220,14 @@ class DiscardUpdate(LedgerRequest[None]):
 # Model versions
 
 
+class RoundedSlice(msgspec.Struct, frozen=True, array_like=True):
+    """The copy of a slice that tasks download; see encodings.py."""
+
+    digest: Digest
+    byte_count: Count
+    receipt_stores: tuple[str, ...]
+
+
 class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
     byte_count: Count
@@ -220,6 +235,7 @@ class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
     # Of a second blob, with master weights and optimizer state. Only aggregators read it.
     state_digest: Digest | None = None
     state_stores: tuple[str, ...] = ()
+    rounded: RoundedSlice | None = None
 
 
 class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
@@ -232,18 +248,28 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
     @functools.cached_property
     def weight_locations(self) -> list[BlobLocation]:
-        return [self._locate_blob(part.digest, part.receipt_stores) for part in self._get_slices()]
+        return [
+            self._locate_blob(part.digest, part.receipt_stores, BlobKind.MODEL) for part in self._get_slices()
+        ]
 
     @functools.cached_property
     def state_locations(self) -> list[BlobLocation | None]:
+        kind = (
+            BlobKind.MODEL if len(self.digest) == SHA256_BYTES else BlobKind.STATE
+        )  # Both changed in 0.3.0.
         return [
-            self._locate_blob(part.state_digest, part.state_stores) if part.state_digest else None
+            self._locate_blob(part.state_digest, part.state_stores, kind) if part.state_digest else None
             for part in self._get_slices()
         ]
 
+    @functools.cached_property
+    def rounded_locations(self) -> list[BlobLocation]:
+        parts = filter(None, (part.rounded for part in self.slices))
+        return [self._locate_blob(part.digest, part.receipt_stores, BlobKind.ROUNDED) for part in parts]
+
     @property
     def blob_locations(self) -> list[BlobLocation]:
-        return [*self.weight_locations, *filter(None, self.state_locations)]
+        return [*self.weight_locations, *filter(None, self.state_locations), *self.rounded_locations]
 
     @functools.cached_property
     def blob_keys(self) -> frozenset[BlobKey]:
@@ -252,8 +278,8 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     def _get_slices(self) -> tuple[ModelSlice, ...]:
         return self.slices or (ModelSlice(self.digest, 0, (), self.master_digest),)
 
-    def _locate_blob(self, digest: bytes, receipt_stores: tuple[str, ...]) -> BlobLocation:
-        return BlobLocation(format_model_blob_name(self.version, digest), digest, receipt_stores)
+    def _locate_blob(self, digest: bytes, receipt_stores: tuple[str, ...], kind: BlobKind) -> BlobLocation:
+        return BlobLocation(format_model_blob_name(self.version, digest, kind), digest, receipt_stores)
 
 
 class GetModelVersion(LedgerRequest[ModelVersion | None]):
@@ -302,7 +328,7 @@ class BlobRetention(msgspec.Struct):
     expired_session_ids: list[int]
     # The member number of each open session after `after_session_id`. It saves a GetSessionOwner per store.
     session_owners: dict[int, int] = {}
-    downloaded_versions: list[int] = []  # That any store has reported within the last minute.
+    downloaded_versions: list[str] = []  # That any store has reported within the last minute.
     # The stores keep the weights of these versions, and `retained_models` has those after `after_version`.
     retained_versions: list[int] = []
     retained_models: list[ModelVersion] = []
@@ -315,7 +341,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     # After the answer, no update is accepted on receipts from an earlier incarnation of this store.
     store: str = ""
     incarnation: bytes = b""
-    downloaded_versions: list[int] = msgspec.field(default_factory=list)  # Since its last request.
+    downloaded_versions: list[str] = msgspec.field(default_factory=list)  # Since its last request.
     after_version: int = -1
 
 

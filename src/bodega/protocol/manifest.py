@@ -24,6 +24,15 @@ class Aggregation(enum.StrEnum):
     SUM = "sum"
 
 
+class Encoding(enum.StrEnum):
+    """How the large floating-point tensors of a `mean` run travel between members and servers."""
+
+    EXACT = "exact"
+    BF16 = "bf16"
+    INT8 = "int8"  # This and the next are only for uploads.
+    INT4 = "int4"
+
+
 class TagManifest(msgspec.Struct, frozen=True):
     """Public values that pin how a record becomes a tag."""
 
@@ -48,3 +57,5 @@ class RunManifest(msgspec.Struct, frozen=True):
     lease_seconds: float = 30.0
     progress_timeout_seconds: float = 3600.0
     model_metadata: dict[str, str] = {}  # From the initial model's file; see model_metadata.py.
+    upload_encoding: Encoding = Encoding.EXACT
+    download_encoding: Encoding = Encoding.EXACT

@@ -46,7 +46,7 @@ class Collector:
         self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
         self.collected_update_number = 0
         self.session_owners: dict[int, int] = {}  # Expired sessions are removed.
-        self.downloaded_versions: set[int] = set()  # Of large models, from this store since the last pass.
+        self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
         self.pass_count = 0
         self.deleted_blob_count = 0
         self.pass_finished = ChangeSignal()
@@ -92,7 +92,7 @@ class Collector:
 
     async def _run_pass(self) -> None:
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *self.session_owners]))
-        versions, self.downloaded_versions = sorted(self.downloaded_versions), set()
+        download_names, self.download_names = sorted(self.download_names), set()
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         retention = await get_store_caller(self._router).call_ledger(
             GetBlobRetention(
@@ -100,7 +100,7 @@ class Collector:
                 self._listed_session_id,
                 self._name,
                 self.incarnation,
-                versions,
+                download_names,
                 max(self.retained_models, default=-1),
             )
         )
@@ -182,8 +182,8 @@ class Collector:
 
         await self._storage.discard_partial_uploads(is_abandoned)
 
-    def _collect_models(self, downloaded_versions: list[int]) -> None:
-        """A version's slices are on many stores, so `downloaded_versions` covers all stores."""
+    def _collect_models(self, download_names: list[str]) -> None:
+        """A version's slices are on many stores, so `download_names` covers all stores."""
         if self.model is None:
             return
         now = asyncio.get_running_loop().time()
@@ -193,11 +193,13 @@ class Collector:
         for key, blob in list(self._index.models.items()):  # The oldest come first.
             if key in published_keys or (key in self._retained_keys and missing_byte_count <= 0):
                 continue
-            if (version := parse_blob_name(*key).model_version) > self.model.version:
+            name = parse_blob_name(*key)
+            if (version := name.model_version) > self.model.version:
                 continue
             supersession_times[version] = time = self._supersession_times.get(version, now)
             is_due = (
-                now - time >= self._settings.model_retention_seconds and version not in downloaded_versions
+                now - time >= self._settings.model_retention_seconds
+                and name.download_name not in download_names
             )
             if is_due or missing_byte_count > 0:
                 self._delete_blob(key)

@@ -4,7 +4,7 @@ import asyncio
 import collections
 
 from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
-from bodega.protocol.blobs import BlobReceipt, format_update_blob_name, parse_blob_name
+from bodega.protocol.blobs import BlobKind, BlobReceipt, format_update_blob_name, parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -261,7 +261,7 @@ class StoreService:
     async def _read_chunk(self, peer: Peer, request: ReadChunk) -> BlobChunk:
         self._check_loaded()
         name = parse_blob_name(request.blob_name, request.digest)
-        if name.session_id is not None and peer.role == Role.MEMBER:
+        if name.kind in (BlobKind.UPDATE, BlobKind.STATE) and peer.role == Role.MEMBER:
             raise AccessDeniedError(f"a member may download only models, not {request.blob_name}")
         blob = self._index.blobs.get((request.blob_name, request.digest))
         if blob is None:
@@ -275,7 +275,7 @@ class StoreService:
                 retry_after_seconds=_BUSY_RETRY_SECONDS,
             )
         if peer.role != Role.NODE and name.session_id is None and byte_count > MAX_BLOB_CHUNK_BYTES:
-            self._collector.downloaded_versions.add(name.model_version)
+            self._collector.download_names.add(name.download_name)
         start = request.offset % MAX_BLOB_CHUNK_BYTES
         self._member_read_counts[peer.member_number] += 1
         try:
