@@ -111,7 +111,7 @@ class Experiment:
         return summarize_losses(self.losses) | {
             "record_count": summary.accepted_record_count,
             "update_count": summary.accepted_update_count,
-            "clipped_update_count": sum(totals.clipped_update_count for totals in summary.members.values()),
+            "refused_update_count": sum(totals.refused_update_count for totals in summary.members.values()),
             "open_session_count": len(summary.sessions),
         }
 

@@ -16,7 +16,9 @@ from problems import PROBLEMS, RECORD_COUNT, create_problem, summarize_losses
 from bodega.aggregation import outer_step
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger import weighting
-from bodega.ledger.weighting import Sample, Task, Weighting
+from bodega.ledger.outliers import NormSample, OutlierDetector, OutlierState
+from bodega.ledger.weighting import Weighting
+from bodega.protocol.ledger_messages import AcceptedUpdate
 
 SCENARIOS = {
     "staggered": "members start within one task's duration",
@@ -75,10 +77,13 @@ class AsynchronousRun:
         self.problem, self.rows, self.arguments = problem, rows, arguments
         self.random = np.random.default_rng(arguments.seed)
         self.weighting = Weighting()
+        element_count = sum(values.size for values in problem.initial_weights.values())
+        self.outliers = OutlierDetector(OutlierState(), element_count)
+        self.refused_members = []
         self.events = []  # Of (time, member, task). No task means that the member starts one.
         self.durations = {}
         self.state = {}
-        self.weights = [None]  # By update number.
+        self.updates = [None]  # By update number.
         self.versions = [(-math.inf, 0, 0, problem.initial_weights)]  # Time, updates, records and weights.
         self.issued_count = 0
         self.must_wait = {}  # By member: whether it waits for its own update, as the client does.
@@ -94,8 +99,8 @@ class AsynchronousRun:
                 self.weighting.end_task(member)
                 self.issued_count -= task[0]
                 self.add_member(time)
-            else:
-                yield self.finish_task(time, member, *task)
+            elif weights := self.finish_task(time, member, *task):  # A refused member stops.
+                yield weights
                 heapq.heappush(self.events, (time, member, None))
 
     def add_member(self, time):
@@ -115,7 +120,7 @@ class AsynchronousRun:
         self.issued_count += record_count
         del self.versions[: bisect.bisect_right(self.versions, (time - arguments.prefetch, math.inf)) - 1]
         base = self.versions[-1 if self.must_wait.get(member) else 0]
-        self.weighting.start_task(member, Task("", member, record_count))
+        self.weighting.start_task(member, "", member, record_count)
         jitter = self.random.lognormal(0, 0.01 if arguments.scenario == "together" else 0.2)
         end_time = time + self.durations[member] * size * jitter
         heapq.heappush(self.events, (end_time, member, (record_count, base[1], base[3])))
@@ -134,18 +139,16 @@ class AsynchronousRun:
             if values.dtype.kind == "f":
                 values *= self.arguments.outlier if member == 1 else 1
                 squares[is_buffer] += np.square(values, dtype=float).sum()
-        sample = Sample(record_count, math.sqrt(squares[False]), math.sqrt(squares[True]))
-        weight = self.weighting.add_update(
-            update_number=update_count + 1,
-            session_id=member,
-            update_id="",
-            member_number=member,
-            sample=sample,
-            base_update_number=base_update_number,
-            base_weight=self.weights[base_update_number],
-        )
-        self.weights.append(weight)
-        weight.clip_factor, weight.buffer_clip_factor = self.weighting.compute_clip_factors(sample)
+        sample, buffer_norm = NormSample(math.sqrt(squares[False]), 0, record_count), math.sqrt(squares[True])
+        self.outliers.add_sample(member, sample, buffer_norm)
+        if self.outliers.find_outlier(member, sample, buffer_norm):
+            self.weighting.end_session(member)
+            self.issued_count -= record_count
+            self.refused_members.append(member)
+            return None
+        accepted = AcceptedUpdate(update_count + 1, member, "", member, 0, record_count, b"")
+        accepted.weight = weight = self.weighting.add_update(accepted, self.updates[base_update_number])
+        self.updates.append(accepted)
         self.must_wait[member] = weight.nominal_share > 0.1
         accumulator = UpdateAccumulator(weights, self.state)
         accumulator.add_update(update, weight, self.problem.buffer_names)
@@ -161,8 +164,9 @@ def measure_losses(arguments):
     if arguments.scenario == "skewed":
         problem.held_out_rows[::4] = convert_to_upper_case(problem.held_out_rows[::4])
     task_count = math.ceil(len(rows) / arguments.task_records)
+    run = AsynchronousRun(problem, rows, arguments)
     if arguments.rule == "mean":
-        versions = AsynchronousRun(problem, rows, arguments).iter_versions()
+        versions = run.iter_versions()
     else:
         versions, task_count = run_synchronous(problem, rows, arguments), task_count // arguments.members
     stride = max(1, task_count // (16 if arguments.problem in ("text", "recurrent") else 1024))
@@ -171,7 +175,8 @@ def measure_losses(arguments):
         if index % stride == 0:
             losses.append(problem.compute_loss(weights))
     losses.append(problem.compute_loss(weights))
-    return summarize_losses(losses)
+    norm_ratios = {member: round(ratio, 1) for member, ratio in run.outliers.compute_norm_ratios().items()}
+    return summarize_losses(losses) | {"refused_members": run.refused_members, "norm_ratios": norm_ratios}
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ export class Session {
   /** Ledger time is at most this plus MAX_CLOCK_RATIO * `performance.now()`. */
   #ledgerOffsetMs = Infinity;
   #isMean;
+  #taskCount = 0;
   /** The next task must start from a model version that contains this update. */
   awaitedUpdateNumber = 0;
 
@@ -78,7 +79,13 @@ export class Session {
 
   /** Return the id of the task's update. In a `mean` run, the ledger weights updates by the running tasks. */
   async startTask(recordCount) {
-    const request = { type: "ReportTask", session_id: this.#id, update_id: randomUUID(), record_count: recordCount };
+    const request = {
+      type: "ReportTask",
+      session_id: this.#id,
+      update_id: randomUUID(),
+      record_count: recordCount,
+      task_number: ++this.#taskCount,
+    };
     if (this.#isMean) await this.#router.callGateway(request);
     return request.update_id;
   }

@@ -8,11 +8,12 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
+from bodega.protocol.errors import InputError
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from tests.cluster.commands import create_client, run_command
 
 
-def test_operator_finds_a_clipped_member_and_exports_an_earlier_version(start_new_cluster, tmp_path):
+def test_operator_finds_a_refused_member_and_exports_an_earlier_version(start_new_cluster, tmp_path):
     model = {
         "weight": np.zeros(MIN_SLICE_BYTES // 4 + 9, np.float32),
         "bn.running_var": np.ones(2, np.float32),
@@ -37,29 +38,32 @@ def test_operator_finds_a_clipped_member_and_exports_an_earlier_version(start_ne
                 assert [batch.texts async for batch in task.iter_batches()] == [[name]]
             for task, step in zip(tasks, steps.values(), strict=True):
                 delta = {"weight": np.full_like(model["weight"], step), "bn.running_var": 0.01 - variance}
-                assert (await task.submit(delta)).accepted
+                task.add_trained_tokens(1000)
+                if step < 1e30:
+                    assert (await task.submit(delta)).accepted
+                    continue
+                for _ in range(2):
+                    with pytest.raises(InputError, match=r"is 1.45e\+33, above the limit of 1.45e\+06"):
+                        await task.submit(delta)
 
     asyncio.run(train_together({"bad": 1e30, "a": 1, "b": 2, "c": 3}))
     first = export_model()
-    np.testing.assert_allclose(first["weight"], 1.5)
+    np.testing.assert_allclose(first["weight"], 2, rtol=1e-6)
     np.testing.assert_allclose(first["bn.running_var"], 0.01, rtol=1e-4)
     asyncio.run(train_together({"alone": 2}))
-    np.testing.assert_allclose(export_model()["weight"], 3.5)
+    np.testing.assert_allclose(export_model()["weight"], 4, rtol=1e-6)
 
     updates = json.loads(run_command("model", "updates", cluster.path, "--json").stdout)
-    assert [
-        (row["member"], row["record_count"], row["share"], row["clip_factor"] == 1) for row in updates
-    ] == [
-        ("bad", 1, 0.25, False),
-        *((name, 1, 0.25, True) for name in "abc"),
-        ("alone", 1, 1.0, True),
+    assert [(row["member"], row["record_count"], row["token_count"], row["share"]) for row in updates] == [
+        *((name, 1, 1024, 1 / 3) for name in "abc"),
+        ("alone", 1, 1024, 1.0),
     ]
-    assert updates[1]["norm"] == pytest.approx(model["weight"].size ** 0.5)
+    assert updates[0]["norm"] == pytest.approx(model["weight"].size ** 0.5)
     assert len(run_command("model", "updates", cluster.path, "--member", "b").stdout.splitlines()) == 2
-    assert "bad" in run_command("status", cluster.path).stdout.partition("clipped")[2]
+    assert "bad" in run_command("status", cluster.path).stdout.partition("1 refused")[2]
 
     versions = json.loads(run_command("model", "list", cluster.path, "--json").stdout)
-    assert [row["last_update_number"] for row in versions[-2:]] == [4, 5]
+    assert [row["last_update_number"] for row in versions[-2:]] == [3, 4]
     np.testing.assert_array_equal(
         export_model("--version", versions[-2]["version"])["weight"], first["weight"]
     )

@@ -39,8 +39,8 @@ def test_checker_finds_an_update_that_is_folded_twice(monkeypatch):
 def test_checker_finds_updates_that_are_summed(monkeypatch):
     add_update = Weighting.add_update
 
-    def add_with_full_share(self, **arguments):
-        weight = add_update(self, **arguments)
+    def add_with_full_share(self, *arguments):
+        weight = add_update(self, *arguments)
         weight.share = 1.0
         return weight
 

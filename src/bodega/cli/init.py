@@ -9,7 +9,7 @@ from bodega.cli.options import PATH, print_progress
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import MachinesFile
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation, Normalization, TagScheme
+from bodega.protocol.manifest import Aggregation, Normalization, TagScheme, WorkUnit
 from bodega.runtime.config_file import read_config_file
 
 
@@ -82,6 +82,11 @@ from bodega.runtime.config_file import read_config_file
     "--aggregation",
     type=click.Choice([aggregation.value for aggregation in Aggregation]),
     help="[default: mean with --model, else sum]",
+)
+@click.option(
+    "--work-unit",
+    type=click.Choice([unit.value for unit in WorkUnit]),
+    help="What `mean` weights updates by. Fixed for the run.  [default: tokens]",
 )
 def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) -> None:
     """Write a cluster's configuration and keys into an empty directory."""

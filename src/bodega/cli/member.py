@@ -88,14 +88,14 @@ def list_members(cluster: ClusterDirectory, as_json: bool) -> None:
         return
     click.echo(
         _ROW_FORMAT.format(
-            "NUMBER", "STATE", "RECORDS", "UPDATES", "CLIPPED", "LEASES LOST", "LAST SEEN", "NAME"
+            "NUMBER", "STATE", "RECORDS", "UPDATES", "REFUSED", "LEASES LOST", "LAST SEEN", "NAME"
         )
     )
     for report in reports:
         counts = (
             report.trained_record_count,
             report.update_count,
-            report.clipped_update_count,
+            report.refused_update_count,
             report.lost_lease_count,
         )
         seen_time = report.last_seen_time

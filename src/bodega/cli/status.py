@@ -7,7 +7,7 @@ import click
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.members import escape_name
+from bodega.cluster.members import MemberReport, escape_name
 from bodega.cluster.status import ClusterStatus, ProcessReport, fetch_status
 
 _MAX_LISTED_MEMBER_COUNT = 8
@@ -50,16 +50,21 @@ def _format_status(status: ClusterStatus) -> str:
     rows = [("PROCESS", "ADDRESS", "PID", "STATE", "LEADS"), *map(_format_process, status.processes)]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     lines += ["", *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)]
-    if status.clipped_members:
-        members = sorted(status.clipped_members, key=lambda member: -(member.clipped_update_count or 0))
-        lines += ["", f"{len(members):,} members had updates clipped; `bodega member list` shows all:"]
-        lines += [
-            f"  {member.clipped_update_count:,} of {member.update_count:,}: {escape_name(member.name)}"
-            for member in members[:_MAX_LISTED_MEMBER_COUNT]
-        ]
+    if status.outlier_members:
+        members = sorted(
+            status.outlier_members,
+            key=lambda member: (not member.refused_update_count, -(member.norm_ratio or 0)),
+        )
+        lines += ["", f"{len(members):,} members sent unusually large updates; `--json` lists all:"]
+        lines += map(_format_outlier_member, members[:_MAX_LISTED_MEMBER_COUNT])
     for problem in status.problems:
         lines += ["", f"! {problem.description}", f"  {problem.action}"]
     return "\n".join(lines)
+
+
+def _format_outlier_member(member: MemberReport) -> str:
+    ratio = f"up to {member.norm_ratio:.3g} times the others' median norm, " if member.norm_ratio else ""
+    return f"  {ratio}{member.refused_update_count:,} refused: {escape_name(member.name)}"
 
 
 def _format_process(process: ProcessReport) -> tuple[str, str, str, str, str]:

@@ -130,6 +130,7 @@ class TaskRecords:
     def __init__(self, update_id: str, report_progress: Callable[[], None]) -> None:
         self.is_sealed = False  # While a submission runs, and once the task is over.
         self.owner_pid = os.getpid()
+        self.token_count: int | None = None  # None unless the trainer has stated any.
         self._update_id = update_id
         self._report_progress = report_progress
         self._entries = bytearray()
@@ -222,6 +223,12 @@ class TaskRecords:
             self._report_progress()
         for index in indexes:
             self._marks[index] = mark
+
+    def add_tokens(self, token_count: int) -> None:
+        self._check_markable()
+        if not hasattr(token_count, "__index__") or token_count < 0:
+            raise InputError(f"token_count={token_count!r} must be an integer of at least 0")
+        self.token_count = (self.token_count or 0) + int(token_count)
 
     def split_entries(self) -> EntryGroups:
         entries = decode_entries(self._entries[:])

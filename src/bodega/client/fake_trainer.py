@@ -15,6 +15,7 @@ from bodega.tagging.normalization import normalize_text
 
 FAKE_TENSOR_NAME = "record_sum"
 FAKE_TENSOR_LENGTH = 128
+FLOAT_DELTA_SCALE = 2.0**-40  # For an F64 model. It is exact, and keeps deltas below the limit on outliers.
 
 _CHUNK_RECORD_COUNT = 1024
 _HASH_WORD_COUNT = 8

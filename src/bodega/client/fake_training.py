@@ -6,7 +6,12 @@ from collections.abc import Callable
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
-from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
+from bodega.client.fake_trainer import (
+    FAKE_TENSOR_NAME,
+    FLOAT_DELTA_SCALE,
+    compute_fake_delta,
+    create_fake_model,
+)
 from bodega.client.task import DEFAULT_BATCH_SIZE, AsyncTask
 from bodega.client.task_state import SubmitResult
 from bodega.protocol.errors import InputError
@@ -44,7 +49,9 @@ async def run_fake_training(
             batch_delta = compute_fake_delta(client.credentials.fake_trainer_seed, batch.texts)
             delta[FAKE_TENSOR_NAME] += batch_delta[FAKE_TENSOR_NAME]
             hooks.on_batch(task, batch)
-        return {FAKE_TENSOR_NAME: delta[FAKE_TENSOR_NAME].astype(weights[FAKE_TENSOR_NAME].dtype, copy=False)}
+        if weights[FAKE_TENSOR_NAME].dtype.kind == "f":
+            return {FAKE_TENSOR_NAME: delta[FAKE_TENSOR_NAME] * FLOAT_DELTA_SCALE}
+        return delta
 
     async def submit_task(task: AsyncTask, delta: Tensors) -> None:
         hooks.on_submit(task)

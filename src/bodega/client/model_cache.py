@@ -92,7 +92,7 @@ class ModelCache:
     def record_verdict(self, verdict: Verdict) -> None:
         if verdict.accepted:
             self.is_sequential = verdict.share > _MAX_CONCURRENT_SHARE
-            if self.is_sequential and not verdict.is_deferred:
+            if self.is_sequential:
                 self._min_update_number = max(self._min_update_number, verdict.update_number)
 
     def _schedule_prefetch(self, task_seconds: float) -> None:

@@ -153,7 +153,12 @@ class Session:
         )
 
     async def submit(
-        self, update_id: str, base_version: int, offsets: Mapping[int, npt.NDArray[Any]], update: BlobData
+        self,
+        update_id: str,
+        base_version: int,
+        offsets: Mapping[int, npt.NDArray[Any]],
+        update: BlobData,
+        work: int = 0,
     ) -> Verdict:
         """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
         claims = [
@@ -162,7 +167,7 @@ class Session:
         ]
         digest = await compute_digest(update)
         request = AcceptUpdate(
-            self.session_id, update_id, base_version, claims, digest, [], self._history.get_marks()
+            self.session_id, update_id, base_version, claims, digest, [], self._history.get_marks(), work
         )
         verdict = await request_verdict(self._router, request, update)
         self._history.observe_mark(verdict.mark)

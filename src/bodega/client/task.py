@@ -98,6 +98,13 @@ class _BaseTask:
         """
         self._state.records.mark_records(task_indexes, Mark.DECLINED)
 
+    def add_trained_tokens(self, token_count: int) -> None:
+        """State that the delta contains this many more tokens, after truncation and without padding.
+
+        A `mean` run weights the update by their sum. Without any call, it is weighted by its records.
+        """
+        self._state.records.add_tokens(token_count)
+
     def stop(self) -> None:
         """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
         self._state.is_stopped = True
@@ -147,7 +154,8 @@ class Task(_BaseTask):
 
         InputError means that nothing was sent: the delta does not match the model, or it is ambiguous which
         batches it contains. Correct that and submit again. After a verdict, another call returns that
-        verdict and ignores its delta.
+        verdict and ignores its delta. A `mean` run's refusal of an outlier is a verdict that is raised as
+        InputError; a later task gets its records.
 
         The arrays must not change until the verdict. `buffer_names` are the tensors that are statistics
         rather than trained weights; by default, those named like BatchNorm's running mean and variance.
@@ -158,7 +166,10 @@ class Task(_BaseTask):
     def submit_in_background(
         self, delta: Delta, *, buffer_names: Collection[str] | None = None
     ) -> concurrent.futures.Future[SubmitResult]:
-        """Like `submit`, but return once `delta` is copied and validated, so the next task can start."""
+        """Like `submit`, but return once `delta` is copied and validated, so the next task can start.
+
+        The refusal of an outlier also fails the client, since nothing may be waiting for the result.
+        """
         self._state.check_unambiguous(delta)
         submission = self._call_on_loop(
             self._state.start_submission(WeightChange(delta, buffer_names, may_change=True))

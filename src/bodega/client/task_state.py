@@ -18,8 +18,10 @@ from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.update_encoding import Delta, WeightChange, encode_change
+from bodega.client.work import create_outlier_error, round_work
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import Rejection, Verdict
+from bodega.protocol.manifest import WorkUnit
 from bodega.protocol.tensors import Tensors
 
 logger = logging.getLogger(__name__)
@@ -67,7 +69,8 @@ class TaskState:
         self._is_abandoned = False
         self._submission: asyncio.Task[SubmitResult] | None = None
         self._is_encoded = False
-        engine.report_task(self.session, update_id, max_records)
+        self._task_number = next(engine.task_numbers)
+        engine.report_task(self.session, update_id, self._task_number, max_records)
 
     async def load_model(self) -> Tensors:
         if self.model is None:
@@ -251,6 +254,11 @@ class TaskState:
             self._engine.rejected_update_count += 1
             await self.session.close()  # Only a new session can tell which of these records are done.
             self._return_all_records()
+        if verdict.outlier is not None:
+            refusal = create_outlier_error(self.update_id, verdict.outlier)
+            if change.may_change or self._is_abandoned:  # The trainer would otherwise repeat it for ever.
+                self._engine.record_failure(refusal)
+            raise refusal
         return SubmitResult(
             verdict.accepted, self.update_id, len(trained), verdict.update_number, verdict.rejection
         )
@@ -268,7 +276,9 @@ class TaskState:
         is_model_needed = self.model is not None and not (self._is_abandoned or engine.is_stopping)
         try:
             with engine.models.prefetch_during_submission() if is_model_needed else contextlib.nullcontext():
-                verdict = await self.session.submit(self.update_id, model.version, offsets, update)
+                verdict = await self.session.submit(
+                    self.update_id, model.version, offsets, update, self._compute_work()
+                )
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):
                 engine.record_failure(error)
@@ -278,10 +288,18 @@ class TaskState:
             engine.record_acceptance(len(trained), offsets, verdict.ledger_position)
         return verdict
 
+    def _compute_work(self) -> int:
+        token_count = self.records.token_count
+        return (
+            0
+            if token_count is None or self.manifest.work_unit != WorkUnit.TOKENS
+            else round_work(token_count)
+        )
+
     def _return_all_records(self) -> None:
         """Queue the records again, declined ones apart."""
         if self._engine.is_running:
-            self._engine.report_task(self.session, self.update_id, 0)
+            self._engine.report_task(self.session, self.update_id, self._task_number, 0)
             trained, declined, untrained = self.records.split_entries()
             self._engine.discarded_record_count += len(trained)
             self._engine.record_declined(len(declined))

@@ -41,6 +41,7 @@ from bodega.protocol.manifest import (
     RunManifest,
     TagManifest,
     TagScheme,
+    WorkUnit,
 )
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.raft.storage import bootstrap_replica
@@ -69,6 +70,7 @@ class ClusterOptions:
     progress_timeout_seconds: float = 3600.0
     model_path: Path | None = None  # Default: the fake trainer's model.
     aggregation: Aggregation | None = None  # Default: mean with `model_path`, else sum.
+    work_unit: WorkUnit | None = None  # Default: tokens for mean.
     settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
     machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
     tag_key_path: Path | None = None  # Reuse an earlier run's key.
@@ -98,14 +100,21 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     if is_key_shared == bool(topology.get_process_names(ProcessRole.KEY_SERVICE)):
         quantifier = "no" if is_key_shared else "a"
         raise InputError(f"tag scheme {tags.scheme} needs {quantifier} machine with the role key-service")
+    aggregation = Aggregation(
+        options.aggregation or (Aggregation.MEAN if options.model_path else Aggregation.SUM)
+    )
+    if options.work_unit and aggregation != Aggregation.MEAN:
+        raise InputError(f"--work-unit has no effect with --aggregation {aggregation}")
+    default_unit = WorkUnit.TOKENS if aggregation == Aggregation.MEAN else WorkUnit.RECORDS
     manifest = RunManifest(
         secrets.token_hex(8),
         len(topology.replicas) - 1,
         tags,
-        Aggregation(options.aggregation or (Aggregation.MEAN if options.model_path else Aggregation.SUM)),
+        aggregation,
         options.lease_seconds,
         options.progress_timeout_seconds,
         model_metadata=model_metadata,
+        work_unit=WorkUnit(options.work_unit or default_unit),
     )
     plan = ClusterPlan(
         manifest,

@@ -31,9 +31,11 @@ class MemberReport(msgspec.Struct):
     state: MemberState
     trained_record_count: int | None = None
     update_count: int | None = None
-    clipped_update_count: int | None = None
+    refused_update_count: int | None = None
+    clipped_update_count: int | None = None  # By release 0.2.0.
     lost_lease_count: int | None = None
     last_seen_time: int | None = None  # Unix time; also None if it was never seen.
+    norm_ratio: float | None = None  # Its largest norm over the others' median; also None below 4.
 
 
 async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
@@ -78,9 +80,11 @@ def build_member_reports(
                 state,
                 trained_record_count=totals.record_count,
                 update_count=totals.update_count,
+                refused_update_count=totals.refused_update_count,
                 clipped_update_count=totals.clipped_update_count,
                 lost_lease_count=totals.lost_lease_count,
                 last_seen_time=totals.last_seen_time or None,
+                norm_ratio=summary.norm_ratios.get(number),
             )
         )
     return reports

@@ -68,7 +68,7 @@ class ClusterStatus(msgspec.Struct):
     session_count: int | None
     timed_out_session_count: int | None
     topology_version: int
-    clipped_members: list[MemberReport]  # Their updates were scaled down for an unusually large norm.
+    outlier_members: list[MemberReport]  # They have a `norm_ratio`, or had an update refused.
     problems: list[Problem]
     processes: list[ProcessReport]
     groups: list[GroupReport]
@@ -186,10 +186,10 @@ def _build_status(
     gateways = topology.get_process_names(ProcessRole.GATEWAY)  # A run of version 0.1.0 has none at first.
     has_gateway = not gateways or any(name in poll.statuses for name in gateways)
 
-    has_clipped = summary is not None and any(
-        totals.clipped_update_count for totals in summary.members.values()
+    has_outlier = summary is not None and (
+        summary.norm_ratios or any(totals.refused_update_count for totals in summary.members.values())
     )
-    members = build_member_reports(cluster.list_members(), summary) if has_clipped else []
+    members = build_member_reports(cluster.list_members(), summary) if has_outlier else []
 
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
         return confirmed_count if summary else poll.get_current_metric(LEDGER_GROUP, metric_name)
@@ -213,7 +213,11 @@ def _build_status(
         session_count=poll.get_current_metric(LEDGER_GROUP, "session_count"),
         timed_out_session_count=poll.get_current_metric(LEDGER_GROUP, "timed_out_sessions_total"),
         topology_version=topology.version,
-        clipped_members=[member for member in members if member.clipped_update_count],
+        outlier_members=[
+            member
+            for member in members
+            if (member.norm_ratio or member.refused_update_count) and not member.revoked
+        ],
         problems=problems,
         processes=processes,
         groups=groups,

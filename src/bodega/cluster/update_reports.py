@@ -19,7 +19,8 @@ class UpdateReport(msgspec.Struct):
     norm: float
     base_version: int
     share: float | None  # This and the next are None in a `sum` run.
-    clip_factor: float | None
+    clip_factor: float | None  # Below 1 only if release 0.2.0 accepted the update.
+    token_count: int | None  # As the member stated it, rounded.
 
 
 async def iter_update_reports(
@@ -43,6 +44,7 @@ async def iter_update_reports(
                         update.base_version,
                         weight.share if weight else None,
                         min(weight.clip_factor, weight.buffer_clip_factor) if weight else None,
+                        update.work or None,
                     )
             if len(updates) < LIST_PAGE_UPDATES:
                 return

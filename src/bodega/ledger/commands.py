@@ -4,6 +4,7 @@ import msgspec
 
 from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.outliers import LimitKind
 from bodega.protocol.topology import Topology
 
 COMMAND_FORMAT_VERSION = 3  # An entry of an earlier version may lack the fields that have defaults.
@@ -50,6 +51,7 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     norm: float = 0.0
     buffer_norm: float = 0.0
     receipt_stores: tuple[str, ...] = ()
+    work: int = 0
 
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):
@@ -70,6 +72,7 @@ class TaskCommand(msgspec.Struct, array_like=True, tag=6):
     member_number: int
     update_id: str
     record_count: int
+    task_number: int = 0
 
 
 class DiscardCommand(msgspec.Struct, array_like=True, tag=12):
@@ -82,11 +85,16 @@ class ForgetVersionCommand(msgspec.Struct, array_like=True, tag=40):
 
 class TimelineCommand(msgspec.Struct, array_like=True, tag=16):
     timeline_id: int  # See protocol/history.py.
+    rule_version: int = 2  # The format of the term's entries. It is the first of them.
 
 
 class EnrollCommand(msgspec.Struct, array_like=True, tag=17):
     member_number: int
     public_key: bytes
+
+
+class NormLimitsCommand(msgspec.Struct, array_like=True, tag=20):
+    changes: dict[LimitKind, float]
 
 
 Command = (
@@ -101,6 +109,7 @@ Command = (
     | ForgetVersionCommand
     | TimelineCommand
     | EnrollCommand
+    | NormLimitsCommand
 )
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)

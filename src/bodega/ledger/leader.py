@@ -71,7 +71,6 @@ class LedgerLeader:
         self._model_signal = ChangeSignal()
         self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
         self._control_signal = ChangeSignal()
-        self._notified_final_count = self._live.final_update_count
 
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
@@ -102,11 +101,9 @@ class LedgerLeader:
                 signal.notify_waiters()
 
     def notify_applied(self, command: commands.Command) -> None:
-        final_count = self._live.final_update_count
-        if isinstance(command, commands.AcceptCommand) or final_count != self._notified_final_count:
-            self._notified_final_count = final_count
+        if isinstance(command, commands.AcceptCommand):
             self._update_signal.notify_waiters()
-        if isinstance(command, commands.PublishCommand):
+        elif isinstance(command, commands.PublishCommand):
             self._model_signal.notify_waiters()
         elif isinstance(command, commands.TopologyCommand | commands.RevokeCommand):
             self._control_signal.notify_waiters()
@@ -151,7 +148,9 @@ class LedgerLeader:
     async def report_task(self, peer: Peer, request: messages.ReportTask) -> None:
         record_count = min(request.record_count, MAX_UPDATE_RECORDS)
         await self._commit_command(
-            commands.TaskCommand(request.session_id, peer.member_number, request.update_id, record_count)
+            commands.TaskCommand(
+                request.session_id, peer.member_number, request.update_id, record_count, request.task_number
+            )
         )
 
     async def accept_update(self, peer: Peer, request: messages.AcceptUpdate) -> Any:
@@ -165,21 +164,19 @@ class LedgerLeader:
         return _raise_if_error(await self._submissions.accept_update(member_number, request))
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
-        def get_last_number() -> int:
-            return self._live.final_update_count if request.omit_deferred else self._live.update_count
-
         first_number = request.after_update_number + 1
         await self._wait_until(
             self._update_signal,
             lambda: (
-                get_last_number() >= first_number or (request.ends_on_demand and self._is_model_awaited())
+                self._live.update_count >= first_number
+                or (request.ends_on_demand and self._is_model_awaited())
             ),
             request.wait_seconds,
         )
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()
-        numbers = range(first_number, get_last_number() + 1)
-        updates = self._state.updates.read_updates(numbers[: min(request.max_count, _MAX_LISTED_ROWS)])
+        numbers = range(first_number, self._live.update_count + 1)
+        updates = self._database.read_updates(numbers[: min(request.max_count, _MAX_LISTED_ROWS)])
         for number in self._live.lost_update_numbers:
             if 0 <= (index := number - first_number) < len(updates):
                 updates[index] = msgspec.structs.replace(updates[index], is_lost=True)
@@ -194,6 +191,9 @@ class LedgerLeader:
 
     async def forget_model_version(self, peer: Peer, request: messages.ForgetModelVersion) -> None:
         await self._commit_command(commands.ForgetVersionCommand(request.version))
+
+    async def set_norm_limits(self, peer: Peer, request: messages.SetNormLimits) -> Any:
+        return await self._commit_command(commands.NormLimitsCommand(request.changes))
 
     async def get_model_version(
         self, peer: Peer, request: messages.GetModelVersion
@@ -299,6 +299,7 @@ class LedgerLeader:
             sessions=sessions,
             members=self._state.get_member_totals(),
             lost_leases=live.lost_leases,
+            norm_ratios=self._state.updates.outliers.compute_norm_ratios(),
         )
 
     def _read_models(self, versions: list[int], first_version: int) -> list[messages.ModelVersion]:
@@ -310,8 +311,9 @@ class LedgerLeader:
 
     def _is_model_awaited(self) -> bool:
         published_count = self._live.model.last_update_number if self._live.model else 0
-        final_count = self._live.final_update_count
-        return any(published_count < number <= final_count for number in self._awaited_update_numbers)
+        return any(
+            published_count < number <= self._live.update_count for number in self._awaited_update_numbers
+        )
 
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
         return _raise_if_error(await self._enqueue_lease_request(request))

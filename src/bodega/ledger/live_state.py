@@ -3,11 +3,13 @@
 import msgspec
 
 from bodega.ledger.history import UpdateEntry
+from bodega.ledger.outliers import OutlierState
 from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.weighting import Sample, Weighting
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
+from bodega.protocol.outliers import Outlier
 from bodega.protocol.topology import ControlState, Topology
 from bodega.protocol.weights import UpdateWeight
 
@@ -21,6 +23,7 @@ class Session(msgspec.Struct, array_like=True, gc=False):
     accepted_record_count: int = 0
     accepted_ranges: dict[int, bytes] = {}  # By shard. Never mutated, so that a checkpoint can share it.
     opening_id: int = 0
+    last_task_number: int = 0
 
 
 class Feed(msgspec.Struct, array_like=True):
@@ -28,7 +31,15 @@ class Feed(msgspec.Struct, array_like=True):
     events: list[tuple[int, LedgerEvent]] = []  # Those after `cursor`, with their positions.
 
 
+class Refusal(msgspec.Struct, array_like=True, frozen=True):
+    session_id: int
+    update_id: str
+    outlier: Outlier
+
+
 class DeferredUpdate(msgspec.Struct, array_like=True, frozen=True):
+    """See format_2_replay.py."""
+
     entry: UpdateEntry
     weight: UpdateWeight  # Without its clip factors.
     sample: Sample
@@ -55,9 +66,12 @@ class LiveState(msgspec.Struct):
     lost_leases: list[LostLease] = []  # The most recent ones, oldest first.
     retained_models: RetainedModels = ()
     weighting: Weighting = msgspec.field(default_factory=Weighting)
-    deferred_updates: list[DeferredUpdate] = []  # The last accepted updates, which the history lacks so far.
+    deferred_updates: list[DeferredUpdate] = []  # The history lacks these. Empty from `rule_version` 3.
     lost_update_numbers: tuple[int, ...] = ()  # Discarded by the operator.
     enrolled_keys: dict[int, bytes] = {}  # The public key that used each member's token. Never mutated.
+    rule_version: int = 2  # Of the last TimelineCommand.
+    outliers: OutlierState = msgspec.field(default_factory=OutlierState)
+    refusals: dict[int, tuple[Refusal, ...]] = {}  # By member number, oldest first.
 
     @property
     def final_update_count(self) -> int:

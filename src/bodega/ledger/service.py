@@ -8,7 +8,13 @@ from pathlib import Path
 from typing import Any, Self
 
 from bodega.ledger.aggregation_lag import AggregationLag
-from bodega.ledger.commands import TimelineCommand, TopologyCommand, decode_command, encode_command
+from bodega.ledger.commands import (
+    COMMAND_FORMAT_VERSION,
+    TimelineCommand,
+    TopologyCommand,
+    decode_command,
+    encode_command,
+)
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.leader import LedgerLeader
 from bodega.ledger.live_state import Feed, LiveState
@@ -32,6 +38,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.AcceptUpdate: LedgerLeader.accept_update,
     messages.AcceptMemberUpdate: LedgerLeader.accept_member_update,
     messages.DiscardUpdate: LedgerLeader.discard_update,
+    messages.SetNormLimits: LedgerLeader.set_norm_limits,
     messages.CountAcceptedUpdates: LedgerLeader.count_updates,
     messages.ListUpdates: LedgerLeader.list_updates,
     messages.GetModelVersion: LedgerLeader.get_model_version,
@@ -117,11 +124,13 @@ class LedgerService:
         await self.compute_state_digest()
 
     async def run_leader(self, leadership: Leadership) -> None:
-        timeline = TimelineCommand(self._context.runtime.random.randrange(1, 2**53))
+        timeline = TimelineCommand(self._context.runtime.random.randrange(1, 2**53), COMMAND_FORMAT_VERSION)
         while True:
             try:
                 # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
-                leadership.propose_command(encode_command(timeline))
+                applied_timeline = leadership.propose_command(encode_command(timeline))
+                if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
+                    await applied_timeline
                 if self._state.live.control is None:
                     await leadership.propose_command(
                         encode_command(TopologyCommand(self._context.config.topology))

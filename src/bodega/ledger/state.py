@@ -18,6 +18,7 @@ from bodega.ledger.commands import (
     DiscardCommand,
     EnrollCommand,
     ForgetVersionCommand,
+    NormLimitsCommand,
     Opening,
     PublishCommand,
     Renewal,
@@ -31,8 +32,7 @@ from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Session
 from bodega.ledger.ranges import merge_ranges
 from bodega.ledger.retained_models import add_retained_model
-from bodega.ledger.update_recorder import UpdateRecorder
-from bodega.ledger.weighting import Task
+from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT, UpdateRecorder
 from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -71,8 +71,7 @@ class LedgerState:
     def __init__(self, manifest: RunManifest, element_count: int, live: LiveState, history: History) -> None:
         """`element_count` is the size of the model."""
         self.live = live
-        self.updates = UpdateRecorder(live, history, element_count)
-        self._is_mean = manifest.aggregation == Aggregation.MEAN
+        self.updates = UpdateRecorder(live, history, element_count, manifest.aggregation == Aggregation.MEAN)
         self.member_session_counts = collections.Counter(s.member_number for s in live.sessions.values())
         self._history = history
         self._opened_session_ids = {(s.member_number, s.opening_id): key for key, s in live.sessions.items()}
@@ -107,7 +106,12 @@ class LedgerState:
             case TimelineCommand():
                 self.live.timeline_ends = self.live.timeline_ends | {self.live.timeline_id: previous_index}
                 self.live.timeline_id = command.timeline_id
+                self.updates.set_rule_version(command.rule_version)
                 return None
+            case NormLimitsCommand():
+                changes = {kind.value: limit for kind, limit in command.changes.items()}
+                self.live.outliers.limits = msgspec.structs.replace(self.live.outliers.limits, **changes)
+                return self.live.outliers.limits
             case EnrollCommand():
                 return self._enroll_member(command)
             case RevokeCommand():
@@ -149,6 +153,8 @@ class LedgerState:
             if entry.update.member_number != member_number:
                 return _create_ownership_error(session_id)
             return self._create_verdict(entry)
+        if outlier := self.updates.find_refusal(session_id, member_number, update_id):
+            return Verdict(False, rejection=Rejection.OUTLIER, outlier=outlier)
         if self.has_expired(session_id):
             return Verdict(False, rejection=Rejection.SESSION_EXPIRED)
         session = self.live.sessions.get(session_id)
@@ -193,7 +199,7 @@ class LedgerState:
         ]
         if self._earliest_deadline_ms < live.time_ms:
             self._expire_overdue_sessions()
-        self.updates.finalize_updates()
+        self.updates.format_2.finalize_updates()
         for shard, cursor in tick.feed_cursors.items():
             feed = live.feeds[shard]
             feed.cursor = max(feed.cursor, cursor)
@@ -262,15 +268,18 @@ class LedgerState:
         return None
 
     def _report_task(self, command: TaskCommand) -> BodegaError | None:
-        session = self.live.sessions.get(command.session_id)
-        if session is not None and session.member_number != command.member_number:
-            return _create_ownership_error(command.session_id)
+        """Reports may arrive in any order, and after their update. None may restart a task that has ended."""
+        session_id, member_number, update_id = command.session_id, command.member_number, command.update_id
+        if (session := self.live.sessions.get(session_id)) is None:
+            return None
+        if session.member_number != member_number:
+            return _create_ownership_error(session_id)
+        is_outdated = 0 < command.task_number <= session.last_task_number  # Format 2 has no numbers.
+        session.last_task_number = max(session.last_task_number, command.task_number)
         if not command.record_count:
-            self.live.weighting.end_task(command.session_id, command.update_id)
-        # A report that its update has overtaken must not make an idle session count as training.
-        elif not self.find_verdict(command.session_id, command.member_number, command.update_id) and session:
-            task = Task(command.update_id, command.member_number, command.record_count)
-            self.live.weighting.start_task(command.session_id, task)
+            self.live.weighting.end_task(session_id, update_id)
+        elif not is_outdated and not self.find_verdict(session_id, member_number, update_id):
+            self.live.weighting.start_task(session_id, update_id, member_number, command.record_count)
         return None
 
     def _expire_session(self, session_id: int, is_lost: bool = False) -> None:
@@ -282,7 +291,7 @@ class LedgerState:
         self._broadcast_event(SessionExpired(session_id))
         self.expiry_position = live.position
         live.weighting.end_session(session_id)
-        self.updates.finalize_updates()
+        self.updates.format_2.finalize_updates()
         if live.has_left_format_1:
             totals = live.get_totals(session.member_number)
             seen_time = self._get_renewal_time(session) if is_lost else live.unix_time
@@ -314,6 +323,12 @@ class LedgerState:
             if merged is None:
                 return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
             merged_ranges[shard] = merged
+        if self.updates.count_refusals(command.session_id, command.member_number) >= MAX_REFUSAL_COUNT:
+            return InputError(
+                f"session {command.session_id} had {MAX_REFUSAL_COUNT} updates refused; open another"
+            )
+        if outlier := self.updates.refuse_outlier(command):
+            return Verdict(False, rejection=Rejection.OUTLIER, outlier=outlier)
 
         if bound := self._update_id_bounds.get(command.session_id):
             self._update_id_bounds[command.session_id] = max(
@@ -338,12 +353,10 @@ class LedgerState:
             digest=command.digest,
             norm=command.norm,
             receipt_stores=command.receipt_stores,
+            work=command.work,
         )
         entry = UpdateEntry(update, live.position, live.get_mark())
-        if self._is_mean and live.has_left_format_1:
-            self.updates.add_weighted_update(entry, command.buffer_norm)
-        else:
-            self.updates.add_unweighted_update(entry)
+        self.updates.add_update(entry, command.buffer_norm)
         return self._create_verdict(entry)
 
     def _create_verdict(self, entry: UpdateEntry) -> Verdict:
@@ -354,7 +367,6 @@ class LedgerState:
             ledger_position=entry.ledger_position,
             mark=entry.mark,
             share=update.weight.nominal_share if update.weight else 0.0,
-            is_deferred=update.update_number > self.live.final_update_count,
         )
 
     def _publish_model(self, model: ModelVersion, max_retained_bytes: int) -> ModelVersion | BodegaError:
@@ -417,6 +429,7 @@ class LedgerState:
         control = self.live.control
         if control is not None and member_number not in control.revoked_members:
             self.live.control = ControlState(control.topology, [*control.revoked_members, member_number])
+            self.updates.outliers.remove_member(member_number)
 
 
 def _create_ownership_error(session_id: int) -> AccessDeniedError:

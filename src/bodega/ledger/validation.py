@@ -9,8 +9,11 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.manifest import WorkUnit
 from bodega.protocol.receipts import is_valid_blob_receipt, sign_claims
 from bodega.protocol.store_messages import BlobKey
+
+_MAX_WORK_PER_RECORD = 2**24  # Keeps the sums over a run within 64 bits.
 
 
 def build_accept_command(config: NodeConfig, member_number: int, request: AcceptUpdate) -> AcceptCommand:
@@ -28,6 +31,7 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         shard_ranges[claims.shard] = claims.ranges
     if not 1 <= record_count <= MAX_UPDATE_RECORDS:
         raise InputError(f"update has {record_count} records, expected 1 to {MAX_UPDATE_RECORDS}")
+    max_work = record_count * _MAX_WORK_PER_RECORD if config.manifest.work_unit == WorkUnit.TOKENS else 0
     return AcceptCommand(
         session_id=request.session_id,
         member_number=member_number,
@@ -39,6 +43,7 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         norm=max((receipt.norm for receipt in request.blob_receipts), default=0.0),
         buffer_norm=max((receipt.buffer_norm for receipt in request.blob_receipts), default=0.0),
         receipt_stores=tuple(dict.fromkeys(receipt.store for receipt in request.blob_receipts)),
+        work=min(request.work, max_work),
     )
 
 

@@ -19,6 +19,7 @@ from bodega.protocol.errors import ErrorBody
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.outliers import Limit, LimitKind, NormLimits, Outlier
 from bodega.protocol.request import (
     EVERYONE,
     MEMBERS,
@@ -104,12 +105,14 @@ class ReportTask(LedgerRequest[None]):
     """In a `mean` run, state that the session is training at most `record_count` records for this update.
 
     Acceptance of the update, expiry, the session's next report and a `record_count` of 0 end the task.
+    `task_number` rises with each task of the session, so that a delayed report cannot start a task again.
     """
 
     roles = MEMBERS
     session_id: Count
     update_id: UpdateId
     record_count: Count
+    task_number: Annotated[int, msgspec.Meta(ge=1, lt=2**53)]
 
 
 class ShardClaims(msgspec.Struct):
@@ -121,6 +124,7 @@ class ShardClaims(msgspec.Struct):
 class Rejection(enum.StrEnum):
     SESSION_EXPIRED = "session_expired"
     OFFSETS_ALREADY_ACCEPTED = "offsets_already_accepted"
+    OUTLIER = "outlier"
 
 
 class Verdict(msgspec.Struct):
@@ -129,8 +133,8 @@ class Verdict(msgspec.Struct):
     ledger_position: int = 0  # The update is saved on a shard that has reached this position.
     rejection: Rejection | None = None
     mark: HistoryMark = START_MARK
-    share: float = 0.0  # In a `mean` run, its part of the records in training: 1 for a member alone.
-    is_deferred: bool = False  # Its aggregation waits for other members' first updates.
+    share: float = 0.0  # In a `mean` run, its part of the work in training: 1 for a member alone.
+    outlier: Outlier | None = None  # With Rejection.OUTLIER.
 
 
 class AcceptUpdate(LedgerRequest[Verdict]):
@@ -148,6 +152,7 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     digest: Digest
     blob_receipts: list[BlobReceipt]
     marks: HistoryMarks = msgspec.field(default_factory=list)  # Checked first, as by VerifyHistory.
+    work: Count = 0  # The tokens that were trained, or 0 if unknown. Ignored unless that is the run's unit.
 
 
 class Submission(msgspec.Struct):
@@ -183,6 +188,7 @@ class AcceptedUpdate(msgspec.Struct, array_like=True, gc=False):
     weight: UpdateWeight | None = None  # None in a `sum` run, and if the update was accepted under format 1.
     receipt_stores: tuple[str, ...] = ()
     is_lost: bool = False  # See DiscardUpdate. Only ListUpdates sets it.
+    work: int = 0  # 0 unless the member stated it.
 
     @property
     def location(self) -> BlobLocation:
@@ -202,7 +208,7 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     after_update_number: Count
     max_count: Count = 4096
     wait_seconds: WaitSeconds = 0.0
-    omit_deferred: bool = False  # List only updates whose weights are final.
+    omit_deferred: bool = False  # No effect.
     ends_on_demand: bool = False  # Stop waiting once a GetModelVersion waits for an unpublished update.
 
 
@@ -215,6 +221,13 @@ class DiscardUpdate(LedgerRequest[None]):
 
     roles = OPERATORS
     update_number: Count
+
+
+class SetNormLimits(LedgerRequest[NormLimits]):
+    """Change the limits for later updates, and return all of them."""
+
+    roles = OPERATORS
+    changes: dict[LimitKind, Limit]
 
 
 # Model versions
@@ -455,6 +468,8 @@ class LedgerSummary(msgspec.Struct):
     sessions: list[SessionSummary]
     members: dict[int, MemberTotals] = {}  # By member number.
     lost_leases: list[LostLease] = []  # The most recent ones, oldest first.
+    # By member number: its largest norm over the others' median, if that reaches REPORTED_NORM_RATIO.
+    norm_ratios: dict[int, float] = {}
 
 
 class GetLedgerSummary(LedgerRequest[LedgerSummary]):

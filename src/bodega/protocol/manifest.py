@@ -33,6 +33,13 @@ class Encoding(enum.StrEnum):
     INT4 = "int4"
 
 
+class WorkUnit(enum.StrEnum):
+    """What the updates of a `mean` run are weighted by."""
+
+    RECORDS = "records"
+    TOKENS = "tokens"
+
+
 class TagManifest(msgspec.Struct, frozen=True):
     """Public values that pin how a record becomes a tag."""
 
@@ -59,3 +66,4 @@ class RunManifest(msgspec.Struct, frozen=True):
     model_metadata: dict[str, str] = {}  # From the initial model's file; see model_metadata.py.
     upload_encoding: Encoding = Encoding.EXACT
     download_encoding: Encoding = Encoding.EXACT
+    work_unit: WorkUnit = WorkUnit.RECORDS  # Absent from the files of releases before 0.3.0.

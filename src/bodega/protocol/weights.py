@@ -6,13 +6,14 @@ import msgspec
 class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
     """A round is a sequence of updates whose shares add up to about 1: one task of each training session."""
 
-    nominal_share: float  # The update's records over those that were in training with it, its own included.
+    nominal_share: float  # The update's work over the work that was in training with it, its own included.
     share: float  # Less than that if its base version is old.
     round_index: int
     round_progress: float  # The sum of the round's shares, up to and including this one.
-    total_record_count: int  # Of the weighted updates, up to and including this one.
-    clip_factor: float = 1.0  # Scales the deltas.
-    buffer_clip_factor: float = 1.0  # Scales the weight of the buffer values.
+    total_work: int  # Of the weighted updates, up to and including this one.
+    # These scale the deltas, and the weight of the buffer values. Only release 0.2.0 recorded less than 1.
+    clip_factor: float = 1.0
+    buffer_clip_factor: float = 1.0
     # A version that ends with this update also holds this multiple of the round's step so far, as an
     # estimate of what the running tasks will add. The next version takes it out again.
     lookahead_factor: float = 0.0

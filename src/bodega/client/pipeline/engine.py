@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from pathlib import Path
@@ -96,7 +97,7 @@ class Engine:
         self._pipeline: asyncio.Task[None] | None = None
         self._shutdown: asyncio.Task[None] | None = None
         self._submissions: list[asyncio.Task[Any]] = []
-        self._task_report: asyncio.Task[None] | None = None
+        self.task_numbers = itertools.count(1)
         self._service_calls: list[asyncio.Task[Any]] = []
         self._source_error: Exception | None = None
         self._error: BaseException | None = None
@@ -164,21 +165,20 @@ class Engine:
             await self.wait_until(lambda: not self._submissions)
         return await self.call_service(self.models.fetch_newest_model())
 
-    def report_task(self, session: Session, update_id: str, max_record_count: int) -> None:
+    def report_task(self, session: Session, update_id: str, task_number: int, max_record_count: int) -> None:
         """Tell the ledger of a `mean` run how much this session is training; 0 ends the task."""
 
         async def send_report() -> None:
             with contextlib.suppress(BodegaError):  # The session's other calls get the same refusal.
-                await self._router.call_leader(ReportTask(session.session_id, update_id, record_count))
+                await self._router.call_leader(
+                    ReportTask(session.session_id, update_id, record_count, task_number)
+                )
 
         record_count = max_record_count
         if self.manifest.aggregation == Aggregation.MEAN and not session.has_ended:
             if not self._backlog.is_tagging:
                 record_count = min(record_count, self.get_statistics().remaining_record_count)
-            if record_count and self._task_report is not None:
-                self._task_report.cancel()  # Its retry must not replace this report.
-            task = self._router.start_background_task(send_report())
-            self._task_report = task if record_count else self._task_report
+            self._router.start_background_task(send_report())
 
     def request_stop(self) -> None:
         self.is_stopping = True

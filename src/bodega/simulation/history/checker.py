@@ -7,7 +7,12 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
+from bodega.client.fake_trainer import (
+    FAKE_TENSOR_NAME,
+    FLOAT_DELTA_SCALE,
+    compute_fake_delta,
+    create_fake_model,
+)
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.mean_model import is_mean_of_deltas
@@ -71,7 +76,7 @@ def check_training(
             compute_fake_delta(fake_trainer_seed, trained_texts.get(update.update_id, ()))[FAKE_TENSOR_NAME]
             for update in accepted_updates
         ]
-        is_mean = is_mean_of_deltas(model[FAKE_TENSOR_NAME], accepted_updates, deltas)
+        is_mean = is_mean_of_deltas(model[FAKE_TENSOR_NAME] / FLOAT_DELTA_SCALE, accepted_updates, deltas)
         report.require(Promise.P1, is_mean, "the model is not the weighted mean of the accepted updates")
         return
     delta = compute_fake_delta(fake_trainer_seed, list(train_counts))

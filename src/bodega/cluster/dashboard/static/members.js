@@ -3,7 +3,7 @@
 import { formatCount, formatTime, getElement, renderTable, setChildren } from "./dom.js";
 
 const PAGE_ROW_COUNT = 100;
-const HEADINGS = ["Member", "State", "Records", "Updates", "Clipped", "Leases lost", "Last seen"];
+const HEADINGS = ["Member", "State", "Records", "Updates", "Refused", "Leases lost", "Last seen"];
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 let members = [];
@@ -19,7 +19,7 @@ const foldText = (text) =>
     .toUpperCase();
 
 function formatRow(member) {
-  const counts = [member.trained_record_count, member.update_count, member.clipped_update_count, member.lost_lease_count];
+  const counts = [member.trained_record_count, member.update_count, member.refused_update_count, member.lost_lease_count];
   return [member.name, member.state, ...counts.map(formatCount), member.last_seen_time ? formatTime(member.last_seen_time) : "–"];
 }
 

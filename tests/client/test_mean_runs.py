@@ -1,0 +1,43 @@
+"""What the client tells the ledger of a `mean` run."""
+
+import asyncio
+
+import pytest
+
+from bodega.client.work import round_work
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ListUpdates
+from bodega.protocol.manifest import Aggregation
+from tests.client.simulated import create_texts, simulate
+
+
+def test_rounded_work_is_close_and_has_few_values():
+    works = [round_work(token_count) for token_count in range(4097)]
+    assert works[0] == 1
+    assert all(abs(work - token_count) <= token_count / 16 for token_count, work in enumerate(works[1:], 1))
+    assert len(set(works[2048:])) == 9
+
+
+@simulate(aggregation=Aggregation.MEAN)
+async def test_abandoned_task_whose_start_report_is_retried_takes_no_share(harness):
+    dropped_frames = []
+
+    def drop_first_report(source, destination, frame):
+        if b"ReportTask" in frame and not dropped_frames:
+            dropped_frames.append(frame)
+            return False
+        return True
+
+    harness.cluster.network.filter_frame = drop_first_report
+    async with harness.create_client(create_texts(30, "idle")) as idle_client:
+        task = await anext(idle_client.iter_tasks())
+        with pytest.raises(InputError, match="token_count=-1"):
+            task.add_trained_tokens(-1)
+        await asyncio.sleep(0.1)
+        assert (await task.submit({})).rejection == "no_records"
+        await asyncio.sleep(20)
+        async with harness.create_client(create_texts(30)) as client:
+            await harness.train_task(task := await anext(client.iter_tasks()))
+            await task.submit(await task.load_model())
+    [update] = await harness.cluster.router.call_leader(ListUpdates(0))
+    assert (len(dropped_frames), update.weight.share) == (1, 1)

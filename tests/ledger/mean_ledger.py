@@ -1,0 +1,66 @@
+"""The state machine and database of a `mean` run's ledger, without Raft."""
+
+import asyncio
+
+import numpy as np
+
+from bodega.ledger import commands
+from bodega.ledger.database import LedgerDatabase
+from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.state import LedgerState
+from bodega.protocol.ledger_messages import ModelVersion
+from tests.ledger.released_ledgers import ELEMENT_COUNT, MANIFEST
+
+
+class Ledger:
+    """Member N has session N."""
+
+    def __init__(self, directory):
+        self.database = LedgerDatabase(directory)
+        self.live = asyncio.run(self.database.load_live_state()) or LiveState([Feed()])
+        self.state = LedgerState(MANIFEST, ELEMENT_COUNT, self.live, self.database)
+        self.update_ids = {}
+
+    def apply_command(self, command):
+        return self.state.apply_command(self.live.applied_index + 1, command)
+
+    def open_sessions(self, count):
+        self.apply_command(commands.TimelineCommand(1, commands.COMMAND_FORMAT_VERSION))
+        self.advance_time(0, [commands.Opening(number, "") for number in range(1, count + 1)])
+        self.publish_model()
+
+    def advance_time(self, seconds, lease_requests=()):
+        unix_time = 1_000_000 + self.live.time_ms // 1000 + seconds
+        self.apply_command(commands.TickCommand(seconds * 1000, list(lease_requests), {}, unix_time))
+
+    def start_tasks(self, members, record_count=100):
+        for member in members:
+            self.update_ids[member] = str(number := self.live.applied_index)
+            self.apply_command(commands.TaskCommand(member, member, str(number), record_count, number))
+
+    def create_acceptance(
+        self, member, record_count=100, norm=1.0, base_version=0, session_id=None, **fields
+    ):
+        number = self.live.applied_index
+        update_id = self.update_ids.pop(member, str(number))
+        ranges = {0: np.array([number, number + 1], "<u4").tobytes()}
+        return commands.AcceptCommand(
+            session_id or member, member, update_id, base_version, record_count, b"", ranges, norm, **fields
+        )
+
+    def submit_update(self, *arguments, **fields):
+        return self.apply_command(self.create_acceptance(*arguments, **fields))
+
+    def publish_model(self, update_count=None):
+        version = self.live.model.version + 1 if self.live.model else 0
+        model = ModelVersion(version, bytes(32), update_count or self.live.final_update_count)
+        return self.apply_command(commands.PublishCommand(model))
+
+    def list_updates(self):
+        return self.database.read_updates(range(1, self.live.final_update_count + 1))
+
+    def list_weights(self):
+        return [update.weight for update in self.list_updates()]
+
+    def close(self):
+        self.database.close()

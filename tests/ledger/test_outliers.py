@@ -1,0 +1,120 @@
+"""The refusal of outliers, on the ledger's state machine. The model has 100 elements."""
+
+import asyncio
+import contextlib
+import math
+
+import pytest
+
+from bodega.ledger import commands
+from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import Rejection
+from bodega.protocol.outliers import LimitKind, Outlier
+from bodega.protocol.topology import Topology
+from tests.ledger.mean_ledger import Ledger
+
+
+def submit_norms(ledger, norms, field="norm", **options):
+    """`norms` is by member. Return which updates were accepted."""
+    return [
+        ledger.submit_update(member, **{field: norm}, **options).accepted for member, norm in norms.items()
+    ]
+
+
+@pytest.mark.parametrize("field", ["norm", "buffer_norm"])
+@pytest.mark.parametrize("earlier_count", [0, 10])
+@pytest.mark.parametrize("norm", [1e30, math.inf])
+def test_huge_update_of_a_member_alone_is_refused_and_changes_no_tag(ledger, field, earlier_count, norm):
+    for _ in range(earlier_count):
+        ledger.submit_update(1)
+    ledger.start_tasks([1])
+    position, ranges = ledger.live.position, ledger.live.sessions[1].accepted_ranges
+    verdict = ledger.submit_update(1, **{field: norm})
+    assert (verdict.rejection, verdict.outlier.is_buffer) == (Rejection.OUTLIER, field == "buffer_norm")
+    assert (ledger.live.position, ledger.live.sessions[1].accepted_ranges) == (position, ranges)
+    assert (ledger.live.update_count, ledger.live.weighting.tasks) == (earlier_count, {})
+    assert ledger.live.members[1].refused_update_count == 1
+
+
+@pytest.mark.parametrize("field", ["norm", "buffer_norm"])
+def test_ratio_limit_needs_three_other_members_with_nonzero_norms(ledger, field):
+    assert all(submit_norms(ledger, {1: 1.0, 2: 2.0, 3: 0.0, 4: 999.0}, field))
+    assert all(submit_norms(ledger, {3: 3.0, 4: 60.0}, field))
+    assert ledger.submit_update(4, **{field: 61.0}).outlier == Outlier(
+        field == "buffer_norm", 61.0, 60.0, LimitKind.RATIO
+    )
+
+
+def test_small_updates_never_reduce_another_members_weight(ledger):
+    for version, (member, norm) in enumerate([(1, 1.0), (2, 1e-6), (3, 1e-6), (1, 1.0), (1, 1.0)]):
+        ledger.submit_update(member, norm=norm, base_version=version)
+        ledger.publish_model()
+    assert [(weight.share, weight.is_clipped) for weight in ledger.list_weights()] == [(1, False)] * 5
+
+
+def test_tiny_trial_runs_do_not_lock_out_a_majority(ledger):
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], 1e-6))
+    honest_norms = dict.fromkeys([4, 5, 6, 7], 1.0)
+    assert submit_norms(ledger, honest_norms) == [False, False, False, True]
+    assert all(submit_norms(ledger, honest_norms))
+
+
+def test_decaying_norms_do_not_lock_out_a_late_member(ledger):
+    for norm in (1.0, 1e-2, 1e-4):
+        submit_norms(ledger, dict.fromkeys([1, 2, 3], norm))
+    assert ledger.submit_update(4, norm=1.0).accepted
+
+
+@pytest.mark.parametrize(
+    ("size", "max_norm"),
+    [({"record_count": 1000}, 300), ({"record_count": 1}, 30), ({"record_count": 1, "work": 20_000}, 600)],
+)
+def test_limit_is_scaled_up_for_a_larger_task(ledger, size, max_norm):
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], 1.0), record_count=100, work=1000)
+    assert ledger.submit_update(4, norm=1e3, **size).outlier.max_norm == max_norm
+
+
+def test_revocation_removes_a_sample_for_ever(ledger):
+    ledger.apply_command(commands.TopologyCommand(Topology(1, {}, {})))
+    assert submit_norms(ledger, {1: 1e-6, 2: 1e-6, 3: 1e-6, 4: 1.0}) == [True, True, True, False]
+    ledger.apply_command(commands.RevokeCommand(3))
+    assert all(submit_norms(ledger, {3: 2e-6, 4: 1.0}))
+
+
+def test_members_are_reported_from_four_times_the_median_whenever_they_submitted(ledger):
+    submit_norms(ledger, {1: 500.0, 2: 4.0, 3: 3.9})
+    assert ledger.state.updates.outliers.compute_norm_ratios() == {}
+    submit_norms(ledger, dict.fromkeys(range(4, 10), 1.0))
+    ledger.submit_update(10, record_count=1000, norm=10.0)
+    assert ledger.state.updates.outliers.compute_norm_ratios() == {1: 500, 2: 4}
+
+
+def test_refusal_is_final_after_a_restart_a_lifted_limit_and_expiry(ledger, tmp_path):
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], 1.0))
+    command = ledger.create_acceptance(4, norm=100.0)
+    verdict = ledger.apply_command(command)
+    asyncio.run(ledger.database.save_state(ledger.live))
+    with contextlib.closing(Ledger(tmp_path)) as restarted:
+        assert restarted.submit_update(4, norm=100.0).outlier == verdict.outlier
+        restarted.apply_command(commands.NormLimitsCommand({LimitKind.RATIO: math.inf}))
+        assert restarted.apply_command(command) == verdict
+        assert submit_norms(restarted, {4: 100.0, 5: 1e5}) == [True, False]
+        restarted.apply_command(commands.CloseCommand(4, 4))
+        assert restarted.apply_command(command) == verdict
+
+
+def test_refusals_are_bounded_without_forgetting_one_of_an_open_session(ledger):
+    first_command = ledger.create_acceptance(1, norm=1e9)
+    ledger.apply_command(first_command)
+    for _ in range(3):
+        ledger.advance_time(0, [commands.Opening(1, "")])
+        session_id = ledger.live.position
+        results = [
+            ledger.submit_update(1, norm=1e9, session_id=session_id) for _ in range(MAX_REFUSAL_COUNT + 1)
+        ]
+        assert isinstance(results[-1], InputError)
+        ledger.apply_command(commands.CloseCommand(session_id, 1))
+    assert len(ledger.live.refusals[1]) == MAX_REFUSAL_COUNT + 1
+    ledger.apply_command(commands.NormLimitsCommand({LimitKind.RMS: math.inf}))
+    assert ledger.apply_command(first_command).rejection == Rejection.OUTLIER
