@@ -211,13 +211,23 @@ class AsyncClient:
         if self._engine is not None:
             self._engine.request_stop()
 
-    async def download_model(self, output_path: PathArgument) -> ExportedModel:
-        """Write the model with every update accepted so far. The client need not be open."""
+    async def download_model(
+        self, output_path: PathArgument, *, allow_incomplete: bool = False
+    ) -> ExportedModel:
+        """Write the model with every update accepted so far. The client need not be open.
+
+        If aggregation has stalled, raise NotFoundError, or with `allow_incomplete` write the newest version.
+        """
         router = MemberRouter(create_runtime(self.credentials.tls), self.credentials.topology)
         async with contextlib.AsyncExitStack() as cleanup:
             cleanup.push_async_callback(router.close)
             check_identity(self.credentials.tls)
-            return await export_model(router, Path(output_path), self.credentials.manifest.model_metadata)
+            return await export_model(
+                router,
+                Path(output_path),
+                self.credentials.manifest.model_metadata,
+                allow_incomplete=allow_incomplete,
+            )
 
     def get_statistics(self) -> Statistics:
         statistics = self._engine.get_statistics() if self._engine else Statistics()

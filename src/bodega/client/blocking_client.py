@@ -78,9 +78,11 @@ class Client:
         if not self._loop.is_closed():
             self._loop.call_soon_threadsafe(self._client.stop)
 
-    def download_model(self, output_path: PathArgument) -> ExportedModel:
+    def download_model(self, output_path: PathArgument, *, allow_incomplete: bool = False) -> ExportedModel:
         """See `AsyncClient.download_model`."""
-        return call_on_loop(self._loop, self._pid, self._client.download_model(output_path))
+        return call_on_loop(
+            self._loop, self._pid, self._client.download_model(output_path, allow_incomplete=allow_incomplete)
+        )
 
     def get_statistics(self) -> Statistics:
         """Safe on any thread, and after `close`."""
@@ -99,7 +101,9 @@ class Client:
             runner.run(close_when_asked())
 
 
-def download_model(credentials: PathArgument | Credentials, output_path: PathArgument) -> ExportedModel:
+def download_model(
+    credentials: PathArgument | Credentials, output_path: PathArgument, *, allow_incomplete: bool = False
+) -> ExportedModel:
     """Write the model with every update accepted so far, as `bodega model download` does."""
     with contextlib.closing(Client(credentials, source=[])) as client:
-        return client.download_model(output_path)
+        return client.download_model(output_path, allow_incomplete=allow_incomplete)

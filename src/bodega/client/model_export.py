@@ -1,7 +1,6 @@
 """Downloads the model with every update accepted so far, for the operator or a member."""
 
 import asyncio
-import logging
 import mmap
 import tempfile
 from collections.abc import Awaitable, Callable, Mapping
@@ -24,8 +23,6 @@ from bodega.runtime.temporary_files import open_output_file
 from bodega.transport.router import Router
 from bodega.transport.tensors import download_model_file
 
-logger = logging.getLogger(__name__)
-
 _LEDGER_TIMEOUT_SECONDS = 10.0
 _AGGREGATION_WAIT_SECONDS = 20.0
 _DOWNLOAD_TIMEOUT_SECONDS = 120.0
@@ -41,7 +38,12 @@ class ExportedModel(msgspec.Struct, frozen=True):
 
 
 async def export_model(
-    router: Router, path: Path, metadata: Mapping[str, str], version: int | None = None
+    router: Router,
+    path: Path,
+    metadata: Mapping[str, str],
+    version: int | None = None,
+    *,
+    allow_incomplete: bool = False,
 ) -> ExportedModel:
     """Write the final model, or the operator's `version`, to `path`, which a failure leaves as it was.
 
@@ -61,7 +63,7 @@ async def export_model(
 
     try:
         if version is None:
-            model, _ = await download_final_model(router, download_file)
+            model, _ = await download_final_model(router, download_file, allow_incomplete)
         else:
             model = await _download_retained_version(router, download_file, version)
     except OSError as error:
@@ -70,22 +72,24 @@ async def export_model(
 
 
 async def download_final_model(
-    router: Router, download: Callable[[Router, ModelVersion], Awaitable[ResultT]]
+    router: Router,
+    download: Callable[[Router, ModelVersion], Awaitable[ResultT]],
+    allow_incomplete: bool = False,
 ) -> tuple[ModelVersion, ResultT]:
-    """Call `download` with the newest version, once aggregation has caught up or stalled."""
+    """Call `download` with the newest version, once it has every update that was accepted before the call.
+
+    If aggregation stalls first, raise NotFoundError unless `allow_incomplete`.
+    """
     accepted_count = await router.call_leader(CountAcceptedUpdates(), _LEDGER_TIMEOUT_SECONDS)
     await router.refresh_topology()
-    await _wait_for_aggregation(router, accepted_count)
-    model, data = await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
-    if model.last_update_number < accepted_count:
-        logger.warning(
-            "model version %d has only %d of the %d accepted updates; the others may be deferred until a "
-            "second member submits, and `bodega status` shows any other cause",
-            model.version,
-            model.last_update_number,
-            accepted_count,
+    aggregated_count = await _wait_for_aggregation(router, accepted_count)
+    if aggregated_count < accepted_count and not allow_incomplete:
+        raise NotFoundError(
+            f"the newest model version has only {aggregated_count} of the {accepted_count} accepted updates, "
+            f"and none was published for {_AGGREGATION_WAIT_SECONDS:g} s; the operator's `bodega status` "
+            "shows the cause, and --allow-incomplete (allow_incomplete=True) takes that version anyway"
         )
-    return model, data
+    return await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
 
 
 async def list_retained_versions(router: Router) -> list[ModelVersion]:
@@ -122,8 +126,8 @@ def _estimate_download_seconds(model: ModelVersion) -> float:
     return sum(part.byte_count for part in model.slices) / _MIN_BYTES_PER_SECOND
 
 
-async def _wait_for_aggregation(router: Router, update_count: int) -> None:
-    """Return once a version has `update_count` updates, or the aggregator has published none for a while."""
+async def _wait_for_aggregation(router: Router, update_count: int) -> int:
+    """Return the aggregated count once it reaches `update_count`, or no version was published for a while."""
     min_update_number = 0
     while True:
         model = await router.call_leader(
@@ -131,7 +135,7 @@ async def _wait_for_aggregation(router: Router, update_count: int) -> None:
             _AGGREGATION_WAIT_SECONDS + _LEDGER_TIMEOUT_SECONDS,
         )
         if model is None or not min_update_number <= model.last_update_number < update_count:
-            return
+            return model.last_update_number if model else 0
         min_update_number = model.last_update_number + 1
 
 
