@@ -26,7 +26,10 @@ SCENARIOS = {
     "spread": "speeds differ tenfold, and 10% of the tasks are lost with their member, whom another replaces",
     "skewed": "half of the members are three times slower, and their quarter of the text is in upper case",
     "mixed": "speeds differ tenfold, and tasks have a quarter to four times the records",
+    "long": "member 1 has half of the text, in upper case and in records of LONG_RECORD_ROWS rows",
 }
+LONG_RECORD_ROWS = 32
+TOKENS_PER_ROW = 32
 
 
 def parse_arguments(arguments=None):
@@ -42,6 +45,9 @@ def parse_arguments(arguments=None):
     parser.add_argument("--task-records", type=int, default=128)
     parser.add_argument("--prefetch", type=float, default=0.0, help="age of a loaded version, in tasks")
     parser.add_argument("--outlier", type=float, default=1.0, help="multiplies the deltas of member 1")
+    parser.add_argument(
+        "--work-unit", choices=["records", "tokens"], default="records", help="that members state"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--momentum", type=float, default=outer_step.MAX_MOMENTUM)
     parser.add_argument("--lateness-penalty", type=float, default=weighting.MAX_LATENESS_PENALTY)
@@ -52,18 +58,29 @@ def convert_to_upper_case(rows):
     return rows - 32 * ((rows >= ord("a")) & (rows <= ord("z")))
 
 
-def run_synchronous(problem, rows, arguments):
-    rate, beta = (0.7, 0.9) if arguments.rule == "diloco" else (1.0, 0.0)
-    weights = problem.initial_weights
-    momentum = dict.fromkeys(weights, 0.0)
+def iter_synchronous_rounds(rows, arguments):
+    """Yield each round's tasks. With long records, the others train until member 1 has finished its task."""
+    if arguments.scenario == "long":
+        for round_rows in rows.split(2 * LONG_RECORD_ROWS * arguments.task_records):
+            long_rows, other_rows = round_rows.chunk(2)
+            yield [convert_to_upper_case(long_rows), *other_rows.chunk(arguments.members - 1)]
+        return
     for round_rows in rows.split(arguments.task_records * arguments.members):
         tasks = list(round_rows.split(arguments.task_records))
         if arguments.scenario == "skewed":
             tasks[::4] = map(convert_to_upper_case, tasks[::4])
+        yield tasks
+
+
+def run_synchronous(problem, rows, arguments):
+    rate, beta = (0.7, 0.9) if arguments.rule == "diloco" else (1.0, 0.0)
+    weights = problem.initial_weights
+    momentum = dict.fromkeys(weights, 0.0)
+    for tasks in iter_synchronous_rounds(rows, arguments):
         results = [problem.train_weights(weights, task) for task in tasks]
         weights = weights.copy()
         for name, values in weights.items():
-            mean = np.mean([result[name] for result in results], 0) - values
+            mean = np.average([result[name] for result in results], 0, list(map(len, tasks))) - values
             momentum[name] = beta * momentum[name] + mean
             step = mean if name in problem.buffer_names else rate * (mean + beta * momentum[name])
             weights[name] = (values + step).astype(values.dtype)
@@ -109,26 +126,35 @@ class AsynchronousRun:
         self.durations[member] = 10 ** self.random.random() if is_spread else 1.0
         if self.arguments.scenario == "skewed" and member % 2:
             self.durations[member] = 3.0
+        if self.count_rows_per_record(member) > 1:
+            self.durations[member] = 1 / (self.arguments.members - 1)
         heapq.heappush(self.events, (time, member, None))
+
+    def count_rows_per_record(self, member):
+        return LONG_RECORD_ROWS if (self.arguments.scenario, member) == ("long", 1) else 1
 
     def start_task(self, time, member):
         arguments = self.arguments
-        size = 4.0 ** (member % 3 - 1) if arguments.scenario == "mixed" else 1.0
-        record_count = min(int(size * arguments.task_records), len(self.rows) - self.issued_count)
-        if not record_count:
+        size = (
+            4.0 ** (member % 3 - 1) if arguments.scenario == "mixed" else self.count_rows_per_record(member)
+        )
+        row_count = min(int(size * arguments.task_records), len(self.rows) - self.issued_count)
+        if not row_count:
             return
-        self.issued_count += record_count
+        self.issued_count += row_count
         del self.versions[: bisect.bisect_right(self.versions, (time - arguments.prefetch, math.inf)) - 1]
         base = self.versions[-1 if self.must_wait.get(member) else 0]
-        self.weighting.start_task(member, "", member, record_count)
+        self.weighting.start_task(
+            member, "", member, math.ceil(row_count / self.count_rows_per_record(member))
+        )
         jitter = self.random.lognormal(0, 0.01 if arguments.scenario == "together" else 0.2)
         end_time = time + self.durations[member] * size * jitter
-        heapq.heappush(self.events, (end_time, member, (record_count, base[1], base[3])))
+        heapq.heappush(self.events, (end_time, member, (row_count, base[1], base[3])))
 
-    def finish_task(self, time, member, record_count, base_update_number, base_weights):
+    def finish_task(self, time, member, row_count, base_update_number, base_weights):
         _, update_count, accepted_count, weights = self.versions[-1]
-        rows = self.rows[accepted_count : accepted_count + record_count]
-        if self.arguments.scenario == "skewed" and member % 2:
+        rows = self.rows[accepted_count : accepted_count + row_count]
+        if (self.arguments.scenario == "skewed" and member % 2) or self.count_rows_per_record(member) > 1:
             rows = convert_to_upper_case(rows)
         update = self.problem.train_weights(base_weights, rows)
         squares = {False: 0.0, True: 0.0}
@@ -139,21 +165,26 @@ class AsynchronousRun:
             if values.dtype.kind == "f":
                 values *= self.arguments.outlier if member == 1 else 1
                 squares[is_buffer] += np.square(values, dtype=float).sum()
-        sample, buffer_norm = NormSample(math.sqrt(squares[False]), 0, record_count), math.sqrt(squares[True])
+        record_count = math.ceil(row_count / self.count_rows_per_record(member))
+        work = row_count * TOKENS_PER_ROW if self.arguments.work_unit == "tokens" else 0
+        sample, buffer_norm = (
+            NormSample(math.sqrt(squares[False]), work, record_count),
+            math.sqrt(squares[True]),
+        )
         self.outliers.add_sample(member, sample, buffer_norm)
         if self.outliers.find_outlier(member, sample, buffer_norm):
             self.weighting.end_session(member)
-            self.issued_count -= record_count
+            self.issued_count -= row_count
             self.refused_members.append(member)
             return None
-        accepted = AcceptedUpdate(update_count + 1, member, "", member, 0, record_count, b"")
+        accepted = AcceptedUpdate(update_count + 1, member, "", member, 0, record_count, b"", work=work)
         accepted.weight = weight = self.weighting.add_update(accepted, self.updates[base_update_number])
         self.updates.append(accepted)
         self.must_wait[member] = weight.nominal_share > 0.1
         accumulator = UpdateAccumulator(weights, self.state)
         accumulator.add_update(update, weight, self.problem.buffer_names)
         weights, self.state = accumulator.compute_version()
-        self.versions.append((time, update_count + 1, accepted_count + record_count, weights))
+        self.versions.append((time, update_count + 1, accepted_count + row_count, weights))
         return weights
 
 
@@ -175,6 +206,13 @@ def measure_losses(arguments):
         if index % stride == 0:
             losses.append(problem.compute_loss(weights))
     losses.append(problem.compute_loss(weights))
+    if arguments.scenario == "long":
+        problem.held_out_rows = convert_to_upper_case(problem.held_out_rows)
+        return {
+            "long_loss": round(problem.compute_loss(weights), 4),
+            "other_loss": round(losses[-1], 4),
+            "refused_members": run.refused_members,
+        }
     norm_ratios = {member: round(ratio, 1) for member, ratio in run.outliers.compute_norm_ratios().items()}
     return summarize_losses(losses) | {"refused_members": run.refused_members, "norm_ratios": norm_ratios}
 
