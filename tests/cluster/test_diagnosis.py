@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from bodega.cluster.diagnosis import Diagnosis
-from bodega.node.host_probe import read_segment_counts
+from bodega.node.self_check import read_segment_counts
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.process_messages import GroupStatus, ProcessStatus
 

@@ -6,10 +6,10 @@ import contextlib
 import pytest
 
 from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, RequestRefusedError
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import CloseSession, GetLedgerSummary, ReadEvents, RevokeMember
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
-from bodega.protocol.store_messages import PingStore
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport.channel import Channel, FutureCall
@@ -87,20 +87,23 @@ def test_member_returns_to_its_first_gateway():
     check_scenario(run_faults)
 
 
-@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(8, 1), (1000, 2)])
-def test_slow_handshake_causes_another_only_after_ten_seconds(handshake_seconds, expected_dial_count):
+@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(4, 2), (1000, 3)])
+def test_reconnecting_member_has_at_most_two_handshakes_for_five_seconds(
+    handshake_seconds, expected_dial_count
+):
     async def run_faults(cluster):
-        member, dials = ScriptedMember(cluster), []
+        member, dials = await ScriptedMember(cluster).open_session(), []
         network = member.router.runtime.network
         connect = network.connect
 
-        async def connect_slowly(*arguments):
-            dials.append(arguments)
-            await asyncio.sleep(handshake_seconds if len(dials) == 1 else 0)
-            await connect(*arguments)
+        async def connect_slowly(process, start_handshake):
+            dials.append(start_handshake())
+            await asyncio.sleep(handshake_seconds if len(dials) <= 2 else 0)
+            await connect(process, start_handshake)
 
         network.connect = connect_slowly
-        await asyncio.wait_for(member.open_session(), 12)
+        member.router.gateways.close(OutcomeUnknownError("the member's network was reset"))
+        await asyncio.wait_for(member.open_session(), 6)
         assert len(dials) == expected_dial_count
         await member.router.close()
 
@@ -155,15 +158,18 @@ def test_member_whose_stores_fail_moves_only_to_a_gateway_that_answers(is_succes
         member = await ScriptedMember(cluster).open_session()
         first, successor, last = member.router.gateways.links
         cluster.servers[successor.process.name].set_paused(is_successor_paused)
-        cluster.network.filter_frame = lambda source, destination, frame: (
-            source != first.process.node or b"PingStore" not in frame
+        endpoint = cluster.servers[first.process.name].endpoint
+        connect = endpoint.connect
+        endpoint.connect = lambda process, factory: (
+            asyncio.Event().wait() if process.role == "store" else connect(process, factory)
         )
-        for expected_link in (first, last) if is_successor_paused else (successor,):
-            for store in member.router.topology.active_stores[:2]:
-                with pytest.raises(OutcomeUnknownError):
-                    await member.router.call_process(store, PingStore(), 0.5)
-            await asyncio.sleep(0.1)
-            assert member.router.gateways.current is expected_link
+        stores = member.router.topology.active_stores
+        for call in [member.router.start_call(store, Ping(), 5) for store in stores]:
+            with pytest.raises(OutcomeUnknownError):
+                await call
+        await asyncio.sleep(0.5)
+        assert member.router.gateways.current is (last if is_successor_paused else successor)
+        await member.router.call_process(stores[0], Ping())
         await member.router.close()
 
     check_scenario(run_faults)
@@ -172,7 +178,7 @@ def test_member_whose_stores_fail_moves_only_to_a_gateway_that_answers(is_succes
 def test_calls_that_fail_because_the_router_closes_open_no_connection():
     async def run_faults(cluster):
         router = ScriptedMember(cluster).router
-        calls = [router.start_call(store, PingStore(), 0.5) for store in router.topology.active_stores]
+        calls = [router.start_call(store, Ping(), 0.5) for store in router.topology.active_stores]
         await router.close()
         await asyncio.gather(*calls, return_exceptions=True)
         await asyncio.sleep(1)
@@ -240,10 +246,12 @@ def test_call_is_sent_once_however_long_the_gateway_reports_progress():
             return await handle_request(peer, request)
 
         shard.handle_request = handle_slowly
+        first_link = member.router.gateways.current
         assert await member.look_up_texts(TEXTS) == {TagState.UNCLAIMED}
         del shard.handle_request
         assert sum(isinstance(call.request, LookUpTags) for call in cluster.recording.history) == 1
-        assert sum(link.is_connected for link in member.router.gateways.links) == 1
+        assert member.router.gateways.current is first_link
+        assert sum(link.is_connected for link in member.router.gateways.links) <= 2  # With the standby.
 
     check_scenario(run_faults)
 

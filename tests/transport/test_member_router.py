@@ -24,6 +24,7 @@ def test_search_for_a_route_leaves_a_dead_gateway_whose_idle_connection_is_half_
 
         router._start_gateway_call = call_link
         assert await router.call_gateway(CountAcceptedUpdates()) == 7
+        dead_link.channels = {}
         await router.close()
 
     asyncio.run(run_scenario())

@@ -42,10 +42,10 @@ from bodega.transport.framing import (
     join_frame,
     split_prefix,
 )
-from bodega.transport.router import MAX_SILENCE_SECONDS, Router
+from bodega.transport.health import CHECK_INTERVAL_SECONDS
+from bodega.transport.router import Router
 from bodega.transport.server import ServerConnection
 
-_CHECK_INTERVAL_SECONDS = 0.25
 _LOOKUP_TIMEOUT_SECONDS = 15.0  # A lookup may wait in a deep queue for the disk.
 _MAX_TIMEOUT_SECONDS = 60.0
 # Beyond this, a connection may have only one request waiting here. So memory is bounded by one frame per
@@ -103,7 +103,7 @@ class _Call:
             "destination",
         ),
         *("forwarder", "member_call_id", "progress_time", "report_time", "send_delay_seconds"),
-        *("needed_time", "timeout_seconds", "upstream_call_id"),
+        *("needed_time", "timeout_seconds", "upstream_call_id", "wait_seconds"),
     )
 
     def __init__(
@@ -132,6 +132,7 @@ class _Call:
         self.channel: Channel | None = None
         self.upstream_call_id = 0
         self.is_credit = False
+        self.wait_seconds = 0.0  # How long the destination may hold it on purpose.
 
     def receive_reply(self, kind: int, body: memoryview) -> None:
         reply_frame = join_frame(kind, self.member_call_id, b"", body)
@@ -199,6 +200,7 @@ class Forwarder:
                 timeout_seconds = _LOOKUP_TIMEOUT_SECONDS
         timeout_seconds = min(_MAX_TIMEOUT_SECONDS + envelope.wait_seconds, timeout_seconds)
         call = _Call(self, connection, call_id, len(frame), body, destination, slack_seconds, timeout_seconds)
+        call.wait_seconds = envelope.wait_seconds
         self._calls.setdefault(connection, {})[call] = None
         self._held_byte_count += len(frame)
         self._held_call_counts[connection] += 1
@@ -260,7 +262,7 @@ class Forwarder:
     async def run(self) -> None:
         """One timer serves all calls."""
         while True:
-            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             self._check_calls(self._loop.time())
 
     def get_metrics(self) -> dict[str, float]:
@@ -337,8 +339,8 @@ class Forwarder:
                 elif call in destination.started_calls:
                     if destination.is_group and self._leaders.is_unreachable(destination.name):
                         call.fail(UnreachableError(f"this gateway reaches no leader of {destination.name}"))
-                    elif call.channel is not None and now >= call.progress_time + call.timeout_seconds:
-                        self._expire_call(call, call.channel)
+                    elif call.channel is not None:
+                        self._check_sent_call(call, call.channel, now)
                 is_report_due |= now >= call.report_time
             if is_report_due and calls:  # One frame for all, or each call would cause frames of its own.
                 for call in calls:
@@ -347,11 +349,10 @@ class Forwarder:
                     FrameKind.PROGRESS, CONNECTION_CALL_ID, [call.member_call_id for call in calls]
                 )
 
-    def _expire_call(self, call: _Call, channel: Channel) -> None:
-        error = OutcomeUnknownError(
-            f"{channel.process.name} did not answer within {call.timeout_seconds:g} s"
-        )
-        is_dead = channel.record_silence(call.progress_time) >= MAX_SILENCE_SECONDS
-        call.fail(error)
-        if is_dead:
-            channel.close(error)
+    def _check_sent_call(self, call: _Call, channel: Channel, now: float) -> None:
+        name, send_time = channel.process.name, call.progress_time
+        is_silent = self._router.check_silence(channel, send_time, send_time + call.wait_seconds, now)
+        if now >= send_time + call.timeout_seconds:
+            call.fail(OutcomeUnknownError(f"{name} did not answer within {call.timeout_seconds:g} s"))
+        elif is_silent and not call.destination.is_group:  # A group's calls wait until it has a new leader.
+            call.fail(OutcomeUnknownError(f"{name} does not answer"))

@@ -5,13 +5,16 @@ import asyncio
 from bodega.gateway.forwarding import Forwarder
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
+from bodega.gateway.routes import RouteReporter
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.errors import BodegaError, UnreachableError
 from bodega.protocol.gateway_messages import PingGateway, WatchGroups, WatchRecords
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.runtime.tasks import cancel_tasks
+from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.router import CALL_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
@@ -22,7 +25,6 @@ _MIN_WAIT_SECONDS = 0.25
 _MAX_WAIT_SECONDS = 1.0
 _MAX_POLLS_PER_SECOND = 32
 _POLL_TIMEOUT_SECONDS = 1.5
-_RETRY_SECONDS = 0.25
 
 
 class GatewayService:
@@ -31,7 +33,7 @@ class GatewayService:
         self._manifest = context.config.manifest
         self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
-        local_types: list[type] = [*self.get_handlers(), GetTopology, GetProcessStatus]
+        local_types: list[type] = [*self.get_handlers(), GetTopology, GetProcessStatus, Ping]
         self.forwarder = Forwarder(
             context.router, self._leaders, context.scheduler, frozenset(t.__name__ for t in local_types)
         )
@@ -58,6 +60,7 @@ class GatewayService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.forwarder.run())
             tasks.create_task(self._notices.run())
+            tasks.create_task(RouteReporter(router, self._leaders).run())
             while True:
                 topology = router.topology
                 names = topology.get_process_names(ProcessRole.REGISTRY)
@@ -78,20 +81,15 @@ class GatewayService:
             self._leaders.record_loss(name)
 
     async def _poll_registry(self, name: str, wait_seconds: float) -> None:
-        loop, terms = asyncio.get_running_loop(), self._leaders.get_terms(name)
+        terms = self._leaders.get_terms(name)
         shards = [parse_shard_group(group) for group in terms if group != LEDGER_GROUP]
         claims = {shard: ids for shard in shards if (ids := self._notices.encode_watched_claims(shard))}
         hint_positions = {shard: self._notices.hint_positions[shard] for shard in shards}
-        channel = self._router.get_channel(name) if name in self._router.topology.processes else None
         try:
             request = WatchGroups(terms, claims, wait_seconds, hint_positions)
             events = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
         except BodegaError:
-            if channel is None or channel.is_closed:
-                self._leaders.record_loss(name)
-            elif loop.time() - channel.receive_time >= _POLL_TIMEOUT_SECONDS:
-                self._leaders.record_loss(name, _POLL_TIMEOUT_SECONDS)
-            await asyncio.sleep(_RETRY_SECONDS)
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             return
         self._leaders.record_events(name, events)
         for shard, shard_events in events.shards.items():

@@ -14,7 +14,6 @@ import uvloop
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
 from bodega.node.garbage_collector import run_garbage_collector
-from bodega.node.host_probe import run_host_probe
 from bodega.node.layout import get_pid_path
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
@@ -58,7 +57,6 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
         asyncio.get_running_loop().add_signal_handler(signal_number, terminated.set)
     async with serve_monitoring(server), asyncio.TaskGroup() as tasks:
         collector_task = tasks.create_task(run_garbage_collector())
-        probe_task = tasks.create_task(run_host_probe(server))
         server_task = tasks.create_task(server.run())
         logger.info("starting %s on %s", process_name, server.info.address)
         await terminated.wait()
@@ -67,7 +65,6 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
                 await asyncio.wait_for(server.registry.host.hand_over_leadership(), _HANDOVER_TIMEOUT_SECONDS)
         server_task.cancel()
         collector_task.cancel()
-        probe_task.cancel()
     logger.info("stopped %s", process_name)
 
 

@@ -9,8 +9,10 @@ from typing import TYPE_CHECKING, cast
 
 from bodega.node.control import follow_control_state, load_control_state
 from bodega.node.layout import get_control_path, get_data_directory
+from bodega.node.self_check import SelfCheck
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
+from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology, ProcessStatus
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
@@ -41,7 +43,6 @@ class ServerProcess:
         if info is None or info.node != config.name:
             raise InputError(f"node {config.name} has no process named {process_name!r}")
         self.info = info
-        self.host_metrics: dict[str, float] = {}  # Filled by node/host_probe.py, outside the simulator.
         self._control_path = get_control_path(node_directory, process_name)
         data_directory = get_data_directory(node_directory, process_name)
         for directory in (self._control_path.parent, data_directory.parent, data_directory):
@@ -53,7 +54,10 @@ class ServerProcess:
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
+        self._self_check = SelfCheck(self.context, lambda: self.rpc_server.connections)
         handlers: Handlers = {
+            FindLeaders: self._find_leaders,
+            GetSyncSeconds: self._self_check.get_sync_seconds,
             **self.service.get_handlers(),
             GetTopology: self._get_topology,
             GetProcessStatus: self._get_status,
@@ -76,6 +80,8 @@ class ServerProcess:
                 tasks.create_task(self.service.run())
                 tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
                 tasks.create_task(follow_control_state(router, self._control_path, self._apply_control_state))
+                tasks.create_task(self._self_check.run())
+                tasks.create_task(self._publish_reports())
         finally:
             await router.close()
 
@@ -90,14 +96,27 @@ class ServerProcess:
             free_disk_bytes=self.context.runtime.disk.get_free_bytes(self.context.data_directory),
             topology_version=self.context.router.topology.version,
             metrics={
+                "defect_count": len(self.context.router.health.own_report.defects),
                 "connection_count": len(self.rpc_server.connections),
-                **self.host_metrics,
+                **self._self_check.metrics,
                 **self.context.credits.get_metrics(),
                 **self.service.get_metrics(),
             },
             groups=self.registry.get_group_statuses() if self.registry else {},
             claim_latency=self.registry.claim_latency if self.registry else None,
         )
+
+    async def _publish_reports(self) -> None:
+        health = self.context.router.health
+        while True:
+            await health.changed.wait_until(lambda: health.own_report != self.rpc_server.report)
+            self.rpc_server.publish_report(health.own_report)
+            if self.registry:
+                self.registry.host.has_defect = bool(health.own_report.defects)
+
+    async def _find_leaders(self, peer: Peer, request: FindLeaders) -> dict[str, str]:
+        host = self.registry.host if self.registry else None
+        return {group: name for group in request.groups if host and (name := host.get_active_leader(group))}
 
     def _apply_control_state(self, control: ControlState) -> None:
         self.context.router.update_topology(control.topology)

@@ -45,7 +45,9 @@ class ReplicaHost:
         send_payload: Callable[[str, bytes], None],
         min_free_disk_bytes: int = 0,
     ) -> None:
-        """Below `min_free_disk_bytes`, the replicas lead only groups in which no other voter is ready."""
+        """Below `min_free_disk_bytes` or with a defect, a replica leads only if no other voter is ready."""
+        self.has_defect = False  # Such as a slow disk.
+        self._is_low_on_space = self._is_degraded = False
         self._name = name
         self._disk = disk
         self._random = random
@@ -91,14 +93,16 @@ class ReplicaHost:
 
     def _check_free_space(self) -> None:
         with contextlib.suppress(OSError):  # The replicas report a directory that is missing or unreadable.
-            is_low_on_space = self._disk.get_free_bytes(self._directory) < self._min_free_disk_bytes
-            for supervisor in self._supervisors.values():
-                supervisor.is_low_on_space = is_low_on_space
-                supervisor.configure_core()
+            self._is_low_on_space = self._disk.get_free_bytes(self._directory) < self._min_free_disk_bytes
 
     def _handle_tick(self, tick_count: int) -> None:
         if tick_count % _SPACE_CHECK_TICKS == 1:
             self._check_free_space()
+        if self._is_degraded != (self._is_low_on_space or self.has_defect):
+            self._is_degraded = not self._is_degraded
+            for supervisor in self._supervisors.values():
+                supervisor.is_low_on_space = self._is_degraded
+                supervisor.configure_core()
         for peer in list(self._heartbeats):
             self._send_messages(peer, [])
         heartbeats = self._heartbeats if tick_count % self._settings.heartbeat_ticks == 0 else None
@@ -127,6 +131,7 @@ class ReplicaHost:
             self._supervisors[group] = ReplicaSupervisor(context, voters)
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
+        supervisor.is_low_on_space = self._is_degraded
         supervisor.configure_core()
         self._start_supervisors()
 
@@ -170,6 +175,11 @@ class ReplicaHost:
     def get_leader(self, group: str) -> str | None:
         replica = self._get_replica(group)
         return None if replica is None else replica.core.leader_name
+
+    def get_active_leader(self, group: str) -> str | None:
+        """Like `get_leader`, but return None as soon as the leader's heartbeat is overdue."""
+        replica = self._get_replica(group)
+        return replica.core.leader_name if replica and replica.core.list_heartbeat_peers() else None
 
     def get_led_terms(self) -> dict[str, int]:
         """Return the term of each group that this process leads. It is much cheaper than `get_status`."""

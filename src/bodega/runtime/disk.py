@@ -10,6 +10,8 @@ import errno
 import fcntl
 import os
 import shutil
+import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -51,6 +53,13 @@ class Disk:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+    def measure_sync_seconds(self, directory: Path) -> float:
+        with tempfile.TemporaryFile(dir=directory, buffering=0) as probe_file:
+            start_time = time.monotonic()
+            probe_file.write(bytes(512))
+            os.fsync(probe_file.fileno())
+            return time.monotonic() - start_time
 
     def get_free_bytes(self, directory: Path) -> int:
         return shutil.disk_usage(directory).free

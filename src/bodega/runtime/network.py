@@ -1,6 +1,7 @@
 """The byte-stream network below the RPC layer."""
 
 import asyncio
+import struct
 from collections.abc import Callable
 from typing import Protocol
 
@@ -8,6 +9,7 @@ from bodega.protocol.identity import Peer
 from bodega.protocol.topology import ProcessInfo
 
 ProtocolFactory = Callable[[], asyncio.Protocol]
+TCP_INFO = struct.Struct("100xI52xI")  # Linux's tcp_info: tcpi_total_retrans and tcpi_data_segs_out.
 
 
 class Listener(Protocol):
@@ -18,7 +20,10 @@ class Network(Protocol):
     """Authenticated, ordered streams. Each item of a transport's `writelines` is exactly one frame."""
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
-        """Raise OSError if `process` is unreachable, or AccessDeniedError if it fails authentication."""
+        """Raise OSError if `process` is unreachable, or AccessDeniedError if it fails authentication.
+
+        `protocol_factory` is called once the peer's machine has accepted the connection.
+        """
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener: ...
 

@@ -15,6 +15,9 @@ class ChangeSignal:
         self._event.set()
         self._event.clear()
 
+    async def wait_for_change(self) -> None:
+        await self._event.wait()
+
     async def wait_until(self, predicate: Callable[[], object], timeout_seconds: float | None = None) -> bool:
         """Return whether `predicate` became true within `timeout_seconds`."""
         if predicate():

@@ -20,6 +20,7 @@ from bodega.protocol.errors import (
     RequestRefusedError,
     decode_error,
 )
+from bodega.protocol.health_messages import HealthReport
 from bodega.protocol.process_messages import RequestCredit
 from bodega.protocol.request import Request, ResponseT, get_response_type
 from bodega.protocol.topology import ProcessInfo
@@ -40,6 +41,7 @@ _MAX_UNCREDITED_BYTES_WITH_SLACK = 2**13
 
 _encode_request = msgspec.msgpack.Encoder().encode
 _decode_error_body = msgspec.msgpack.Decoder(ErrorBody).decode
+_decode_report = msgspec.msgpack.Decoder(HealthReport).decode
 _decode_progress = msgspec.msgpack.Decoder(list[int] | None).decode
 
 
@@ -109,12 +111,18 @@ class _CreditCall:
 class Channel(FramedConnection):
     """Fails all of its calls when the connection is lost, and is not reused afterwards."""
 
-    def __init__(self, network: Network, process: ProcessInfo) -> None:
+    def __init__(
+        self, network: Network, process: ProcessInfo, on_change: Callable[["Channel"], None] = lambda _: None
+    ) -> None:
+        """`on_change` is called after each new `report`, and once on closing, before the calls fail."""
         super().__init__(limits.MAX_SERVER_FRAME_BYTES)
         self.loop = asyncio.get_running_loop()
         self.process = process
         self.open_time = self.loop.time()
         self.is_closed = False
+        self.is_accepted = False  # The peer's machine has accepted the connection; the handshake may go on.
+        self.report = HealthReport()
+        self._on_change = on_change
         self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
         self._calls: dict[int, PendingCall] = {}
         # By the id of a bulk call: that of its request for credit, or its size if it needed none.
@@ -126,6 +134,10 @@ class Channel(FramedConnection):
         self._unsent_frames: dict[int, bytes | bytearray] = {}  # By call id, until the connection is made.
         self._unsent_notifications: list[Request[Any]] = []
         self._connect_task = self.loop.create_task(self._connect(network))
+
+    @property
+    def has_calls(self) -> bool:
+        return bool(self._calls)
 
     def start_call(
         self,
@@ -208,9 +220,14 @@ class Channel(FramedConnection):
 
     def close(self, error: BodegaError) -> None:
         """Drop the connection, and fail each unanswered call with `error`."""
-        self.is_closed = True
+        was_closed, self.is_closed = self.is_closed, True
         self._connect_task.cancel()
         self.abort_connection()
+        if not was_closed:
+            self._on_change(self)
+        self.fail_calls(error)
+
+    def fail_calls(self, error: BodegaError) -> None:
         calls, self._calls, self._unsent_frames = self._calls, {}, {}
         for call in calls.values():
             call.fail(error)
@@ -241,6 +258,9 @@ class Channel(FramedConnection):
         try:
             if kind == FrameKind.PROGRESS:
                 self._record_progress(_decode_progress(body))
+            elif kind == FrameKind.HEALTH:
+                self.report = _decode_report(body)
+                self._on_change(self)
             elif call_id == CONNECTION_CALL_ID:
                 self.close(decode_error(_decode_error_body(body)))
             elif (call := self._calls.get(call_id)) is not None:
@@ -268,8 +288,12 @@ class Channel(FramedConnection):
                 call.progress_time = self.receive_time
 
     async def _connect(self, network: Network) -> None:
+        def start_handshake() -> Channel:
+            self.is_accepted = True
+            return self
+
         try:
-            await network.connect(self.process, lambda: self)
+            await network.connect(self.process, start_handshake)
         except InputError as error:
             self.close(error)
         except OSError as error:

@@ -40,6 +40,7 @@ class FrameKind(enum.IntEnum):
     # The ids of calls that are still being worked on, or nil while a request arrives slowly.
     PROGRESS = 6
     CANCEL = 7  # The caller has given up. The call is dropped without a reply, unless it has started.
+    HEALTH = 8  # A server's HealthReport, after each change. Until the first one it counts as empty.
 
 
 def compute_progress_interval(call_age_seconds: float) -> float:

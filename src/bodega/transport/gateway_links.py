@@ -1,36 +1,53 @@
 """A member's connections to gateways, and the choice of the one that it uses.
 
-The member stays with a gateway until that one fails, says that it cannot reach a leader, or is silent
-while another answers. Silence alone moves nothing, because on a slow or lossy link every gateway is silent.
-It returns to its first choice once that answers again, or failures would leave all members on one gateway.
+The member stays with a gateway until that one fails, reports a defect, or is silent while another answers.
+Silence alone moves nothing, because on a slow or lossy link every gateway is silent.
+
+A failure moves thousands of members at once, and a TLS handshake costs as much as 15 claims. So each member
+keeps one idle *standby* connection to a second gateway, and a failover needs no handshake. The handshakes
+that restore the usual state follow at random times: a connection for bulk transfers, a new standby, and the
+return to the first choice, without which failures would leave all members on one gateway.
 """
 
 import asyncio
+import collections
+import functools
 import math
 from collections.abc import Callable
 
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError
-from bodega.protocol.gateway_messages import PingGateway
+from bodega.protocol.health_messages import HealthReport, Ping
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.channel import Channel
+from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 
-# A working gateway answers a call, or reports progress on it, within 0.75 s.
-_SILENCE_SECONDS = 1.25
-_PROBE_INTERVAL_SECONDS = 0.75  # The next gateway may have failed together with this one.
-_HANDSHAKE_SECONDS = 3.0  # Replaces both for a gateway that is being tried.
-# For the gateway in use. When thousands reconnect they queue for seconds, and each probe would delay all.
-_CURRENT_HANDSHAKE_SECONDS = 10.0
-_MIN_RETURN_SECONDS, _MAX_RETURN_SECONDS = 3.0, 30.0
+_SILENCE_SECONDS = 1.0  # A working gateway answers a call, or reports progress on it, within 0.75 s.
+_MAINTENANCE_DELAY_RANGE_SECONDS = (2.0, 15.0)
+# Bounds a member's connections while every gateway reports a defect or reaches no leader.
+_MAX_ASKED_GATEWAY_COUNT = 4
+_MAX_HANDSHAKE_COUNT = 2  # The loser of two becomes the standby, so neither is wasted.
 
 
 class GatewayLink:
     """Bulk transfers have their own TCP connection, so that no renewal or claim queues behind them."""
 
-    def __init__(self, runtime: Runtime, process: ProcessInfo) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        process: ProcessInfo,
+        name: str,
+        on_change: Callable[["GatewayLink", Channel], None],
+    ) -> None:
         self.process = process
+        self.name = name  # In the health table.
         self.channels: dict[bool, Channel] = {}  # By `is_bulk`.
+        self.report = HealthReport()
+        self.ping: asyncio.Future[HealthReport] | None = None  # The newest one.
+        self.ping_time = -math.inf  # Of the first ping since the last answer.
         self._runtime = runtime
+        self._on_change = functools.partial(on_change, self)
 
     @property
     def receive_time(self) -> float:
@@ -38,30 +55,43 @@ class GatewayLink:
 
     @property
     def is_connected(self) -> bool:
-        return any(channel.transport is not None for channel in self.channels.values())
+        """Only the main connection tells: an idle bulk one stays open after the gateway's power loss."""
+        return False in self.channels and self.channels[False].transport is not None
+
+    @property
+    def is_in_handshake(self) -> bool:
+        channel = self.channels.get(False)
+        return channel is not None and channel.is_accepted and not (channel.transport or channel.is_closed)
 
     def get_channel(self, is_bulk: bool) -> Channel:
         channel = self.channels.get(is_bulk)
         if channel is None or channel.is_closed:
-            channel = self.channels[is_bulk] = Channel(self._runtime.network, self.process)
+            channel = self.channels[is_bulk] = Channel(self._runtime.network, self.process, self._on_change)
         return channel
 
-    def close(self, error: BodegaError) -> None:
-        for channel in self.channels.values():
+    def close_channel(self, is_bulk: bool, error: BodegaError) -> None:
+        """Unlike a connection that fails, this does not count against the gateway."""
+        if (channel := self.channels.pop(is_bulk, None)) is not None:
             channel.close(error)
+
+    def close(self, error: BodegaError) -> None:
+        for is_bulk in list(self.channels):
+            self.close_channel(is_bulk, error)
 
 
 class GatewayLinks:
     def __init__(
-        self, runtime: Runtime, topology: Topology, on_topology_version: Callable[[int], None]
+        self, runtime: Runtime, topology: Topology, health: HealthTable, refresh_topology: Callable[[], None]
     ) -> None:
-        self.links: list[GatewayLink] = []  # In the order of preference. The first is in use.
+        self.links: list[GatewayLink] = []  # The first is in use.
         self._runtime = runtime
-        self._on_topology_version = on_topology_version
-        self._probes: dict[GatewayLink, asyncio.Future[int]] = {}
-        self._probe_time = -math.inf
-        self._return_timer: asyncio.TimerHandle | None = None
-        self._return_ping: asyncio.Future[int] | None = None
+        self._health = health
+        self._refresh_topology = refresh_topology
+        self._search: asyncio.Task[None] | None = None
+        self._maintenance_timer: asyncio.TimerHandle | None = None
+        self._needs_maintenance = True
+        self._has_connected = False
+        self._sharing_end_time = -math.inf  # Until then, no connection is opened for bulk transfers.
         self.update_topology(topology)
         self._first_link = next(iter(self.links), None)
 
@@ -75,105 +105,227 @@ class GatewayLinks:
         for link in self.links:
             if link.process.address not in gateways:
                 link.close(OutcomeUnknownError(f"{link.process.name} has moved or left the cluster"))
+                self._needs_maintenance = True
         self.links = [link for link in self.links if link.process.address in gateways]
         known_addresses = {link.process.address for link in self.links}
         added = [process for address, process in gateways.items() if address not in known_addresses]
-        self.links += [GatewayLink(self._runtime, p) for p in self._runtime.random.sample(added, len(added))]
+        for process in self._runtime.random.sample(added, len(added)):
+            self.links.append(GatewayLink(self._runtime, process, process.name, self._handle_change))
         if len(self.links) == 1:  # A second connection to a load balancer may reach another gateway.
-            self.links.append(GatewayLink(self._runtime, self.current.process))
+            process, name = self.current.process, f"{self.current.name} (second connection)"
+            self.links.append(GatewayLink(self._runtime, process, name, self._handle_change))
 
-    def get_successor(self, link: GatewayLink) -> GatewayLink:
-        return (
-            self.links[(self.links.index(link) + 1) % len(self.links)] if link in self.links else self.current
-        )
+    def get_link(self, index: int) -> GatewayLink:
+        """Index 0 is the gateway in use. Higher ones cycle through it and the best few others."""
+        index %= min(len(self.links), _MAX_ASKED_GATEWAY_COUNT)
+        return self._rank_other_links()[index - 1] if index else self.current
+
+    def get_channel(self, link: GatewayLink, is_bulk: bool) -> Channel:
+        if self._needs_maintenance:
+            self._schedule_maintenance()
+        if is_bulk and (True not in link.channels or link.channels[True].is_closed):
+            is_bulk = asyncio.get_running_loop().time() >= self._sharing_end_time
+        return link.get_channel(is_bulk)
 
     def select_link(self, link: GatewayLink) -> None:
-        if link is not self.current and link in self.links:
-            index = self.links.index(link)
-            self.links = self.links[index:] + self.links[:index]
-            self._stop_probes()
-            self._schedule_return()
+        if link in self.links[1:]:
+            self.links = [link, *(other for other in self.links if other is not link)]
+            self._apply_report()
+            self._schedule_maintenance()
 
-    def leave_link(self, link: GatewayLink) -> None:
-        if link is self.current:
-            self.select_link(self.get_successor(link))
-
-    def leave_working_link(self, link: GatewayLink) -> None:
-        """Move only once another gateway answers: it may be lost together with the stores that failed."""
-        if link is self.current:
-            self._start_probe(link, asyncio.get_running_loop().time(), is_silent=False)
-
-    def check_silence(self, link: GatewayLink, channel: Channel, due_time: float, now: float) -> None:
-        """Look for another gateway if `link` has owed an answer since `due_time` and has sent nothing."""
-        if link is self.current and channel.transport is None:
-            if now - channel.open_time < _CURRENT_HANDSHAKE_SECONDS:
-                return
-            due_time = channel.open_time
-        silent_seconds = now - max(due_time, link.receive_time)
-        if silent_seconds < (_SILENCE_SECONDS if link.is_connected else _HANDSHAKE_SECONDS):
+    def check_silence(self, channel: Channel, due_time: float, now: float) -> None:
+        """Look for another gateway if `channel` has owed an answer since `due_time` and none has come."""
+        if (link := next((link for link in self.links if channel in link.channels.values()), None)) is None:
             return
-        if link is not self.current:
-            if (
-                self.current.receive_time > max(due_time, link.receive_time)
-                or silent_seconds > _HANDSHAKE_SECONDS
-            ):
-                link.close(OutcomeUnknownError(f"{link.process.name} does not respond"))
-        elif now - self._probe_time >= (_PROBE_INTERVAL_SECONDS if link.is_connected else _HANDSHAKE_SECONDS):
-            self._start_probe(link, now, is_silent=True)
+        if channel.transport is None:
+            # TCP needs one round trip, and a TLS handshake the gateway's CPU, for which it may queue.
+            max_seconds = _SILENCE_SECONDS if self._has_connected else CHECK_INTERVAL_SECONDS
+            is_silent = now - max(channel.open_time, link.receive_time) >= max_seconds
+        else:
+            is_silent = now - max(due_time, link.receive_time) >= _SILENCE_SECONDS
+        if is_silent and link is self.current:
+            self._start_search(is_silent=True)
+        elif is_silent:
+            self._abandon_link(link, "does not respond")
 
     def close(self, error: BodegaError) -> None:
-        self._stop_probes()
-        self._cancel_return()
+        """A later call opens connections again."""
+        for pending in (self._search, self._maintenance_timer):
+            if pending is not None:
+                pending.cancel()
+        self._search, self._maintenance_timer, self._needs_maintenance = None, None, True
+        self._start_sharing()
         for link in self.links:
             link.close(error)
 
-    def _schedule_return(self) -> None:
-        self._cancel_return()
-        if (link := self._first_link) is not None and link in self.links[1:]:
-            delay_seconds = self._runtime.random.uniform(_MIN_RETURN_SECONDS, _MAX_RETURN_SECONDS)
-            self._return_timer = asyncio.get_running_loop().call_later(delay_seconds, self._ping_link, link)
+    def _rank_other_links(self) -> list[GatewayLink]:
+        """Among equally healthy ones the zones alternate, and within a zone the connected come first."""
+        zone_counts = collections.Counter([self.current.process.zone])
+        ranks = {}
+        for link in sorted(self.links[1:], key=lambda link: not link.is_connected):
+            ranks[link] = zone_counts[link.process.zone]
+            zone_counts[link.process.zone] += 1
+        links = {link.name: link for link in sorted(ranks, key=ranks.__getitem__)}
+        return [links[name] for name in self._health.rank_peers(links)]
 
-    def _ping_link(self, link: GatewayLink) -> None:
-        def finish_ping(ping: asyncio.Future[int]) -> None:
-            if not ping.cancelled() and ping.exception() is None and ping is self._return_ping:
-                self.select_link(link)
+    def _handle_change(self, link: GatewayLink, channel: Channel) -> None:
+        """`channel` has received a report, or is about to close."""
+        if channel not in link.channels.values():
+            return
+        if not channel.is_closed:
+            self._record_report(link, channel.report)
+            return
+        has_connected = channel.receive_time > -math.inf
+        if has_connected and channel is not link.channels.get(False):  # A gateway closes idle bulk ones.
+            return
+        self._record_report(link, HealthReport())
+        self._schedule_maintenance()
+        if not has_connected:
+            self._health.record_failure(link.name)
+        if link is self.current:
+            self._start_sharing()
+            successor = self.get_link(1)
+            if self._health.has_failed(successor.name):
+                self._refresh_topology()  # Old credentials may name only gateways that have been replaced.
+            if successor.is_connected or not has_connected:
+                self.select_link(successor)
+                self._abandon_link(link, "has failed")
 
-        self._schedule_return()
-        if link in self.links:
-            self._return_ping = link.get_channel(is_bulk=False).start_call(PingGateway())
-            self._return_ping.add_done_callback(finish_ping)
+    def _record_report(self, link: GatewayLink, report: HealthReport) -> None:
+        if report != link.report:
+            link.report = report
+            self._health.record_defects(link.name, report.defects)
+            self._apply_report()
 
-    def _cancel_return(self) -> None:
-        for pending in (self._return_timer, self._return_ping):
-            if pending is not None:
-                pending.cancel()
-        self._return_timer = self._return_ping = None
+    def _apply_report(self) -> None:
+        self._health.record_gateway_suspects(self.current.report.suspects)
+        if self.current.report.defects:
+            self._start_search(is_silent=False)
 
-    def _start_probe(self, old_link: GatewayLink, now: float, is_silent: bool) -> None:
-        """Ping the next gateway that has no ping outstanding, or else the one that has had it longest."""
-        link = next((link for link in self.links[1:] if link not in self._probes), None)
-        if link is None:
-            link = next(iter(self._probes))
-            self._probes.pop(link).cancel()
-        self._probe_time = now
-        self._probes[link] = link.get_channel(is_bulk=False).start_call(PingGateway())
+    def _abandon_link(self, link: GatewayLink, reason: str) -> None:
+        """Fail its calls, so that they are repeated elsewhere. The main connection may serve as a standby."""
+        error = OutcomeUnknownError(f"{link.process.name} {reason}")
+        link.close_channel(True, error)  # Its send buffer would compete with the repeated transfers.
+        if (channel := link.channels.get(False)) is not None and not channel.is_closed:
+            channel.fail_calls(error)
 
-        def finish_probe(probe: asyncio.Future[int]) -> None:
-            if probe.cancelled():
-                return
-            if probe.exception() is not None:
-                self._probe_time = -math.inf
-            elif old_link is self.current and (not is_silent or old_link.receive_time < now):
-                self.select_link(link)
-                if is_silent:
-                    old_link.close(OutcomeUnknownError(f"{old_link.process.name} does not respond"))
-                self._on_topology_version(probe.result())
-            else:
-                self._stop_probes()
+    def _start_sharing(self) -> None:
+        """Put bulk transfers on the main connection for a while, unless they would delay it for long."""
+        if channels := [
+            c for link in self.links for c in link.channels.values() if c.receive_time > -math.inf
+        ]:
+            self._has_connected = True
+            now = channels[0].loop.time()
+            if all(now - channel.slow_transfer_time > IDLE_TIMEOUT_SECONDS for channel in channels):
+                self._sharing_end_time = now + self._runtime.random.uniform(*_MAINTENANCE_DELAY_RANGE_SECONDS)
 
-        self._probes[link].add_done_callback(finish_probe)
+    def _ping_link(self, link: GatewayLink) -> asyncio.Future[HealthReport]:
+        def record_answer(ping: asyncio.Future[HealthReport]) -> None:
+            if not ping.cancelled() and ping.exception() is None and not channel.is_closed:
+                self._health.record_reply(link.name, channel.receive_time - send_time)
+                self._record_report(link, ping.result())
 
-    def _stop_probes(self) -> None:
-        for probe in self._probes.values():
-            probe.cancel()
-        self._probes = {}
+        channel = link.get_channel(is_bulk=False)
+        send_time = channel.loop.time()
+        if link.ping is None or not link.ping.cancel():
+            link.ping_time = send_time
+        link.ping = channel.start_call(Ping())
+        link.ping.add_done_callback(record_answer)
+        return link.ping
+
+    def _start_search(self, is_silent: bool) -> None:
+        if self._search is None or self._search.done():
+            self._search = asyncio.create_task(self._search_gateways(is_silent))
+            self._schedule_maintenance()
+
+    async def _search_gateways(self, is_silent: bool) -> None:
+        old_link = self.current
+        if (link := await self._find_better_link(is_silent)) is not None:
+            if is_silent:
+                self._health.record_failure(old_link.name)
+            self._search = None
+            self._start_sharing()
+            self.select_link(link)
+            self._abandon_link(old_link, "does not respond" if is_silent else "reports a defect")
+
+    async def _find_better_link(self, is_silent: bool) -> GatewayLink | None:
+        """Ping the others in staggered, overlapping attempts (RFC 8305), and return the first that is fit."""
+        loop, old_link = asyncio.get_running_loop(), self.current
+        candidates = self._rank_other_links()[: None if is_silent else _MAX_ASKED_GATEWAY_COUNT - 1]
+        stagger_seconds = min(CHECK_INTERVAL_SECONDS, _SILENCE_SECONDS / len(self.links))
+        start_time, last_receive_time = loop.time(), old_link.receive_time
+        end_time = start_time + _SILENCE_SECONDS
+        pings: dict[asyncio.Future[HealthReport], GatewayLink] = {}
+
+        def is_search_needed() -> bool:
+            is_unfit = old_link.receive_time <= last_receive_time if is_silent else old_link.report.defects
+            return old_link is self.current and bool(is_unfit)
+
+        while is_search_needed() and (candidates or loop.time() < end_time):
+            if candidates and (candidates[0].is_connected or self._may_open_connection(loop.time())):
+                if (link := candidates.pop(0)) in self.links:
+                    pings[self._ping_link(link)] = link
+                end_time = loop.time() + _SILENCE_SECONDS
+            if not pings:
+                await asyncio.sleep(stagger_seconds)
+                continue
+            await asyncio.wait(pings, timeout=stagger_seconds, return_when=asyncio.FIRST_COMPLETED)
+            for ping in [ping for ping in pings if ping.done()]:
+                link = pings.pop(ping)
+                has_answered = not ping.cancelled() and ping.exception() is None
+                if has_answered and (is_silent or not ping.result().defects) and is_search_needed():
+                    return link
+        return None
+
+    def _may_open_connection(self, now: float) -> bool:
+        """When thousands reconnect their handshakes queue for seconds, and more would only delay all."""
+        open_times = [link.channels[False].open_time for link in self.links if link.is_in_handshake]
+        recent_count = sum(now - open_time < CALL_TIMEOUT_SECONDS for open_time in open_times)
+        return not self._has_connected or recent_count < _MAX_HANDSHAKE_COUNT
+
+    def _schedule_maintenance(self) -> None:
+        self._needs_maintenance = False
+        if self._maintenance_timer is None:
+            delay_seconds = self._runtime.random.uniform(*_MAINTENANCE_DELAY_RANGE_SECONDS)
+            self._maintenance_timer = asyncio.get_running_loop().call_later(
+                delay_seconds, self._maintain_links
+            )
+
+    def _maintain_links(self) -> None:
+        """Repeats until the first choice is in use and a standby is connected. Then no ping is sent."""
+        now, self._maintenance_timer = asyncio.get_running_loop().time(), None
+        self._has_connected |= self.current.is_connected
+        for link in self.links[1:]:
+            # TCP may back off for minutes after a partition. A handshake has its own timeout.
+            if (
+                link.ping is not None
+                and not link.ping.done()
+                and now - link.ping_time >= CALL_TIMEOUT_SECONDS
+            ):
+                link.ping.cancel()
+                self._health.record_failure(link.name)
+                if not link.is_in_handshake:
+                    link.close(OutcomeUnknownError(f"{link.process.name} does not respond"))
+        standby, first_link = self.get_link(1), self._first_link
+        if first_link is not None and first_link in self.links[1:]:
+            self._ping_link(first_link).add_done_callback(functools.partial(self._return_to_link, first_link))
+            self._schedule_maintenance()
+        if standby is not first_link and not standby.is_connected:
+            self._ping_link(standby)
+            self._schedule_maintenance()
+        if self.current.report.defects:
+            self._start_search(is_silent=False)
+            self._schedule_maintenance()
+        elif not self.current.report.suspects:  # Otherwise calls may be looking for a route through them.
+            for link in self.links[1:]:
+                if link not in (standby, first_link) and not any(c.has_calls for c in link.channels.values()):
+                    link.close(OutcomeUnknownError(f"the connection to {link.process.name} is not needed"))
+
+    def _return_to_link(self, link: GatewayLink, ping: asyncio.Future[HealthReport]) -> None:
+        if (
+            not ping.cancelled()
+            and ping.exception() is None
+            and link.is_connected
+            and not link.report.defects
+        ):
+            self.select_link(link)

@@ -1,20 +1,40 @@
-"""One process's view of which peers work. It only ranks: a suspect peer is asked last, never excluded."""
+"""One process's view of which peers work. It only ranks: a suspect peer is asked last, never excluded.
+
+A peer is suspect for one of three reasons:
+- It has failed: it is silent or refuses connections (peer_monitor.py), or a store has refused a call.
+- It reports a defect of its own, such as a slow disk (node/self_check.py).
+- This process is a member, and its gateway suspects the store, or knows no leader of the group.
+"""
 
 import asyncio
+import math
 from collections.abc import Callable, Iterable
 
+import msgspec
+
+from bodega.protocol.health_messages import Defect, HealthReport
+from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.waiting import ChangeSignal
 
+CHECK_INTERVAL_SECONDS = 0.25  # Of every periodic check of calls and peers.
 _FAILURE_MEMORY_SECONDS = 10.0
+_PING_TIMEOUT_RANGE_SECONDS = (0.5, 4.0)
 
 
 class HealthTable:
-    def __init__(self, get_zone: Callable[[str], str]) -> None:
-        self.changed = ChangeSignal()  # Notified when a peer becomes suspect or stops being so.
-        self._get_zone = get_zone
+    def __init__(self, get_process: Callable[[str], ProcessInfo | None]) -> None:
+        self.changed = ChangeSignal()  # Notified when `is_suspect` or `own_report` may have changed.
+        self.own_report = HealthReport()
+        self._get_process = get_process
         self._failures: dict[str, asyncio.TimerHandle] = {}  # Each timer forgets its peer's last failure.
+        self._latencies: dict[str, float] = {}  # Of each peer's last reply.
+        self._defects: dict[str, tuple[Defect, ...]] = {}  # Only of the peers that report any.
+        self._lossy_nodes: set[str] = set()
+        self._gateway_suspects: frozenset[str] = frozenset()
 
     def record_reply(self, name: str, latency_seconds: float) -> None:
+        # The cap keeps the first reply after a long pause from slowing the detection of the next failure.
+        self._latencies[name] = min(latency_seconds, self.get_ping_timeout(name))
         self._forget_failure(name)
 
     def record_failure(self, name: str) -> None:
@@ -25,14 +45,73 @@ class HealthTable:
         loop = asyncio.get_running_loop()
         self._failures[name] = loop.call_later(_FAILURE_MEMORY_SECONDS, self._forget_failure, name)
 
-    def is_suspect(self, name: str) -> bool:
+    def record_defects(self, name: str, defects: tuple[Defect, ...]) -> None:
+        if defects != self._defects.get(name, ()):
+            self._defects = {n: d for n, d in (self._defects | {name: defects}).items() if d}
+            lossy_names = (n for n, d in self._defects.items() if Defect.PACKET_LOSS in d)
+            self._lossy_nodes = {process.node for process in self._list_processes(lossy_names)}
+            self.changed.notify_waiters()
+
+    def record_gateway_suspects(self, names: Iterable[str]) -> None:
+        if (suspects := frozenset(names)) != self._gateway_suspects:
+            self._gateway_suspects = suspects
+            self.changed.notify_waiters()
+
+    def report_defect(self, defect: Defect, is_present: bool) -> None:
+        """Add `defect` to this process's own report, or remove it."""
+        defects = set(self.own_report.defects) - {defect} | ({defect} if is_present else set())
+        self._set_own_report(msgspec.structs.replace(self.own_report, defects=tuple(sorted(defects))))
+
+    def report_suspects(self, names: Iterable[str]) -> None:
+        self._set_own_report(msgspec.structs.replace(self.own_report, suspects=tuple(names)))
+
+    def has_failed(self, name: str) -> bool:
         return name in self._failures
 
+    def is_suspect(self, name: str) -> bool:
+        return name in self._failures or self.is_reported(name)
+
+    def is_reported(self, name: str) -> bool:
+        """Tell whether the peer itself, another process of its node or the gateway advises against it."""
+        if name in self._defects or name in self._gateway_suspects:
+            return True
+        process = self._get_process(name) if self._lossy_nodes else None
+        return process is not None and process.node in self._lossy_nodes
+
+    def get_ping_timeout(self, name: str) -> float:
+        """It doubles with each late reply, so that a busy or distant peer is not taken for a dead one."""
+        min_seconds, max_seconds = _PING_TIMEOUT_RANGE_SECONDS
+        return min(max(min_seconds, 2 * self._latencies.get(name, 0.0)), max_seconds)
+
     def rank_peers(self, names: Iterable[str]) -> list[str]:
-        """Keep the order, but put the suspect peers last, and before them the other peers of their zones."""
-        zones = set(map(self._get_zone, self._failures))
-        times = {name: timer.when() for name, timer in self._failures.items()}
-        return sorted(names, key=lambda name: (times.get(name, 0.0), self._get_zone(name) in zones))
+        """Keep the order, but put the suspect peers last, and of those the most recently failed.
+
+        Before them come the peers that share a node or a zone with a failed one, as they may have failed too.
+        """
+        if not (self._failures or self._defects or self._gateway_suspects):
+            return list(names)
+        failed_processes = self._list_processes([*self._failures, *self._gateway_suspects])
+        failed_nodes = {process.node for process in failed_processes}
+        failed_zones = {process.zone for process in failed_processes}
+
+        def compute_rank(name: str) -> tuple[float, bool, bool, bool]:
+            process = self._get_process(name)
+            return (
+                self._failures[name].when() if name in self._failures else -math.inf,
+                self.is_suspect(name),
+                process is not None and process.node in failed_nodes,
+                process is not None and process.zone in failed_zones,
+            )
+
+        return sorted(names, key=compute_rank)
+
+    def _list_processes(self, names: Iterable[str]) -> list[ProcessInfo]:
+        return [process for name in names if (process := self._get_process(name)) is not None]
+
+    def _set_own_report(self, report: HealthReport) -> None:
+        if report != self.own_report:
+            self.own_report = report
+            self.changed.notify_waiters()
 
     def _forget_failure(self, name: str) -> None:
         if (timer := self._failures.pop(name, None)) is not None:

@@ -4,10 +4,13 @@ It follows redirects, failures and moves. Members use the subclass in member_rou
 """
 
 import asyncio
+import dataclasses
 import logging
 import math
 from collections.abc import Coroutine
 from typing import Any
+
+import msgspec
 
 from bodega.protocol import limits
 from bodega.protocol.errors import (
@@ -18,24 +21,38 @@ from bodega.protocol.errors import (
     RequestRefusedError,
     RetryableError,
 )
-from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
+from bodega.protocol.store_messages import FindBlobs
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.runtime.environment import Runtime
 from bodega.runtime.tasks import cancel_futures, cancel_tasks
 from bodega.runtime.waiting import ChangeSignal
-from bodega.transport.channel import Channel
-from bodega.transport.health import HealthTable
+from bodega.transport.channel import Channel, FutureCall
+from bodega.transport.framing import FrameKind
+from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
+from bodega.transport.peer_monitor import MAX_SILENCE_SECONDS, PeerMonitor
 from bodega.transport.retry import MAX_BACKOFF_SECONDS, compute_backoff
 
 logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_SECONDS = limits.CALL_TIMEOUT_SECONDS
 HEDGE_DELAY_SECONDS = 1.0  # No election ends sooner.
-# A busy server is silent too, and each new connection costs it a handshake.
-MAX_SILENCE_SECONDS = 14.0
 _TOPOLOGY_REFRESH_SECONDS = 2.0  # Longer than an election.
 _TOPOLOGY_SOURCE_COUNT = 3
+
+_encode_request = msgspec.msgpack.Encoder().encode
+
+
+@dataclasses.dataclass(slots=True)
+class Attempt:
+    channel: Channel
+    start_time: float
+    due_time: float  # From when an answer or a progress report is expected.
+    timeout_seconds: float
+    store: str | None  # The addressee, if the caller can turn to another store.
+    was_store_reported: bool  # Then the caller had no better one, so the report does not end the call.
 
 
 class Router:
@@ -45,10 +62,13 @@ class Router:
         self.runtime = runtime
         self.topology = topology
         self.topology_changed = ChangeSignal()
-        self.health = HealthTable(self._get_zone)
+        self.health = HealthTable(lambda name: self.topology.processes.get(name))
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
         self._channels: dict[str, Channel] = {}
+        self._monitor = PeerMonitor(self.health, self._find_channel)
+        self._attempts: dict[FutureCall, Attempt] = {}
+        self._check_timer: asyncio.TimerHandle | None = None
         self._leaders: dict[str, str] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._next_refresh_time = -math.inf
@@ -137,6 +157,9 @@ class Router:
     async def close(self) -> None:
         self._is_closed = True
         await cancel_tasks(self._background_tasks)
+        await self._monitor.close()
+        if self._check_timer is not None:
+            self._check_timer.cancel()
         for channel in self._channels.values():
             channel.close(OutcomeUnknownError("the router was closed"))
         if self._refresh_task is not None:
@@ -147,7 +170,7 @@ class Router:
         self, request: GroupRequest[ResponseT], hedge_delay: float, slack_seconds: float
     ) -> ResponseT:
         group = request.group
-        target = self._leaders.get(group) or self.topology.replicas[group][0]
+        target = self._leaders.get(group) or self.health.rank_peers(self.topology.replicas[group])[0]
         attempts: dict[str, asyncio.Future[ResponseT]] = {}
         delay = hedge_delay + getattr(request, "wait_seconds", 0.0)
         failure_count = 0
@@ -160,6 +183,8 @@ class Router:
                     attempts[target] = self.start_call(
                         target, request, CALL_TIMEOUT_SECONDS, slack_seconds=needed_time - loop.time()
                     )
+                if self.health.has_failed(target):
+                    delay = min(delay, CHECK_INTERVAL_SECONDS)
                 await _wait_for_any(attempts, delay)
                 delay = hedge_delay
                 finished_name = next((name for name, attempt in attempts.items() if attempt.done()), None)
@@ -199,10 +224,6 @@ class Router:
         start = hosts.index(previous_name) + 1 if previous_name in hosts else 0
         return next((name for name in hosts[start:] + hosts[:start] if name not in attempts), previous_name)
 
-    def _get_zone(self, process_name: str) -> str:
-        process = self.topology.processes.get(process_name)
-        return process.zone if process else ""
-
     def schedule_topology_refresh(self) -> None:
         loop = asyncio.get_running_loop()
         if loop.time() >= self._next_refresh_time and (not self._refresh_task or self._refresh_task.done()):
@@ -215,9 +236,26 @@ class Router:
     def get_channel(self, process_name: str) -> Channel:
         channel = self._channels.get(process_name)
         if channel is None or channel.is_closed:
-            channel = Channel(self.runtime.network, self._describe_process(process_name))
+            channel = Channel(self.runtime.network, self._describe_process(process_name), self._handle_change)
             self._channels[process_name] = channel
         return channel
+
+    def check_silence(self, channel: Channel, send_time: float, due_time: float, now: float) -> bool:
+        """For calls that were started on `channel` itself. See `PeerMonitor.check_silence`."""
+        return self._monitor.check_silence(channel, send_time, due_time, now)
+
+    def _find_channel(self, process_name: str) -> Channel | None:
+        is_available = process_name in self.topology.processes and not self._is_closed
+        return self.get_channel(process_name) if is_available else None
+
+    def _handle_change(self, channel: Channel) -> None:
+        name = channel.process.name
+        self.health.record_defects(name, () if channel.is_closed else channel.report.defects)
+        if channel.is_closed and channel.has_calls and not self._is_closed:
+            self._handle_lost_connection(name)
+
+    def _handle_lost_connection(self, process_name: str) -> None:
+        self._monitor.start_probe(process_name)
 
     def _describe_process(self, process_name: str) -> ProcessInfo:
         return self.topology.processes[process_name]
@@ -231,29 +269,92 @@ class Router:
         slack_seconds: float = 0.0,
     ) -> asyncio.Future[ResponseT]:
         """Send at once, as `call_process` does. Cancel the future to give up."""
-        loop = asyncio.get_running_loop()
-        if process_name not in self.topology.processes or self._is_closed:
+        if (channel := self._find_channel(process_name)) is None:
             return self._refuse_call(process_name)
-        channel = self.get_channel(process_name)
+        return self._start_attempt(channel, channel.process, request, b"", slack_seconds, timeout_seconds)
+
+    def _start_attempt(
+        self,
+        channel: Channel,
+        addressee: ProcessInfo,
+        request: Request[Any],
+        prefix: bytes,
+        slack_seconds: float,
+        timeout_seconds: float = CALL_TIMEOUT_SECONDS,
+    ) -> asyncio.Future[Any]:
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
-        timeout_seconds += getattr(request, "wait_seconds", 0.0)
-        attempt = channel.start_call(request, timeout_seconds, slack_seconds=slack_seconds)
+        call, wait_seconds = FutureCall(channel.loop, request), getattr(request, "wait_seconds", 0.0)
+        call_id = channel.start_encoded_call(
+            call,
+            FrameKind.ADDRESSED_REQUEST if prefix else FrameKind.REQUEST,
+            prefix,
+            _encode_request(request),
+            slack_seconds=slack_seconds,
+            timeout_seconds=timeout_seconds + wait_seconds,
+        )
+        if prefix:  # The gateway enforces the caller's timeout, so the member's link does not use it up.
+            timeout_seconds = CALL_TIMEOUT_SECONDS
+        due_time = call.progress_time + wait_seconds + min(max(0.0, slack_seconds), BATCH_INTERVAL_SECONDS)
+        is_about_addressee = isinstance(request, GetProcessStatus | FindBlobs)
+        store = addressee.name if addressee.role == ProcessRole.STORE and not is_about_addressee else None
+        is_reported = store is not None and self.health.is_reported(store)
+        self._attempts[call] = Attempt(
+            channel, call.progress_time, due_time, timeout_seconds, store, is_reported
+        )
+        if self._check_timer is None:
+            self._check_timer = channel.loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
 
-        def expire_attempt() -> None:
-            error = OutcomeUnknownError(f"{process_name} did not answer within {timeout_seconds:g} s")
-            if channel.record_silence(loop.time() - timeout_seconds) >= MAX_SILENCE_SECONDS:
-                channel.close(error)  # TCP may back off for minutes after a partition.
-            elif not attempt.done():
-                attempt.set_exception(error)
+        def finish_attempt(reply: asyncio.Future[Any]) -> None:
+            channel.forget_call(call_id)
+            del self._attempts[call]
+            if reply.cancelled():
+                return
+            error = reply.exception()
+            if store is not None:
+                self._record_store_outcome(store, channel, error)
+            if report_outcome is not None:
+                report_outcome(error or reply.result())
 
-        def finish_attempt(_: object) -> None:
-            timer.cancel()
-            if report_outcome is not None and not attempt.cancelled():
-                report_outcome(attempt.exception() or attempt.result())
+        call.future.add_done_callback(finish_attempt)
+        return call.future
 
-        timer = loop.call_later(timeout_seconds, expire_attempt)
-        attempt.add_done_callback(finish_attempt)
-        return attempt
+    def _record_store_outcome(self, store: str, channel: Channel, error: BaseException | None) -> None:
+        """A store that refuses calls, as with a full disk, still answers pings."""
+        if not isinstance(error, RetryableError):
+            self.health.record_reply(store, 0.0)
+        elif not self._is_closed:
+            self.health.record_failure(store)
+
+    def _check_attempts(self) -> None:
+        """One timer serves all calls."""
+        loop = asyncio.get_running_loop()
+        now = loop.time()
+        self._check_timer = None
+        link_time = self._get_link_transfer_time()
+        for call, attempt in list(self._attempts.items()):
+            transfer_time = max(link_time, attempt.channel.slow_transfer_time)
+            progress_time = max(attempt.due_time, call.progress_time, transfer_time)
+            if attempt.store and not attempt.was_store_reported and self.health.is_reported(attempt.store):
+                call.fail(OutcomeUnknownError(f"{attempt.store} has failed or reports a defect"))
+            elif now - progress_time >= attempt.timeout_seconds:
+                error = OutcomeUnknownError(
+                    f"{attempt.channel.process.name} did not answer within {attempt.timeout_seconds:g} s"
+                )
+                if attempt.channel.record_silence(progress_time) >= MAX_SILENCE_SECONDS:
+                    attempt.channel.close(error)
+                call.fail(error)
+            elif not call.future.done():
+                self._check_peer(call, attempt, now)
+        if self._attempts and self._check_timer is None and not self._is_closed:
+            self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
+
+    def _get_link_transfer_time(self) -> float:
+        """Return when a slow transfer last delayed the calls on all connections. A server's link is fast."""
+        return -math.inf
+
+    def _check_peer(self, call: FutureCall, attempt: Attempt, now: float) -> None:
+        if self.check_silence(attempt.channel, attempt.start_time, attempt.due_time, now) and attempt.store:
+            call.fail(OutcomeUnknownError(f"{attempt.store} does not answer"))
 
     def _refuse_call(self, process_name: str) -> asyncio.Future[Any]:
         refusal = asyncio.get_running_loop().create_future()

@@ -18,6 +18,7 @@ from bodega.protocol.errors import (
     RequestRefusedError,
     encode_error,
 )
+from bodega.protocol.health_messages import HealthReport, Ping
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.process_messages import GetTopology, RequestCredit
@@ -71,7 +72,8 @@ class RpcServer:
         self.credits = credits or CreditPool()
         # For members' requests that are not bulk. Without a queue, the handler starts at once.
         self.choose_queue: Callable[[Peer, Request[Any]], CallQueue | None] = lambda peer, request: None
-        self.handlers = handlers
+        self.report = HealthReport()
+        self.handlers = handlers = {**handlers, Ping: self._answer_ping}
         self.notification_handlers = notification_handlers or {}
         request_union = functools.reduce(
             operator.or_, [RequestCredit, *handlers, *self.notification_handlers]
@@ -109,6 +111,15 @@ class RpcServer:
         for connection in list(self.connections):
             connection.close_if_revoked()
 
+    def publish_report(self, report: HealthReport) -> None:
+        self.report = report
+        frame = bytes(encode_frame(FrameKind.HEALTH, CONNECTION_CALL_ID, report))
+        for connection in self.connections:
+            connection.write_frame(frame)
+
+    async def _answer_ping(self, peer: Peer, request: Ping) -> HealthReport:
+        return self.report
+
 
 class _MemberUsage(msgspec.Struct):
     connection_count: int = 0
@@ -127,6 +138,7 @@ class ServerConnection(FramedConnection):
         self._usage = _MemberUsage()
         self.call_count = 0
         self._has_sent_frame = True
+        self._may_idle = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -141,6 +153,8 @@ class ServerConnection(FramedConnection):
             message = f"member has over {_MAX_CONNECTIONS_PER_MEMBER} connections to this process"
             self.fail_connection(RequestRefusedError(message, retry_after_seconds=1.0))
         self.close_if_revoked()
+        if self._server.report != HealthReport():
+            self.send_frame(FrameKind.HEALTH, CONNECTION_CALL_ID, self._server.report)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -167,14 +181,13 @@ class ServerConnection(FramedConnection):
             self.fail_connection(AccessDeniedError(f"member {self.peer.name!r} has been revoked"))
 
     def close_if_idle(self) -> None:
-        if not self._has_sent_frame and not self.call_count:
+        if not (self._has_sent_frame or self.call_count or self._may_idle):
             self.fail_connection(OutcomeUnknownError(f"idle for over {limits.IDLE_TIMEOUT_SECONDS} s"))
         self._has_sent_frame = False
 
     def handle_slow_transfer(self) -> None:
         self._has_sent_frame = True
-        if self.peer.role == Role.MEMBER:
-            self.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, None)
+        self.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, None)
 
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         self._has_sent_frame = True
@@ -226,6 +239,8 @@ class ServerConnection(FramedConnection):
         if peer.role not in request.roles:
             raise AccessDeniedError(f"role {peer.role} may not send {type(request).__name__}")
         self._check_node(request)
+        if peer.role == Role.MEMBER and type(request) is Ping:
+            self._may_idle = True  # A standby connection. TCP keepalive ends it if the member has vanished.
         if kind == FrameKind.NOTIFICATION and type(request) in server.notification_handlers:
             server.notification_handlers[type(request)](peer, request)
             self.finish_call(len(body), None)
@@ -276,7 +291,7 @@ class ServerConnection(FramedConnection):
         if (
             self.peer.role in (Role.NODE, Role.GATEWAY)
             and self._server.is_node_removed(self.peer.name)
-            and not isinstance(request, GetTopology | WatchControlState)
+            and not isinstance(request, GetTopology | WatchControlState | Ping)
         ):
             # Retryable: this process may not know yet that the name was added again.
             raise RequestRefusedError(f"node {self.peer.name} has been removed", retry_after_seconds=1.0)

@@ -177,8 +177,12 @@ class Leader:
                 self._send_append(peer, progress, [])
                 progress.is_heartbeat_due = False
         if self.transfer_target is not None and not self._is_timeout_sent:
-            # Waiting for the local apply gives every accepted proposal its result first.
-            is_drained = self._state.applied_index == log.last_index or self._state.is_disk_stalled
+            # Waiting for the local apply gives every accepted proposal its result first. It needs the
+            # local disk, which may be the reason for the transfer.
+            state = self._state
+            is_drained = (
+                state.applied_index == log.last_index or state.is_disk_stalled or state.is_low_on_space
+            )
             if is_drained and self.followers[self.transfer_target].counted_index == log.last_index:
                 self._state.send_message(self.transfer_target, TimeoutNow(self.term))
                 self._is_timeout_sent = True

@@ -168,6 +168,7 @@ class SimulatedCluster:
     def clear_faults(self) -> None:
         """Heal the network and the disks, resume every process and start every server."""
         self.network.blocked_links.clear()
+        self.network.packet_loss.clear()
         self.network.conditions = NetworkConditions()
         self.network.filter_frame = lambda source, destination, frame: True
         for server in self.servers.values():

@@ -13,16 +13,18 @@ Not modelled:
 - A full disk refuses only the growth of a file, not a new directory entry.
 """
 
+import asyncio
 import errno
 import os
 import random
 from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from bodega.runtime.disk import Disk
 from bodega.runtime.volatile_memory import PAGE_BYTES
 from bodega.simulation.deterministic.directories import DirectoryTracker
+from bodega.simulation.deterministic.scheduler import ProcessLoop
 
 _SECTOR_BYTES = 512
 _FREE_BYTES = 2**40
@@ -37,6 +39,7 @@ class _UnsyncedWrite(NamedTuple):
 class FaultyDisk(Disk):
     def __init__(self) -> None:
         self.is_full = False
+        self.sync_seconds = 0.0  # Each sync occupies the disk this long, and delays its worker thread.
         self.fails_next_sync = False
         # Called with the file's path before each write and sync. It may crash the process there.
         self.observe_operation: Callable[[str], None] | None = None
@@ -66,6 +69,7 @@ class FaultyDisk(Disk):
 
     def sync_file(self, descriptor: int) -> None:
         self._notify_observer(descriptor)
+        self._wait_for_sync()
         if self.fails_next_sync:
             self.fails_next_sync = False
             raise OSError(errno.EIO, os.strerror(errno.EIO))
@@ -75,6 +79,14 @@ class FaultyDisk(Disk):
         if self.observe_operation is not None:
             self.observe_operation(str(directory))
         self._directories.sync_directory(directory)
+
+    def measure_sync_seconds(self, directory: Path) -> float:
+        return self._wait_for_sync()
+
+    def _wait_for_sync(self) -> float:
+        if not self.sync_seconds:
+            return 0.0
+        return cast(ProcessLoop, asyncio.get_running_loop()).occupy_disk(self.sync_seconds)
 
     def open_volatile_page(self, directory: Path) -> memoryview:
         key = directory.relative_to(self._root)

@@ -9,11 +9,12 @@ from typing import Any, cast
 
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import ProcessInfo
-from bodega.runtime.network import Listener, ProtocolFactory
+from bodega.runtime.network import TCP_INFO, Listener, ProtocolFactory
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.transport.framing import HEADER, FrameKind
 
 _LINK_POLL_SECONDS = 0.2
+_RETRANSMISSION_SECONDS = 0.2  # Linux's minimum. It doubles with each loss of the same segment.
 
 
 @dataclasses.dataclass
@@ -32,6 +33,8 @@ class VirtualNetwork:
         self.scheduler = scheduler
         self.conditions = NetworkConditions()
         self.blocked_links: set[tuple[str, str]] = set()  # (source, destination) by certificate name.
+        # By certificate name: the fraction of its packets that are lost, and that TCP then sends again.
+        self.packet_loss: dict[str, float] = {}
         # Sees (source, destination, frame), and drops the frame by returning False.
         self.filter_frame: Callable[[str, str, bytes], bool] = lambda source, destination, frame: True
         self.counters: collections.Counter[str] = collections.Counter()
@@ -101,10 +104,18 @@ class _Transport(asyncio.Transport):
         self.protocol = protocol
         self._network = endpoint.network
         self._last_arrival_time = 0.0
+        self._resent_count = self._sent_count = 0
         endpoint.transports[self] = None
 
     def is_closing(self) -> bool:
         return self not in self.endpoint.transports
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self if name == "socket" else default
+
+    def getsockopt(self, level: int, option: int, byte_count: int) -> bytes:
+        """Answer a request for TCP_INFO, with one segment per frame."""
+        return TCP_INFO.pack(self._resent_count, self._sent_count)
 
     def get_write_buffer_size(self) -> int:
         return 0
@@ -155,6 +166,13 @@ class _Transport(asyncio.Transport):
         arrival_time = self._network.scheduler.now + self._network.draw_latency()
         if Role.MEMBER in (self.endpoint.peer.role, self.remote.endpoint.peer.role):
             arrival_time += self._network.conditions.member_delay_seconds
+        source, loss_count = self.endpoint.peer.name, 0
+        if source != self.remote.endpoint.peer.name:
+            while self._network.draw_fault("packet lost", self._network.packet_loss.get(source, 0.0)):
+                arrival_time += _RETRANSMISSION_SECONDS * 2**loss_count
+                loss_count += 1
+        self._resent_count += loss_count
+        self._sent_count += loss_count + 1
         self._last_arrival_time = max(self._last_arrival_time, arrival_time)
         self.remote.endpoint.loop.call_at_scheduler_time(self._last_arrival_time, callback, argument)
 

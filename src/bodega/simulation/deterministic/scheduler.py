@@ -81,7 +81,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self.tasks: dict[asyncio.Task[Any], None] = {}
         self.future_numbers = itertools.count()
         self._is_paused = False
-        self._busy_end = 0.0  # In scheduler time.
+        self._busy_end = self._disk_busy_end = 0.0  # In scheduler time.
         self._backlog: collections.deque[asyncio.Handle] = collections.deque()  # Due while busy or paused.
         self._is_backlog_scheduled = False
         self._scheduler = scheduler
@@ -120,6 +120,11 @@ class ProcessLoop(asyncio.BaseEventLoop):
         if self._backlog and not (self._is_paused or self._is_backlog_scheduled):
             self._is_backlog_scheduled = True
             self._scheduler.schedule_handle(self._busy_end, self, None)
+
+    def occupy_disk(self, seconds: float) -> float:
+        """Delay the calling worker thread, behind the earlier operations of the disk. Return the delay."""
+        self._disk_busy_end = max(self._disk_busy_end, self._scheduler.now) + seconds
+        return self._disk_busy_end - self._scheduler.now
 
     def call_at_scheduler_time(self, time: float, callback: Callable[..., object], *args: Any) -> None:
         self._scheduler.schedule_handle(time, self, asyncio.Handle(callback, args, self))
@@ -172,13 +177,15 @@ class ProcessLoop(asyncio.BaseEventLoop):
                 self.call_at_scheduler_time(self.thread_stall_end, call_function)
                 return
             set_outcome: Callable[[Any], None]
+            disk_busy_end = self._disk_busy_end
             try:  # A real thread also goes on after its future is cancelled.
                 set_outcome, outcome = future.set_result, func(*args)
             except Exception as error:
                 set_outcome, outcome = future.set_exception, error
-            self.call_later(
-                self._draw_thread_delay(), lambda: None if future.done() else set_outcome(outcome)
-            )
+            delay_seconds = self._draw_thread_delay()
+            if self._disk_busy_end > disk_busy_end:
+                delay_seconds += self._disk_busy_end - self._scheduler.now
+            self.call_later(delay_seconds, lambda: None if future.done() else set_outcome(outcome))
 
         self.call_later(self._draw_thread_delay(), call_function)
         return future

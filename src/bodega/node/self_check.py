@@ -1,0 +1,214 @@
+"""Finds the gray failures of a server process: a slow disk, and a link that loses packets.
+
+Such a process still answers pings, and its callers cannot tell its latency from that of overload. The process
+itself can: neither the duration of a sync nor TCP's count of retransmissions includes time in a queue of
+requests. It reports a defect to all its peers, which then move uploads, leaderships and members elsewhere.
+"""
+
+import asyncio
+import collections
+import contextlib
+import logging
+import math
+import socket
+import statistics
+import struct
+from collections.abc import Callable, Iterable
+from typing import TypeAlias
+
+from bodega.protocol.health_messages import Defect, GetSyncSeconds
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.topology import ProcessRole
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
+from bodega.runtime.network import TCP_INFO
+from bodega.runtime.tasks import cancel_futures
+from bodega.transport.health import HealthTable
+from bodega.transport.server import ServerConnection
+from bodega.transport.service import ServiceContext
+
+logger = logging.getLogger(__name__)
+
+# Batch intervals between two probes of the disk. An update waits for its store's disk, whereas a Raft group
+# commits without that of one replica. The other roles only report the figure.
+_PROBE_PERIODS = {ProcessRole.STORE: 1, ProcessRole.REGISTRY: 4}
+_DEFAULT_PROBE_PERIOD = 8
+_SLOW_SYNC_SECONDS = 0.25
+_SLOW_SYNC_FACTOR = 4  # Of the median of the other nodes, whose disks have the same load.
+_SLOW_DISK_SECONDS = 1.0  # How long every sync must be slow. One slow sync is normal.
+_COMPARED_STORE_COUNT = 4
+_SYNC_SAMPLE_COUNT = 3
+_LOSS_WINDOW_INTERVALS = 4
+_METRIC_WINDOW_INTERVALS = 24
+_LOSS_FRACTION = 0.08
+_MIN_RESENT_COUNT = 6
+_MIN_SEGMENT_COUNT = 50  # Fewer give no meaningful metric.
+_MAX_SAMPLED_CONNECTIONS = 32
+_SERVER_ROLES = frozenset({Role.NODE, Role.GATEWAY})
+_HOLD_RANGE_SECONDS = (20.0, 600.0)
+
+_SegmentCounts: TypeAlias = tuple[int, ...]  # Retransmitted; sent, those included.
+
+
+class DefectLatch:
+    """Hysteresis: the symptom may vanish only because the load has left. Each relapse doubles the hold."""
+
+    def __init__(self, health: HealthTable, defect: Defect) -> None:
+        self._health = health
+        self._defect = defect
+        self._hold_seconds = 0.0
+        self._end_time = -math.inf
+
+    def record_sample(self, now: float, evidence: str | None) -> None:
+        """`evidence` describes the symptom, and is None without one."""
+        was_present = self._defect in self._health.own_report.defects
+        if evidence is not None:
+            if not was_present:
+                min_seconds, max_seconds = _HOLD_RANGE_SECONDS
+                is_relapse = now - self._end_time < max_seconds
+                self._hold_seconds = min(2 * self._hold_seconds, max_seconds) if is_relapse else min_seconds
+                logger.warning("reporting the defect %s: %s", self._defect, evidence)
+            self._end_time = now + self._hold_seconds
+        elif was_present and now >= self._end_time:
+            logger.info("the defect %s has ended", self._defect)
+        self._health.report_defect(self._defect, now < self._end_time)
+
+
+class SelfCheck:
+    def __init__(
+        self, context: ServiceContext, list_connections: Callable[[], Iterable[ServerConnection]]
+    ) -> None:
+        self.metrics: dict[str, float] = {}
+        self._context = context
+        self._router = context.router
+        self._process = context.config.topology.processes[context.process_name]
+        self._list_connections = list_connections
+        self._loop = asyncio.get_running_loop()
+        self._sync_samples: collections.deque[float] = collections.deque([0.0], maxlen=_SYNC_SAMPLE_COUNT)
+        self._probe_start_time = math.inf  # Of the running probe.
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_disk())
+            tasks.create_task(self._watch_links())
+
+    async def get_sync_seconds(self, peer: Peer, request: GetSyncSeconds) -> float:
+        return max(self._sync_samples[-1], self._loop.time() - self._probe_start_time)
+
+    async def _wait_for_interval(self, interval_count: int = 1) -> None:
+        """The process wakes at the end of each batch interval anyway."""
+        delay_seconds = compute_batch_delay(self._context.runtime.get_unix_time())
+        await asyncio.sleep(delay_seconds + (interval_count - 1) * BATCH_INTERVAL_SECONDS)
+
+    async def _watch_disk(self) -> None:
+        latch = DefectLatch(self._router.health, Defect.SLOW_DISK)
+        slow_seconds = 0.0  # The sum of the consecutive slow syncs.
+
+        async def record_slow_disk(sync_seconds: float) -> None:
+            evidence = None
+            if self._process.role in _PROBE_PERIODS and await self._is_disk_outlier(sync_seconds):
+                evidence = f"a sync takes {sync_seconds:.2f} s or more"
+            latch.record_sample(self._loop.time(), evidence)
+
+        while True:
+            if not slow_seconds:
+                await self._wait_for_interval(_PROBE_PERIODS.get(self._process.role, _DEFAULT_PROBE_PERIOD))
+            self._probe_start_time = self._loop.time()
+            probe = self._loop.run_in_executor(None, self._measure_sync_seconds)
+            try:
+                # In steps, so that a stall of the event loop counts as one short step.
+                waited_seconds = 0.0
+                while not (await asyncio.wait([probe], timeout=_SLOW_SYNC_SECONDS))[0]:
+                    waited_seconds += _SLOW_SYNC_SECONDS
+                    if slow_seconds + waited_seconds >= _SLOW_DISK_SECONDS:
+                        await record_slow_disk(waited_seconds)
+            finally:
+                cancel_futures([probe])
+            self._probe_start_time = math.inf
+            self._sync_samples.append(sync_seconds := probe.result())
+            self.metrics["disk_sync_seconds"] = min(self._sync_samples)
+            slow_seconds = slow_seconds + sync_seconds if sync_seconds >= _SLOW_SYNC_SECONDS else 0.0
+            if slow_seconds >= _SLOW_DISK_SECONDS:
+                slow_seconds = 0.0
+                await record_slow_disk(sync_seconds)
+            else:
+                latch.record_sample(self._loop.time(), None)
+
+    def _measure_sync_seconds(self) -> float:
+        try:
+            return self._context.runtime.disk.measure_sync_seconds(self._context.data_directory)
+        except OSError:  # The service itself reports a full or failing disk.
+            return 0.0
+
+    async def _is_disk_outlier(self, sync_seconds: float) -> bool:
+        """If the other disks are as slow, the cause is the load, and moving it would gain nothing."""
+        router, topology = self._router, self._router.topology
+        stores = [s for s in topology.active_stores if topology.processes[s].node != self._process.node]
+        router.runtime.random.shuffle(stores)
+        calls = [
+            router.start_call(store, GetSyncSeconds(), _SLOW_SYNC_SECONDS)
+            for store in stores[:_COMPARED_STORE_COUNT]
+        ]
+        try:
+            if calls:
+                await asyncio.wait(calls, timeout=_SLOW_SYNC_SECONDS)
+            samples = [call.result() for call in calls if call.done() and call.exception() is None]
+        finally:
+            cancel_futures(calls)
+        return bool(samples) and sync_seconds > _SLOW_SYNC_FACTOR * statistics.median_high(samples)
+
+    async def _watch_links(self) -> None:
+        latch = DefectLatch(self._router.health, Defect.PACKET_LOSS)
+        totals: dict[asyncio.Transport, _SegmentCounts] = {}
+        # For each interval: the retransmitted and the sent segments, by the peer's node.
+        samples: collections.deque[tuple[collections.Counter[str], collections.Counter[str]]]
+        samples = collections.deque(maxlen=_METRIC_WINDOW_INTERVALS)
+        while True:
+            await self._wait_for_interval()
+            nodes = self._list_server_transports()
+            previous_totals, totals = totals, read_segment_counts(nodes)
+            samples.append((collections.Counter(), collections.Counter()))
+            for transport, counts in totals.items():
+                for field, previous_count in enumerate(previous_totals.get(transport, counts)):
+                    samples[-1][field][nodes[transport]] += (counts[field] - previous_count) % 2**32
+            resent_count = sum(resent.total() for resent, _ in samples)
+            sent_count = sum(sent.total() for _, sent in samples) if resent_count else 0
+            self.metrics["tcp_retransmitted_fraction"] = resent_count / max(sent_count, _MIN_SEGMENT_COUNT)
+            evidence = None
+            if resent_count >= _MIN_RESENT_COUNT:
+                window = zip(*list(samples)[-_LOSS_WINDOW_INTERVALS:], strict=True)
+                evidence = describe_packet_loss(*(sum(counts, collections.Counter()) for counts in window))
+            latch.record_sample(self._loop.time(), evidence)
+
+    def _list_server_transports(self) -> dict[asyncio.Transport, str]:
+        """Return the connections to other nodes, with each node's name.
+
+        The machine's own counters would not do: local traffic dilutes them, and members' links raise them.
+        """
+        links = [(channel.transport, channel.process.node) for channel in self._router.list_channels()]
+        links += [
+            (c.transport, c.peer.name) for c in self._list_connections() if c.peer.role in _SERVER_ROLES
+        ]
+        open_links = [
+            (transport, node)
+            for transport, node in links
+            if transport is not None and node != self._process.node and not transport.is_closing()
+        ]
+        return dict(open_links[:: math.ceil(len(open_links) / _MAX_SAMPLED_CONNECTIONS) or 1])
+
+
+def describe_packet_loss(resent: collections.Counter[str], sent: collections.Counter[str]) -> str | None:
+    """Return None unless the links to most nodes lose packets. One lossy link may be its peer's fault."""
+    lossy_nodes = [node for node, count in sent.items() if resent[node] >= _LOSS_FRACTION * count > 0]
+    if 2 * len(lossy_nodes) <= max(2, len(sent)) or resent.total() < _MIN_RESENT_COUNT:
+        return None
+    return f"{resent.total()} of {sent.total()} TCP segments to {len(sent)} nodes were retransmissions"
+
+
+def read_segment_counts(transports: Iterable[asyncio.Transport]) -> dict[asyncio.Transport, _SegmentCounts]:
+    counts = {}
+    for transport in transports:
+        with contextlib.suppress(OSError, struct.error):
+            if tcp_socket := transport.get_extra_info("socket"):
+                info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+                counts[transport] = TCP_INFO.unpack(info)
+    return counts

@@ -1,0 +1,42 @@
+"""What a server process reports about its own health, and the requests that check a peer."""
+
+import enum
+
+import msgspec
+
+from bodega.protocol.identity import Role
+from bodega.protocol.request import GATEWAYS, NODES, Request
+
+
+class Defect(enum.StrEnum):
+    """Why a process that still answers should be used only if no other can do its work."""
+
+    SLOW_DISK = "slow_disk"
+    PACKET_LOSS = "packet_loss"  # It applies to every process of the node.
+    NO_ROUTE = "no_route"  # A gateway is cut off from a leader or from all stores.
+
+
+class HealthReport(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Also the body of a HEALTH frame, which a process sends on all its connections after each change."""
+
+    defects: tuple[Defect, ...] = ()
+    suspects: tuple[str, ...] = ()  # From a gateway: the stores to avoid, and the groups without a leader.
+
+
+class Ping(Request[HealthReport]):
+    """Every process answers it at once."""
+
+    roles = frozenset(Role)
+
+
+class GetSyncSeconds(Request[float]):
+    """Return how long the newest probe of the process's disk took, or has been running."""
+
+    roles = NODES
+
+
+class FindLeaders(Request[dict[str, str]]):
+    """Return the leader of each of `groups` whose heartbeats this registry process still receives."""
+
+    roles = GATEWAYS
+    groups: list[str]

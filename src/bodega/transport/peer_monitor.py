@@ -1,0 +1,75 @@
+"""The failure detector of a server or an operator: tells a dead peer from a slow call.
+
+A call may wait seconds for a disk, but a lost peer must cost less than one. So a peer is pinged when it owes
+an answer and has sent nothing, or when its connection fails. Any byte from it ends the suspicion. A healthy
+cluster therefore sends no pings, and a peer that is merely busy passes as long as it sends anything.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.health_messages import Ping
+from bodega.runtime.tasks import cancel_futures, cancel_tasks
+from bodega.transport.channel import Channel
+from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
+
+logger = logging.getLogger(__name__)
+
+# A connection that is silent this long is closed, because TCP may back off for minutes after a partition.
+# A busy server is silent too, and each new connection costs it a handshake.
+MAX_SILENCE_SECONDS = 14.0
+
+
+class PeerMonitor:
+    def __init__(self, health: HealthTable, find_channel: Callable[[str], Channel | None]) -> None:
+        """`find_channel` connects if necessary, and returns None for a peer that has left the cluster."""
+        self._health = health
+        self._find_channel = find_channel
+        self._probes: dict[str, asyncio.Task[None]] = {}
+
+    def check_silence(self, channel: Channel, send_time: float, due_time: float, now: float) -> bool:
+        """Call periodically for each unanswered call. Return whether its peer has failed without a sign."""
+        name = channel.process.name
+        if name not in self._probes:
+            if now - max(due_time, channel.receive_time) >= CHECK_INTERVAL_SECONDS:
+                self.start_probe(name)
+            return False
+        silent_seconds = now - max(send_time, channel.receive_time)
+        return self._health.has_failed(name) and silent_seconds >= self._health.get_ping_timeout(name)
+
+    def start_probe(self, name: str) -> None:
+        """Ping the peer until it is heard from, and keep the table up to date meanwhile."""
+        if name not in self._probes:
+            self._probes[name] = asyncio.create_task(self._probe_peer(name))
+            self._probes[name].add_done_callback(lambda _: self._probes.pop(name))
+
+    async def close(self) -> None:
+        await cancel_tasks(self._probes.values())
+
+    async def _probe_peer(self, name: str) -> None:
+        loop, health = asyncio.get_running_loop(), self._health
+        start_time = loop.time()
+        while (channel := self._find_channel(name)) is not None:
+            send_time, timeout_seconds = loop.time(), health.get_ping_timeout(name)
+            ping = channel.start_call(Ping())
+            try:
+                # In two steps: if this process stalls during the first, it reads its sockets in the second.
+                for _ in range(2):
+                    await asyncio.wait([ping], timeout=timeout_seconds / 2)
+                if ping.done() and ping.exception() is None:
+                    health.record_defects(name, ping.result().defects)
+                is_heard = ping.done() or channel.receive_time > send_time
+            finally:
+                cancel_futures([ping])
+            if is_heard and not channel.is_closed:
+                health.record_reply(name, channel.receive_time - start_time)
+                return
+            if not health.has_failed(name):
+                logger.info("%s does not answer", name)
+            health.record_failure(name)
+            if channel.is_closed:
+                await asyncio.sleep(timeout_seconds)
+            elif channel.record_silence(send_time) >= MAX_SILENCE_SECONDS:
+                channel.close(OutcomeUnknownError(f"{name} has been silent for {MAX_SILENCE_SECONDS:g} s"))

@@ -1,0 +1,218 @@
+"""Six servers in three zones, with members 80 ms away: no fault may stall a claim or an update for 3 s."""
+
+import asyncio
+import collections
+import itertools
+
+import pytest
+
+from bodega.client.fake_trainer import compute_fake_delta
+from bodega.client.session import Session
+from bodega.protocol.tags import compute_shards
+from bodega.protocol.tensors import encode_update
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.simulation.deterministic.cluster import ClusterShape
+from bodega.simulation.deterministic.processes import compute_simulated_tags
+from bodega.simulation.deterministic.runner import run_scenario
+from tests.simulation.scripting import (
+    ScriptedMember,
+    count_lost_leases,
+    get_host,
+    isolate_node,
+    start_servers,
+)
+from tests.simulation.test_gateway_scenarios import use_gateway
+
+SHAPE = ClusterShape(node_count=6, shard_count=3, zone_count=3, lease_seconds=30.0, settings={})
+SEED = 0
+
+
+def check_scenario(scenario):
+    async def run_in_cluster(cluster):
+        await start_servers(cluster)
+        replicas = cluster.router.topology.replicas
+        await cluster.wait_until(
+            lambda: all(
+                cluster.find_leader(g) is cluster.servers[voters[0]] for g, voters in replicas.items()
+            )
+        )
+        cluster.network.conditions.member_delay_seconds = 0.04
+        await scenario(cluster)
+
+    failures = run_scenario(run_in_cluster, SEED, SHAPE).failures
+    assert not failures, failures[0]
+
+
+class Load:
+    """One member at each gateway claims a record and submits it, again and again."""
+
+    def __init__(self, cluster):
+        self.longest_seconds = collections.Counter()  # By the kind of call.
+        self.members = [ScriptedMember(cluster) for _ in cluster.nodes]
+        self._cluster = cluster
+        self._is_running = True
+
+    async def __aenter__(self):
+        for member, node in zip(self.members, self._cluster.nodes, strict=True):
+            use_gateway(member, node)
+        self._training = asyncio.gather(*map(self._train_records, self.members))
+        await asyncio.sleep(1.5)
+        self.longest_seconds.clear()
+        return self
+
+    async def __aexit__(self, *_):
+        self._is_running = False
+        await self._training
+        assert await count_lost_leases(self._cluster) == 0
+
+    async def _time_call(self, kind, call):
+        start_time = self._cluster.scheduler.now
+        result = await call
+        self.longest_seconds |= {kind: self._cluster.scheduler.now - start_time}
+        return result
+
+    async def _train_records(self, member):
+        cluster = self._cluster
+        test_tag = cluster.credentials.manifest.tags.test_tag
+        async with Session(member.router, test_tag, is_waiting=lambda: True) as session:
+            for number in itertools.takewhile(lambda _: self._is_running, itertools.count()):
+                update_id = f"{member.name}-{number}"
+                tags = compute_simulated_tags(texts := [update_id])
+                shard = int(compute_shards(tags, SHAPE.shard_count)[0])
+                outcome = await self._time_call("claim", session.claim(shard, tags))
+                cluster.recording.trained_texts[update_id] = texts
+                delta = compute_fake_delta(cluster.credentials.fake_trainer_seed, texts)
+                submission = session.submit(
+                    update_id, 0, {shard: outcome.offsets}, encode_update(delta, b"salt")
+                )
+                assert (await self._time_call("update", submission)).accepted
+                await asyncio.sleep(cluster.random.uniform(0, 0.6))
+        await member.router.close()
+
+
+def list_zone_nodes(cluster, node):
+    return cluster.nodes[cluster.nodes.index(node) % SHAPE.zone_count :: SHAPE.zone_count]
+
+
+def get_next_node(cluster, node):
+    """It is in another zone."""
+    return cluster.nodes[cluster.nodes.index(node) - 1]
+
+
+def list_leader_nodes(cluster):
+    return [cluster.find_leader(group).peer.name for group in cluster.router.topology.replicas]
+
+
+def list_terms(cluster):
+    groups = cluster.router.topology.replicas
+    return [get_host(cluster.find_leader(group)).get_led_terms()[group] for group in groups]
+
+
+def list_defective_nodes(cluster):
+    servers = (server for server in cluster.servers.values() if server.server)
+    return sorted({s.peer.name for s in servers if s.server.context.router.health.own_report.defects})
+
+
+def slow_down_disk(cluster, node, sync_seconds=0.45):
+    for server in cluster.get_node_servers(node):
+        server.disk.sync_seconds = sync_seconds
+
+
+def lose_packets(cluster, node):
+    cluster.network.packet_loss[node] = 0.25
+
+
+def cut_two_zones(cluster, node):
+    zones = list_zone_nodes(cluster, node), list_zone_nodes(cluster, get_next_node(cluster, node))
+    cluster.network.blocked_links |= {*itertools.product(*zones), *itertools.product(*zones[::-1])}
+
+
+def pause_server(cluster, node):
+    for server in cluster.get_node_servers(node):
+        server.set_paused(True)
+
+
+def pause_zone(cluster, node):
+    for zone_node in list_zone_nodes(cluster, node):
+        pause_server(cluster, zone_node)
+
+
+def isolate_server_and_kill_gateway(cluster, node):
+    isolate_node(cluster, node)
+    cluster.servers[f"{get_next_node(cluster, node)}-gateway"].kill(loses_power=True)
+
+
+@pytest.mark.parametrize(
+    "inject_fault", [slow_down_disk, lose_packets, cut_two_zones, pause_zone, isolate_server_and_kill_gateway]
+)
+def test_no_claim_or_update_waits_three_seconds(inject_fault):
+    async def scenario(cluster):
+        async with Load(cluster) as load:
+            node = cluster.find_leader(LEDGER_GROUP).peer.name
+            inject_fault(cluster, node)
+            await asyncio.sleep(6)
+            if inject_fault in (slow_down_disk, lose_packets):
+                assert list_defective_nodes(cluster) == [node]
+                assert node not in list_leader_nodes(cluster)
+                assert all(member.router.health.is_suspect(f"{node}-store") for member in load.members)
+            cluster.clear_faults()
+            await asyncio.sleep(2)
+        assert 0 < load.longest_seconds["claim"] < 3
+        assert 0 < load.longest_seconds["update"] < 3
+
+    check_scenario(scenario)
+
+
+@pytest.mark.parametrize("inject_fault", [pause_server, pause_zone, None])
+def test_session_opens_within_two_seconds_through_any_working_gateway(inject_fault):
+    async def scenario(cluster):
+        first_node = get_next_node(cluster, cluster.find_leader(LEDGER_GROUP).peer.name)
+        members = [ScriptedMember(cluster) for _ in range(8)]
+        if inject_fault is not None:
+            inject_fault(cluster, first_node)
+        else:
+            blocked_nodes = set(cluster.nodes) - {get_next_node(cluster, first_node)}
+            cluster.network.blocked_links |= {(m.name, node) for m in members for node in blocked_nodes}
+        for member in members:
+            use_gateway(member, first_node)
+        await asyncio.wait_for(asyncio.gather(*(member.open_session() for member in members)), 2)
+
+    check_scenario(scenario)
+
+
+def test_disk_that_is_slow_again_and_again_loses_its_leaderships_once():
+    async def scenario(cluster):
+        node = cluster.find_leader(LEDGER_GROUP).peer.name
+        slow_down_disk(cluster, node)
+        await asyncio.sleep(6)
+        terms = list_terms(cluster)
+        for sync_seconds in (0.0, 0.45, 0.0):
+            slow_down_disk(cluster, node, sync_seconds)
+            await asyncio.sleep(6)
+            assert node not in list_leader_nodes(cluster)
+            assert list_terms(cluster) == terms
+        await cluster.wait_until(
+            lambda: cluster.find_leader(LEDGER_GROUP) in cluster.get_node_servers(node), 30
+        )
+
+    check_scenario(scenario)
+
+
+def test_failover_needs_no_handshake_and_the_steady_state_no_ping():
+    async def scenario(cluster):
+        member, pings = await ScriptedMember(cluster).open_session(), []
+        gateways = member.router.gateways
+        await cluster.wait_until(lambda: sum(link.is_connected for link in gateways.links) == 2, 16)
+        await asyncio.sleep(0.5)
+        cluster.network.filter_frame = lambda source, _, frame: b"Ping" not in frame or pings.append(source)
+        async with member.keep_renewing():
+            await asyncio.sleep(16)
+        assert pings == []
+        cluster.clear_faults()
+        member.router.runtime.network.connect = lambda *_: asyncio.Future()
+        first_process = gateways.current.process
+        cluster.servers[first_process.name].kill()
+        await asyncio.wait_for(member.train_texts(["record"]), 1)
+        assert gateways.current.process.zone != first_process.zone
+
+    check_scenario(scenario)
