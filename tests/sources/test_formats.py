@@ -129,7 +129,7 @@ def test_one_batch_can_mix_formats(tmp_path):
         ("a.tsv", b'id\ttext\n1\t"a" b\n2\t"c"\n', {"format": "tsv-unquoted"}, ['"a" b', '"c"']),
         ("a.txt", b"\xef\xbb\xbfa\r\n\r\n b \n \nc\xe2\x80\xa8d\re", {}, ["a", " b ", "c\u2028d", "e"]),
         ("a.md", b"\xef\xbb\xbfa\r\n\nb\n", {"format": "text-file"}, ["a\r\n\nb\n"]),
-        ("a.md", b"", {"format": "text-file"}, [""]),
+        ("a.md", b"", {"format": "text-file"}, []),
     ],
     ids=lambda value: repr(value)[:30],
 )

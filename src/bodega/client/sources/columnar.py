@@ -6,7 +6,7 @@ decoded in slices that start at one row and double while they stay within BLOCK_
 
 import io
 import mmap
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import repeat
 from typing import Any
 
@@ -54,7 +54,7 @@ class _ColumnarReader:
         last_group = metadata.row_group(metadata.num_row_groups - 1) if metadata.num_row_groups else None
         has_pages = last_group is not None and last_group.num_columns
         last_offset = last_group.column(last_group.num_columns - 1).data_page_offset if has_pages else 0  # type: ignore[union-attr]
-        self._check_single_file(last_offset, _PARQUET_MAGIC)
+        self._check_single_file(last_offset, _PARQUET_MAGIC, pyarrow.parquet.read_metadata)
         self._adopt_schema(parquet_file.schema_arrow)
         for batch in parquet_file.iter_batches(1, use_threads=False):
             self._fraction_read = (self.row_count + batch.num_rows) / metadata.num_rows
@@ -74,7 +74,8 @@ class _ColumnarReader:
             reader = pyarrow.ipc.open_file(self._file)
             if batch_count := reader.num_record_batches:
                 reader.get_batch(batch_count - 1)
-            self._check_single_file(self._file.tell() if batch_count else 0, _ARROW_FILE_MAGIC)
+            last_offset = self._file.tell() if batch_count else 0
+            self._check_single_file(last_offset, _ARROW_FILE_MAGIC, pyarrow.ipc.open_file)
             self._adopt_schema(reader.schema)
             for index in range(batch_count):
                 self._fraction_read = (index + 1) / batch_count
@@ -89,12 +90,21 @@ class _ColumnarReader:
             if not self._file.peek():
                 return
 
-    def _check_single_file(self, last_data_offset: int, magic: bytes) -> None:
+    def _check_single_file(
+        self, last_data_offset: int, magic: bytes, read_footer: Callable[[Any], Any]
+    ) -> None:
         """Of concatenated files, pyarrow applies the last one's footer to the first one's data."""
         with mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-            junction = content.find(2 * magic, last_data_offset)
-        if junction >= 0:
-            raise InvalidRecordError("the file consists of several concatenated files; pass them separately")
+            junction = last_data_offset
+            while (junction := content.find(2 * magic, junction + 1)) >= 0:
+                try:
+                    with pyarrow.memory_map(self._file.name) as file:
+                        read_footer(pyarrow.BufferReader(file.read_buffer(junction + len(magic))))
+                except (pyarrow.ArrowException, OSError):
+                    continue  # No file ends here: the bytes are part of a value.
+                raise InvalidRecordError(
+                    "the file consists of several concatenated files; pass them separately"
+                )
 
     def _adopt_schema(self, schema: Any) -> None:
         self._names, self._selected_indexes = schema.names, set()
@@ -102,9 +112,10 @@ class _ColumnarReader:
             name, rest = find_field(schema.names, path)
             self._selected_indexes.add(index := schema.names.index(name))
             self._names[index] = path if rest is None else name
-        target_types = map(_replace_temporal_types, schema.types)
         self._target_types = {
-            index: target for index, target in enumerate(target_types) if target != schema.types[index]
+            index: _replace_temporal_types(data_type)
+            for index, data_type in enumerate(schema.types)
+            if _has_temporal_type(data_type)
         }
 
     def encode_slices(self, slices: Iterator[Any]) -> Iterator[PayloadBlock]:
@@ -133,10 +144,36 @@ class _ColumnarReader:
 
     def _convert_column(self, index: int, column: Any) -> Any:
         if index in self._target_types:
+            if _has_temporal_type(self._target_types[index]):
+                return list(map(_convert_scalar, column))
             column = column.cast(self._target_types[index])
         if index in self._selected_indexes and pyarrow.types.is_nested(column.type):
             return column.to_pylist(maps_as_pydicts="strict")  # As the same record has it in JSON.
         return column.to_pylist()
+
+
+def _is_temporal(data_type: Any) -> bool:
+    return bool(pyarrow.types.is_temporal(data_type) and not pyarrow.types.is_interval(data_type))
+
+
+def _has_temporal_type(data_type: Any) -> bool:
+    if pyarrow.types.is_dictionary(data_type):
+        return _has_temporal_type(data_type.value_type)
+    child_types = (data_type.field(index).type for index in range(data_type.num_fields))
+    return _is_temporal(data_type) or any(map(_has_temporal_type, child_types))
+
+
+def _convert_scalar(scalar: Any) -> Any:
+    """Convert value by value what pyarrow cannot cast: list views, unions and run-end encodings."""
+    if not scalar.is_valid or not _has_temporal_type(scalar.type):
+        return scalar.as_py()
+    if _is_temporal(scalar.type):
+        return scalar.cast(pyarrow.string()).as_py()
+    if isinstance(scalar, pyarrow.StructScalar):
+        return {name: _convert_scalar(value) for name, value in scalar.items()}
+    if isinstance(scalar, pyarrow.ListScalar):
+        return list(map(_convert_scalar, scalar.values))
+    return _convert_scalar(scalar.value)
 
 
 def _replace_temporal_types(data_type: Any) -> Any:
@@ -146,7 +183,8 @@ def _replace_temporal_types(data_type: Any) -> Any:
         return field.with_type(_replace_temporal_types(field.type))
 
     types = pyarrow.types
-    if types.is_temporal(data_type) and not types.is_interval(data_type):
+    # pyarrow's cast from null to null gives a nested array the wrong length.
+    if _is_temporal(data_type) or types.is_null(data_type):
         return pyarrow.string()
     if types.is_struct(data_type):
         return pyarrow.struct(map(replace_in_field, data_type))

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -11,10 +11,10 @@ from bodega.protocol.errors import InputError
 
 # Hidden, lock and marker files, and the uncommitted output of Hadoop, Spark and Hive.
 _IGNORED_NAME = re.compile(
-    r"\.|~\$|__MACOSX|_SUCCESS|_temporary$|_tmp\.|_(common_)?metadata$|_(started|committed)_\w+$"
+    r"\.|~\$|__MACOSX|_SUCCESS\b|_temporary$|_tmp\.|_(common_)?metadata$|_(started|committed)_\w+$"
     r"|.*(\.lock|\.inprogress|\._COPYING_|\.crc)$"
 )
-_JOB_OUTPUT_NAME = re.compile(r"_SUCCESS$|_temporary$|part-(\w-)?\d+")
+_JOB_OUTPUT_NAME = re.compile(r"_SUCCESS$|_temporary$|_started_\d|part-(\w-)?(\d{5}|\d.*\.parquet$)")
 # The files in such a table include deleted and uncommitted rows. Only its log tells which are current.
 _TABLE_LOGS = {
     "_delta_log": "a Delta Lake table",
@@ -22,6 +22,13 @@ _TABLE_LOGS = {
     "_spark_metadata": "the output of a Spark stream",
 }
 _DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json", "dataset_dict.json", "state.json")
+# Hugging Face `datasets` takes a repository's splits from its README's front matter, or else from names.
+_FRONT_MATTER = re.compile(r"---\n(.*?)\n---", re.DOTALL)
+_DECLARED_SPLIT = re.compile(r"^[ -]*split: *[\"']?([\w.]+)", re.MULTILINE)
+_SPLIT_IN_PATH = re.compile(
+    r"(?<![^-._/\d])(train|training|validation|valid|val|dev|test|testing|eval|evaluation)(?=[-._/\d])"
+)
+_GLOB_REMEDY = "name the files to train, or a glob that matches them"
 
 
 class _DataFile(msgspec.Struct):
@@ -35,13 +42,27 @@ class _DatasetMetadata(msgspec.Struct):
     splits: list[str] | dict[str, object] | None = None
 
 
-def select_data_names(directory: str, names: Sequence[str], *, is_whole: bool) -> list[str]:
+def check_split_names(directory: str, relative_paths: Iterable[str]) -> None:
+    """Refuse a directory that has both training and held-out files."""
+    splits = {words[-1] for path in relative_paths if (words := _SPLIT_IN_PATH.findall(path))}
+    if len({split.startswith("train") for split in splits}) > 1:
+        _check_single_split(directory, sorted(splits), _GLOB_REMEDY)
+
+
+def select_data_names(
+    directory: str, names: Sequence[str], warnings: list[str], *, is_whole: bool
+) -> list[str]:
     """Return the `names` that are data. `is_whole` is False if a glob selects among them."""
     for name, description in _TABLE_LOGS.items():
         if name in names:
             raise _create_table_error(directory, description)
     if "metadata" in names and any(Path(directory, "metadata").glob("*.metadata.json")):
         raise _create_table_error(directory, "an Iceberg table")
+
+    if "bagit.txt" in names and "data" in names:  # RFC 8493. The other files describe the bag.
+        return ["data"]
+    if is_whole and "README.md" in names:
+        _check_single_split(directory, _read_declared_splits(Path(directory, "README.md")), _GLOB_REMEDY)
 
     has_arrow_file = any(name.endswith(".arrow") for name in names)
     if "dataset_dict.json" in names:  # `DatasetDict.save_to_disk`.
@@ -66,7 +87,13 @@ def select_data_names(directory: str, names: Sequence[str], *, is_whole: bool) -
             for name in names
             if name.startswith("_started_") and name.replace("started", "committed", 1) not in names
         ]
-        names = [name for name in names if not name.startswith("_") or "=" in name]
+        skipped_names = {name for name in names if name.startswith("_") and "=" not in name}
+        if unknown_names := sorted(name for name in skipped_names if not _IGNORED_NAME.match(name)):
+            warnings.append(
+                f"ignoring {len(unknown_names)} names that start with _ in {directory}, such as "
+                f"{unknown_names[0]}, as Spark and Hadoop do in their output; name a file to read it"
+            )
+        names = [name for name in names if name not in skipped_names]
         names = [name for name in names if not any(job_id in name for job_id in uncommitted_ids)]
     return [name for name in names if not _IGNORED_NAME.match(name)]
 
@@ -84,6 +111,11 @@ def _read_metadata(directory: str, name: str) -> _DatasetMetadata:
         return msgspec.json.decode(path.read_text("utf-8-sig"), type=_DatasetMetadata)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise InputError(f"{path} is not the metadata of a saved dataset ({error}); name each file") from None
+
+
+def _read_declared_splits(readme_path: Path) -> list[str]:
+    match = readme_path.is_file() and _FRONT_MATTER.match(readme_path.read_text("utf-8-sig", "replace"))
+    return sorted(set(_DECLARED_SPLIT.findall(match[1]))) if match else []
 
 
 def _check_single_split(directory: str, splits: list[str], remedy: str) -> None:

@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 
 from bodega.client.sources.compression import COMPRESSIONS
-from bodega.client.sources.directory_layouts import select_data_names
+from bodega.client.sources.directory_layouts import check_split_names, select_data_names
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.state_directory import TAG_CACHE_NAME
 from bodega.protocol.errors import InputError
@@ -28,6 +28,17 @@ _FORMATS = {
     ".txt": SourceFormat.TEXT_LINES,
 }
 _ARCHIVE_EXTENSIONS = (".tar", ".tgz", ".tbz2", ".txz", ".zip", ".7z", ".rar")
+# Formats whose text must be extracted first. Only `--format text-file` reads markup, as source code.
+_MARKUP_KINDS = dict.fromkeys((".xml", ".tei", ".alto"), "XML") | dict.fromkeys(
+    (".html", ".htm", ".xhtml", ".hocr"), "HTML"
+)
+_DOCUMENT_KINDS = {
+    **_MARKUP_KINDS,
+    **dict.fromkeys((".warc", ".wet", ".wat"), "WARC"),
+    **{f".{kind.lower()}": kind for kind in ("EPUB", "PDF", "DOCX", "ODT", "RTF", "XLSX", "ODS")},
+}
+EXTRACTION_REMEDY = "extract its text, and convert that to JSON Lines or text files"
+_URL = re.compile(r"[A-Za-z][A-Za-z\d+.-]*://")
 _WILDCARD = re.compile(r"[*?[]")
 
 
@@ -65,6 +76,7 @@ class FileFinder:
 
     def find_files(self, pattern: str) -> list[SourceFile]:
         """Return the files in name order."""
+        warning_count = len(self.warnings)
         try:
             files = list(map(self._describe_file, self._expand_pattern(os.path.expanduser(pattern))))
         except OSError as error:
@@ -72,13 +84,23 @@ class FileFinder:
         if not files:
             raise InputError(
                 f"source {pattern!r} has no data file with one of the extensions {', '.join(_FORMATS)}; "
-                "extract archives, and pass --format to read other files"
+                + (
+                    self.warnings[-1]
+                    if len(self.warnings) > warning_count
+                    else "pass --format for other text files"
+                )
             )
         return files
 
     def _expand_pattern(self, pattern: str) -> Iterator[str]:
         is_literal = os.path.lexists(pattern)
         matches = [pattern] if is_literal else sorted(glob.glob(pattern, recursive=True))
+        if not is_literal:
+            _check_glob_directories(pattern)
+        if not matches and (url := _URL.match(pattern)):  # The rest of a URL may hold a password.
+            raise InputError(
+                f"source {url[0]}... is a URL, but only local files are read; download or mount it"
+            )
         if not matches:
             raise InputError(
                 f"source {pattern!r} does not exist and matches no file "
@@ -90,9 +112,17 @@ class FileFinder:
             if self._is_state_path(path, root) or not self._is_data_path(path, root):
                 continue
             if os.path.isdir(path):
-                yield from self._walk_directory(path, root)
+                paths = list(self._walk_directory(path, root))
+                check_split_names(path, (self._get_split_part(found[len(path) :]) for found in paths))
+                yield from paths
             else:
+                _check_link(path)
                 yield path
+
+    def _get_split_part(self, relative_path: str) -> str:
+        """With one record per file, a file's name is a title, which says nothing about a split."""
+        is_document = self._options.format == SourceFormat.TEXT_FILE
+        return os.path.join(os.path.dirname(relative_path), "") if is_document else relative_path
 
     def _is_state_path(self, path: str, root: str) -> bool:
         if self._state_root is None or not _is_within(path, self._state_root):
@@ -109,7 +139,7 @@ class FileFinder:
             return False
         if directory not in self._data_names:
             names = os.listdir(directory)
-            selected_names = select_data_names(directory, names, is_whole=False)
+            selected_names = select_data_names(directory, names, self.warnings, is_whole=False)
             hidden_names = [name for name in names if name.startswith(".")]  # Only a literal dot matches.
             self._data_names[directory] = frozenset([*selected_names, *hidden_names])
         return name in self._data_names[directory]
@@ -118,8 +148,10 @@ class FileFinder:
         with os.scandir(directory) as scan:
             entries = {entry.name: entry for entry in scan}
         ignored_names = []
-        for name in select_data_names(directory, sorted(entries), is_whole=True):
+        for name in select_data_names(directory, sorted(entries), self.warnings, is_whole=True):
             entry = entries[name]
+            if entry.is_symlink():
+                _check_link(entry.path)
             if entry.is_dir():
                 is_loop = entry.is_symlink() and _is_within(
                     os.path.realpath(directory), os.path.realpath(entry)
@@ -133,18 +165,16 @@ class FileFinder:
         if ignored_names:
             self.warnings.append(
                 f"ignoring {len(ignored_names)} files with unknown extensions in {directory}, "
-                f"such as {ignored_names[0]}; pass --format to read them"
+                f"such as {ignored_names[0]}, which {_explain_extension(ignored_names[0])}"
             )
 
     def _describe_file(self, path: str) -> SourceFile:
         extension, compression = _split_extensions(path)
-        if extension in _ARCHIVE_EXTENSIONS:
-            raise InputError(f"{path} is a {extension[1:]} archive; extract it and pass its directory")
+        is_source_code = extension in _MARKUP_KINDS and self._options.format == SourceFormat.TEXT_FILE
+        is_document = extension in _DOCUMENT_KINDS and not is_source_code
         source_format = self._options.format or _FORMATS.get(extension)
-        if source_format is None:
-            raise InputError(
-                f"{path} has an unknown extension; pass --format, one of {', '.join(SourceFormat)}"
-            )
+        if source_format is None or is_document or extension in _ARCHIVE_EXTENSIONS:
+            raise InputError(f"{path} {_explain_extension(path)}")
         status = os.stat(path)
         if not stat.S_ISREG(status.st_mode):
             raise InputError(f"{path} is not a regular file; save piped input to a file first")
@@ -152,6 +182,32 @@ class FileFinder:
         return SourceFile(
             path, SourceFormat(source_format), compression, status.st_size, status.st_ctime_ns, signature
         )
+
+
+def _explain_extension(path: str) -> str:
+    """Say why the file is not read, and what to do."""
+    extension, _ = _split_extensions(path)
+    if extension in _ARCHIVE_EXTENSIONS:
+        return f"is a {extension[1:]} archive; extract it and pass its directory"
+    if extension in _DOCUMENT_KINDS:
+        return f"is {_DOCUMENT_KINDS[extension]}; {EXTRACTION_REMEDY}"
+    return f"has an unknown extension; pass --format if it is one of {', '.join(SourceFormat)}"
+
+
+def _check_link(path: str) -> None:
+    if os.path.islink(path) and not os.path.exists(path):
+        raise InputError(
+            f"{path} is a broken symbolic link to {os.readlink(path)}; restore or mount its target, "
+            "or remove the link"
+        )
+
+
+def _check_glob_directories(pattern: str) -> None:
+    """`glob` passes over a broken link where it expects a directory."""
+    while _WILDCARD.search(pattern := os.path.dirname(pattern)):
+        for path in glob.iglob(pattern, recursive=True):
+            _check_link(path)
+    _check_link(pattern)
 
 
 def _is_within(path: str, directory: str) -> bool:

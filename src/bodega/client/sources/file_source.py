@@ -42,7 +42,7 @@ logger = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
 # Increment when a file would be read differently. That invalidates the index, but not the keys.
-_PARSER_VERSION = 3
+_PARSER_VERSION = 4
 _FILE_COST_BYTES = 1024  # Bounds the number of files in a block.
 _MAX_PRECHECKED_FILES = 1000  # Their first bytes are checked before any record is trained: about 50 ms.
 
@@ -145,7 +145,9 @@ class FileSource:
                 records.entries["file_index"] = np.arange(first_index, first_index + len(payloads))
                 yield records
                 first_index, payloads, byte_count = file_index + 1, [], 0
-            if not is_valid:
+            if not block.payloads and not block.rejections:
+                logger.warning("%s has no records", self.get_name(file_index))
+            elif not is_valid:
                 yield self._validate_block(block, file_index, 0, progress)
 
     def check_records(self, entries: IndexEntries) -> None:

@@ -29,6 +29,7 @@ def _iter_rows(stream: TextIO, text_field: str) -> Iterator[NumberedRow]:
 
 
 def read_text_file(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
-    text = open_text(stream, options, newline="").read(MAX_RECORD_BYTES + 1)
-    row = {options.field_paths[0]: text.removeprefix("\ufeff")}
-    return encode_rows(iter([(1, NUL_REASON if "\0" in text else row)]))
+    """An empty file has no record."""
+    text = open_text(stream, options, newline="").read(MAX_RECORD_BYTES + 1).removeprefix("\ufeff")
+    rows: list[NumberedRow] = [(1, NUL_REASON if "\0" in text else {options.field_paths[0]: text})]
+    return encode_rows(iter(rows if text else []))

@@ -6,7 +6,7 @@ import json
 import re
 from collections.abc import Sequence
 
-from bodega.client.sources.discovery import SourceFile
+from bodega.client.sources.discovery import EXTRACTION_REMEDY, SourceFile
 from bodega.client.sources.options import (
     COLUMNAR_FORMATS,
     DEFAULT_TEXT_FIELD,
@@ -32,6 +32,8 @@ _PLACEHOLDERS = (
     (re.compile(rb"/annex/objects/"), "git-annex", "git annex get"),
 )
 _ARCHIVE = re.compile(rb"PK\x03\x04|.{257}ustar(\x00|  \x00)", re.DOTALL)
+_DOCUMENT = re.compile(rb"(?P<WARC>WARC/\d\.\d+\r?\n)|(?P<PDF>%PDF-\d)")
+_MARKUP = re.compile(r"\s*(?:(?P<XML><\?xml\s)|(?P<HTML><!doctype html))", re.IGNORECASE)
 _LINE_END = re.compile("\r\n?|\n")
 
 
@@ -61,6 +63,8 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
     """Check the first bytes of a sequential format, after decompression."""
     if _ARCHIVE.match(prefix):
         raise InvalidFileError(1, "the file is a tar or zip archive; extract it and pass its directory")
+    if document := _DOCUMENT.match(prefix):
+        raise InvalidFileError(1, f"the file is {document.lastgroup}; {EXTRACTION_REMEDY}")
     declared_encoding = next((name for mark, name in _BYTE_ORDER_MARKS if prefix.startswith(mark)), None)
     if declared_encoding and not codecs.lookup(options.encoding).name.startswith(declared_encoding):
         raise InvalidFileError(
@@ -71,6 +75,8 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
     if source_file.format is SourceFormat.TEXT_FILE:
         return
     text = prefix[:PREFIX_BYTES].decode(options.encoding, "replace").removeprefix("\ufeff")
+    if markup := _MARKUP.match(text):
+        raise InvalidFileError(1, f"the file is {markup.lastgroup}; {EXTRACTION_REMEDY}")
     lines = _LINE_END.split(text)
     if "\0" in (text[:2] if source_file.format in JSON_FORMATS else lines[0]):
         raise InvalidFileError(1, NUL_REASON)
