@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 
-import numpy as np
-
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfig
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
@@ -104,7 +102,7 @@ class KeyCluster:
 def compute_unblinded_elements(texts):
     kernel = load_kernel()
     digests = compute_digests(texts + texts[-1:] * (-len(texts) % GROUP_SIZE))
-    points = ristretto255.hash_to_points(kernel, np.frombuffer(digests, np.uint8).reshape(-1, 32))
+    points = ristretto255.hash_to_points(kernel, ristretto255.convert_inputs(digests, 32))
     return convert_to_bytes(kernel.encode_points(points))[: 32 * len(texts)]
 
 

@@ -49,7 +49,8 @@ def test_oprf_matches_rfc_9497(kernel, vector):
     key = bytes.fromhex(rfc_vectors.OPRF_KEY)
     assert ristretto255.evaluate_elements(key, blinded_element) == evaluated_element
     batch = ristretto255.blind_inputs(ristretto255.compute_public_key(key), message, len(message), 64)
-    assert batch.finalize_answer(ristretto255.evaluate_elements(key, batch.elements)) == output
+    answer = ristretto255.evaluate_elements(ristretto255.scale_key(key), batch.elements)
+    assert batch.finalize_answer(answer) == output
 
 
 def test_group_matches_rfc_9496(kernel):
@@ -105,19 +106,38 @@ def multiply_by_windows(windows, window_count, element):
     return rbcl.crypto_scalarmult_ristretto255_allow_scalar_zero(encode_integer(scalar), element)
 
 
-def test_base_multiples_and_combinations_match_libsodium(kernel):
+def test_base_multiples_match_libsodium_for_every_table_entry(kernel):
+    generator, target = random.Random(6), kernel.target
+    window_bits, word_count = target.base_window_bits, target.base_scalar_word_count
+    offsets = [
+        64 * word + bit for word in range(word_count) for bit in range(0, 65 - window_bits, window_bits)
+    ]
+    offsets = offsets[: target.base_window_count]
+    windows = [sum(window << offset for offset in offsets) for window in range(2**window_bits)]
+    windows += [generator.getrandbits(64 * word_count) for _ in range(48)]
+    base, *elements = create_elements(generator, 1 + len(windows))
+    expected = []
+    for element, value in zip(elements, windows, strict=True):
+        digits = [2 * ((value >> offset) % 2**window_bits) - (2**window_bits - 1) for offset in offsets]
+        scalar = sum(digit << window_bits * index for index, digit in enumerate(digits))
+        product = rbcl.crypto_scalarmult_ristretto255(encode_integer(scalar % GROUP_ORDER), base)
+        expected.append(rbcl.crypto_core_ristretto255_sub(element, product))
+    points, _ = kernel.decode_points(convert_to_columns(b"".join(elements)))
+    scalars = b"".join(value.to_bytes(8 * word_count, "little") for value in windows)
+    tables = ristretto255._tabulate_base(kernel, base, -1)
+    sums = kernel.add_base_multiples(points, convert_to_columns(scalars, word_count), tables)
+    assert len(offsets) * window_bits == 252
+    assert split_batch(convert_to_bytes(kernel.encode_points(sums))) == expected
+
+
+def test_combinations_match_libsodium(kernel):
     generator = random.Random(4)
-    base, *elements = create_elements(generator, 65)
+    elements = create_elements(generator, 64)
     windows = [digit * (16**64 // 15) for digit in range(16)] + [
         generator.getrandbits(256) for _ in range(48)
     ]
     window_columns = convert_to_columns(b"".join(map(encode_integer, windows)))
     points, _ = kernel.decode_points(convert_to_columns(b"".join(elements)))
-    sums = kernel.add_base_multiples(points, window_columns, kernel.tabulate_base(base, -1))
-    assert split_batch(convert_to_bytes(kernel.encode_points(sums))) == [
-        rbcl.crypto_core_ristretto255_sub(element, multiply_by_windows(value, 64, base))
-        for element, value in zip(elements, windows, strict=True)
-    ]
     expected = [bytes(32)] * 16
     for index, (element, value) in enumerate(zip(elements, windows, strict=True)):
         term = multiply_by_windows(value, 8, element)
@@ -144,10 +164,12 @@ def test_elligator_2_matches_monocypher(kernel):
 
 
 @pytest.mark.parametrize("length", [1, 111, 112, 127, 128, 239, 240, 300])
-def test_sha512_matches_hashlib(kernel, length):
+@pytest.mark.parametrize("prefix", [b"", b"x" * 131], ids=len)
+def test_sha512_matches_hashlib(kernel, length, prefix):
     messages = np.random.default_rng(length).integers(0, 256, (32, length), np.uint8)
-    expected = b"".join(hashlib.sha512(message.tobytes()).digest() for message in messages)
-    assert kernel.compute_sha512(32, messages).tobytes() == expected
+    expected = b"".join(hashlib.sha512(prefix + message.tobytes()).digest() for message in messages)
+    digests = kernel.compute_sha512(prefix, ristretto255.convert_inputs(messages.tobytes(), length))
+    assert convert_to_bytes(digests.words.byteswap()) == expected
 
 
 @pytest.mark.parametrize("shape", [(4, 0), (4, 15), (3, 16), (16,)])

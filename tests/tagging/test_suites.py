@@ -10,7 +10,9 @@ from bodega.protocol.manifest import TagScheme
 from bodega.tagging import libsodium, ristretto255, x25519
 from bodega.tagging.kernel.field import P
 from bodega.tagging.kernel.library import Kernel
+from bodega.tagging.keys import compute_digests
 from bodega.tagging.oprf import GROUP_ORDER, load_suite, split_batch
+from tests.tagging.key_cluster import compute_unblinded_elements
 
 OPRF_SCHEMES = [TagScheme.RISTRETTO255, TagScheme.X25519]
 
@@ -22,7 +24,7 @@ def encode_integer(value):
 def run_evaluation(suite, digests):
     tag_key = suite.generate_key()
     batch = suite.blind_digests(suite.compute_public_key(tag_key), digests)
-    return batch, suite.evaluate_elements(tag_key, batch.elements)
+    return batch, suite.evaluate_elements(suite.scale_key(tag_key), batch.elements)
 
 
 @pytest.mark.parametrize("count", [0, 1, 2, 50])
@@ -73,6 +75,23 @@ def test_errors_that_cancel_in_a_plain_sum_are_detected():
         batch.finalize_answer(b"".join(products))
 
 
+def test_right_guess_of_an_input_causes_the_same_error_as_a_wrong_one():
+    """Without the input's point, the product of a blinded element unblinds to the identity."""
+    tag_key, errors = ristretto255.generate_key(), set()
+    batch = ristretto255.blind_digests(ristretto255.compute_public_key(tag_key), compute_digests([b"text"]))
+    for guess in (b"text", b"other text"):
+        element, point = batch.elements[:32], compute_unblinded_elements([guess])
+        for _ in range(2):
+            element = rbcl.crypto_core_ristretto255_sub(element, point)
+        answer = ristretto255.evaluate_elements(
+            ristretto255.scale_key(tag_key), element + batch.elements[32:]
+        )
+        with pytest.raises(InputError) as error:
+            batch.finalize_answer(answer)
+        errors.add(str(error.value))
+    assert len(errors) == 1
+
+
 def test_x25519_blinded_elements_are_never_on_the_twist():
     for element in split_batch(x25519.blind_digests(b"", random.Random(3).randbytes(32 * 64)).elements):
         u = int.from_bytes(element, "little")
@@ -119,7 +138,8 @@ def test_invalid_ristretto255_keys_are_refused():
     ("suite", "stage_name"),
     [
         *((ristretto255, name) for name in ["compress_blocks", "map_to_points", "combine_points"]),
-        *((ristretto255, name) for name in ["add_base_multiples", "encode_points", "multiply_points"]),
+        *((ristretto255, name) for name in ["add_base_multiples", "multiply_points"]),
+        *((ristretto255, name) for name in ["decode_points", "encode_doubled_points"]),
         *((x25519, name) for name in ["map_to_coordinates", "multiply_coordinates"]),
     ],
 )
@@ -128,7 +148,7 @@ def test_self_test_fails_with_one_faulty_lane_in_any_stage(monkeypatch, suite, s
 
     def run_faulty_stage(kernel, stage, *arguments):
         output = run_stage(kernel, stage, *arguments)
-        output[1, 13] ^= stage.__name__ == stage_name
+        output[1, 13::16] ^= stage.__name__ == stage_name
         return output
 
     suite.run_self_test()

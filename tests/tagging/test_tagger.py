@@ -30,7 +30,7 @@ def create_handler(tag_key, transform_products=lambda products: products):
     async def handle_request(peer, request):
         handle_request.requests.append(request.elements)
         return request.elements and transform_products(
-            ristretto255.evaluate_elements(tag_key, request.elements)
+            ristretto255.evaluate_elements(ristretto255.scale_key(tag_key), request.elements)
         )
 
     handle_request.requests = []
@@ -166,7 +166,8 @@ def test_replica_that_corrupts_one_element_causes_no_wrong_key_and_is_never_used
 
     async def corrupt_third_answer(peer, request):
         requests.append(request.elements)
-        products = load_suite(scheme).evaluate_elements(cluster.tag_key, request.elements)
+        suite = load_suite(scheme)
+        products = suite.evaluate_elements(suite.scale_key(cluster.tag_key), request.elements)
         return request.elements[:32] + products[32:] if len(requests) == 3 else products
 
     async def run_scenario():

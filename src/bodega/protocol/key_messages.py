@@ -19,3 +19,4 @@ class EvaluateElements(Request[bytes]):
 
     roles = MEMBERS
     elements: Annotated[bytes, msgspec.Meta(max_length=MAX_BLINDED_ELEMENTS * ELEMENT_BYTES)]
+    uses_scaled_key: bool = False  # With ristretto255, multiply by a quarter of the key.

@@ -154,7 +154,10 @@ class KeyClient:
 
     async def _call_process(self, name: str, elements: bytes) -> bytes:
         """Wait in the process's queue for as long as it answers probes, so that load is not duplicated."""
-        request, start_time = EvaluateElements(elements), asyncio.get_running_loop().time()
+        request, start_time = (
+            EvaluateElements(elements, uses_scaled_key=True),
+            asyncio.get_running_loop().time(),
+        )
         call = asyncio.ensure_future(self._router.call_process(name, request, _EVALUATION_TIMEOUT_SECONDS))
         try:
             while not (await asyncio.wait([call], timeout=_PROBE_INTERVAL_SECONDS))[0]:

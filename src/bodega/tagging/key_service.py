@@ -55,6 +55,7 @@ class KeyServiceSettings(msgspec.Struct, frozen=True):
 
 @dataclasses.dataclass
 class _Evaluation:
+    key: bytes
     elements: bytes
     result: asyncio.Future[bytes]
     products: bytes = b""
@@ -83,6 +84,7 @@ class KeyService:
             if self._settings.library == "libsodium"
             else load_suite(tag_manifest.scheme).evaluate_elements
         )
+        self._scaled_key = load_suite(tag_manifest.scheme).scale_key(context.config.tag_key)
         process_count = len(list_key_processes(context.config))
         self._thread_count = max(1, len(os.sched_getaffinity(0)) // process_count)
         total_limit = self._settings.max_total_evaluations
@@ -152,7 +154,7 @@ class KeyService:
         elements = evaluation.elements[start : start + self._settings.slice_elements * ELEMENT_BYTES]
         try:
             evaluation.products += await asyncio.get_running_loop().run_in_executor(
-                executor, self._evaluate_elements, self._context.config.tag_key, elements
+                executor, self._evaluate_elements, evaluation.key, elements
             )
         except InputError as error:
             self._counters["invalid_requests_total"] += 1
@@ -175,7 +177,11 @@ class KeyService:
         self._admitted_element_count += element_count
         try:
             await self._charge_member(member, element_count)
-            evaluation = _Evaluation(request.elements, asyncio.get_running_loop().create_future())
+            evaluation = _Evaluation(
+                self._scaled_key if request.uses_scaled_key else self._context.config.tag_key,
+                request.elements,
+                asyncio.get_running_loop().create_future(),
+            )
             self._queues.setdefault(member.member_number, collections.deque()).append(evaluation)
             self._queued_requests.release()
             return await evaluation.result

@@ -34,6 +34,9 @@ class OprfSuite(Protocol):
 
     def compute_public_key(self, tag_key: bytes) -> bytes: ...
 
+    def scale_key(self, tag_key: bytes) -> bytes:
+        """Return the public multiple of the key with which the elements of `blind_digests` are evaluated."""
+
     def blind_digests(self, public_key: bytes, digests: bytes) -> BlindedBatch:
         """`public_key` must come from the member's own credentials, never from a server."""
 

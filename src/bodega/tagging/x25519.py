@@ -51,6 +51,10 @@ def evaluate_elements(tag_key: bytes, elements: bytes) -> bytes:
     return multiply_elements(tag_key * (len(elements) // ELEMENT_BYTES), elements)
 
 
+def scale_key(tag_key: bytes) -> bytes:
+    return tag_key
+
+
 def map_digests(digests: bytes) -> bytes:
     """Map to the curve with Elligator 2. A raw hash would be on the twist half of the time, and
     blinding does not hide that bit. The clamped blind clears the cofactor.

@@ -1,6 +1,7 @@
 """Backends that run the kernel's generator over formulas instead of instructions."""
 
 import collections
+import itertools
 
 import z3
 
@@ -47,21 +48,26 @@ def create_variable(name):
 class PolynomialBackend(Backend):
     """Words are unbounded integers, which the intervals justify: they exclude wrapping and truncation.
 
-    Each distinct quotient is a free variable, so an identity holds whatever the carries are.
+    Each distinct quotient and each rounded result is a free variable, so an identity holds for any carries.
     """
 
     def __init__(self, target):
         super().__init__(target)
         self._quotient_numbers = {}
+        self._rounding_numbers = itertools.count()
 
     def emit_operation(self, operation, a, b=None, c=None):
         match operation:
             case Operation.COPY:
                 return a.value
-            case Operation.ADD:
+            case Operation.ADD | Operation.ADD_DOUBLES:
                 return a.value + b.value
-            case Operation.SUBTRACT:
+            case Operation.SUBTRACT | Operation.SUBTRACT_DOUBLES:
                 return a.value - b.value
+            case Operation.MULTIPLY_ADD_DOUBLES:
+                return a.value + b.value * c.value
+            case Operation.ADD_ROUNDING | Operation.MULTIPLY_ADD_ROUNDING:
+                return create_variable(f"rounded{next(self._rounding_numbers)}")
             case Operation.MULTIPLY | Operation.MULTIPLY_32:
                 return a.value * b.value
             case Operation.SHIFT_RIGHT:
@@ -79,6 +85,9 @@ class PolynomialBackend(Backend):
     def emit_constant(self, value):
         return convert_to_polynomial(value)
 
+    def emit_double(self, value):
+        return convert_to_polynomial(value.numerator * pow(value.denominator, -1, P))
+
     def divide_floor(self, value, divisor):
         number = self._quotient_numbers.setdefault((value.terms, divisor), len(self._quotient_numbers))
         return create_variable(f"quotient{number}")
@@ -94,8 +103,8 @@ class BitVectorBackend(Backend):
         super().__init__(target)
         self.assumptions = []
 
-    def prove_claim(self, claim):
-        solver = z3.SolverFor("QF_BV")
+    def prove_claim(self, claim, logic="QF_BV"):
+        solver = z3.SolverFor(logic)
         solver.add(*self.assumptions)
         assert solver.check() == z3.sat, "the assumptions contradict each other"
         solver.add(z3.Not(claim))
@@ -107,7 +116,14 @@ class BitVectorBackend(Backend):
     def emit_operation(self, operation, *operands):
         a, b, c = (word.value for word in (operands * 3)[:3])
         product_52 = z3.ZeroExt(76, z3.Extract(51, 0, b)) * z3.ZeroExt(76, z3.Extract(51, 0, c))
+        x, y, z = (z3.fpBVToFP(value, z3.Float64()) for value in (a, b, c))
+        double_sum, fused_sum = map(z3.fpToIEEEBV, [z3.fpAdd(z3.RNE(), x, y), z3.fpFMA(z3.RNE(), y, z, x)])
         return {
+            Operation.ADD_DOUBLES: double_sum,
+            Operation.ADD_ROUNDING: double_sum,
+            Operation.SUBTRACT_DOUBLES: z3.fpToIEEEBV(z3.fpSub(z3.RNE(), x, y)),
+            Operation.MULTIPLY_ADD_DOUBLES: fused_sum,
+            Operation.MULTIPLY_ADD_ROUNDING: fused_sum,
             Operation.COPY: a,
             Operation.ADD: a + b,
             Operation.SUBTRACT: a - b,
@@ -126,3 +142,21 @@ class BitVectorBackend(Backend):
         words = [Word(self, z3.BitVec(f"{name}{index}", 64), high) for index, high in enumerate(bounds)]
         self.assumptions += [z3.ULE(word.value, word.high) for word in words]
         return words
+
+
+class RationalBackend(Backend):
+    """Doubles are concrete fractions. Each operation asserts what `doubles` has shown of it."""
+
+    def emit_double(self, value):
+        return value
+
+    def emit_constant(self, value):
+        raise NotImplementedError
+
+    def emit_operation(self, operation, a, b, c=None):
+        addend = b.value if c is None else b.value * c.value
+        exact = a.value - addend if operation is Operation.SUBTRACT_DOUBLES else a.value + addend
+        assert exact.denominator == 1
+        rounded = int(float(exact))  # To nearest, with ties to even.
+        assert rounded == exact or operation in (Operation.ADD_ROUNDING, Operation.MULTIPLY_ADD_ROUNDING)
+        return rounded

@@ -21,14 +21,16 @@ pytestmark = [
     pytest.mark.parametrize("target", TARGETS, ids=lambda target: target.name),
 ]
 
-# Integer and move instructions whose time does not depend on their data, and that set no flags.
+# Instructions whose time does not depend on their data, and that set no flags. For doubles that holds because
+# every operand is zero or a normal number (`kernel.doubles`).
 VECTOR_MNEMONIC = re.compile(
     r"v?(mov(aps|ups|apd|dqa|dqu|dqa64|dqu64|q|d|ddup|sd)|p(add|sub)q|pmul(u?dq|lq|ld)|pmadd52[lh]uq"
     r"|p(and|andn|or|xor)[dq]?|(and|andn|or|xor)ps|pternlog[dq]|p(sll|srl|sra)v?[dq]|pcmp(eq|gt)[dq]|p(rol|ror)q|pshuf[dbl]w?|pshufhw"
-    r"|pbroadcast[dq]|broadcasts[sd]|p?blend[dw]|punpck[lh]qdq|shufps|zeroupper)"
+    r"|pbroadcast[dq]|broadcasts[sd]|p?blend[dw]|punpck[lh]qdq|shufps|zeroupper"
+    r"|perm[it]2(q|pd)|(add|sub|mul|and|andn|or|xor|movu)pd|fn?m(add|sub)(132|213|231)pd)"
 )
 SCALAR_MNEMONIC = re.compile(
-    r"(mov|movabs|movzb|lea|add|sub|inc|dec|neg|not|imul|and|or|xor|shl|shr|cmp|test|push|pop|call|ret)[bwlq]?"
+    r"(mov|movabs|movzb|lea|add|sub|inc|dec|neg|not|i?mul|and|or|xor|shl|shr|cmp|test|push|pop|call|ret)[bwlq]?"
     r"|j[a-z]+"
 )
 VECTOR_REGISTER = re.compile(r"%[xyz]mm\d+")

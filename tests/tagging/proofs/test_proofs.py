@@ -1,28 +1,31 @@
 """Proves properties of the kernel's generator for all inputs, and shows that each proof rejects mutants.
 
 A proof takes a copy of one module of the generator, so that a mutant is that copy with one edit.
-AVX2 and the portable target have the same arithmetic.
+AVX2 and AVX-512 without IFMA have the same arithmetic.
 """
 
 import dataclasses
 import functools
 import importlib
 import inspect
+import itertools
 import operator
+import random
 import types
 
 import pytest
 import z3
 
-from bodega.tagging.kernel import ristretto, stages
+from bodega.tagging.kernel import double_limbs, doubles, ristretto, stages
 from bodega.tagging.kernel.edwards import D, Point, double_point, extend_point
 from bodega.tagging.kernel.field import SQRT_M1, P
-from bodega.tagging.kernel.targets import AVX2, IFMA, TARGETS
+from bodega.tagging.kernel.targets import AVX2, IFMA, PORTABLE, TARGETS
 from bodega.tagging.kernel.words import WORD_MAX, BoundError, Operation, Word
 from tests.tagging.proofs.backends import (
     BitVectorBackend,
     Polynomial,
     PolynomialBackend,
+    RationalBackend,
     create_variable,
 )
 
@@ -55,7 +58,8 @@ def prove_field_operations(field, target):
     """The operands have the largest limbs that the generator allows, or are unreduced results."""
     backend = PolynomialBackend(target)
     a, b = (field.Element(backend.create_words(name, target.operand_bounds)) for name in "ab")
-    wide, wider = (field.Element(backend.create_words(name, [2**62] * target.limb_count)) for name in "cd")
+    wide_bounds = [2**52 if target.has_double_limbs else 2**62] * target.limb_count
+    wide, wider = (field.Element(backend.create_words(name, wide_bounds)) for name in "cd")
     x, y, u, v = (sum_limbs(element.limbs) for element in (a, b, wide, wider))
     cases = [(a * b, x * y), (a.square(), x * x), (a - b, x - y), (a + 5, x + 5), (-a, x * -1)]
     for result, expected in [*cases, (wide + wider, u + v), (wide - wider, u - v), (a * -7, x * -7)]:
@@ -63,12 +67,20 @@ def prove_field_operations(field, target):
         assert all(map(operator.le, [limb.high for limb in result.operand.limbs], target.operand_bounds))
 
 
+def prove_double_limbs(double_limbs, target):
+    field = copy_module("field")
+    field.double_limbs = double_limbs
+    prove_field_operations(field, target)
+
+
 def prove_canonical_reduction(field, target):
-    """It starts with a carry, which keeps the value modulo P. This proves the rest, for any carried limbs."""
+    """It starts with a carry or a conversion, which keeps the value modulo P. This proves the rest."""
     backend = BitVectorBackend(target)
-    carried = field.Element(backend.create_words("operand", target.operand_bounds)).carry()
-    limbs = backend.create_words("limb", [limb.high for limb in carried.limbs])
     operand = field.Element(backend.create_words("operand", target.operand_bounds))
+    is_converted = target.has_double_limbs
+    carried = double_limbs.convert_to_integers(operand.limbs) if is_converted else operand.carry().limbs
+    limbs = backend.create_words("limb", [limb.high for limb in carried])
+    field.double_limbs = types.SimpleNamespace(convert_to_integers=lambda _: limbs)
     field.Element.carry = lambda element: field.Element(limbs)
     assert [limb.high for limb in operand.canonical_limbs] == [2**width - 1 for width in target.limb_widths]
     value, result = (join_bit_vectors(w, target.limb_offsets) for w in (limbs, operand.canonical_limbs))
@@ -80,7 +92,7 @@ def prove_packing(field, target):
     words = backend.create_words("word", [WORD_MAX] * 4)
     limbs = backend.create_words("limb", [2**width - 1 for width in target.limb_widths])
     word_offsets = range(0, 256, 64)
-    unpacked = join_bit_vectors(field.unpack_words(words).limbs, target.limb_offsets)
+    unpacked = join_bit_vectors(field.unpack_limbs(words), target.limb_offsets)
     backend.prove_claim(unpacked == join_bit_vectors(words, word_offsets) & 2**255 - 1)
     packed = join_bit_vectors(field.pack_limbs(limbs), word_offsets)
     backend.prove_claim(packed == join_bit_vectors(limbs, target.limb_offsets))
@@ -180,6 +192,7 @@ def prove_doubled_root(ristretto, target):
 
 PROOFS = {
     prove_field_operations: "field",
+    prove_double_limbs: "double_limbs",
     prove_canonical_reduction: "field",
     prove_packing: "field",
     prove_exponents: "field",
@@ -191,21 +204,32 @@ PROOFS = {
 
 MUTANTS = [
     (prove_field_operations, IFMA, "while scales[k] > factor", "if scales[k] > factor"),
-    (prove_field_operations, IFMA, "_FOLD_FACTOR * scales[k + 5]", "_FOLD_FACTOR"),
+    (prove_field_operations, IFMA, "FOLD_FACTOR * scales[k + 5]", "FOLD_FACTOR"),
     (prove_field_operations, IFMA, "limbs[index + 1] += excess", "limbs[index + 1] += excess >> 1"),
     (prove_field_operations, IFMA, "-(-b.high // prime_limb)", "b.high // prime_limb"),
     (prove_field_operations, IFMA, "return self.carry().operand", "return self"),
-    (prove_field_operations, AVX2, "i % 2 and j % 2", "i % 2 or j % 2"),
-    (prove_field_operations, AVX2, "i + j < 10", "i + j <= 10"),
-    (prove_field_operations, AVX2, "1 if i == j else 2", "1"),
-    (prove_field_operations, AVX2, "&= 2 ** widths[index] - 1", "&= 2**26 - 1"),
-    (prove_canonical_reduction, IFMA, "(_FOLD_FACTOR)\n    for", "(18)\n    for"),
-    (prove_canonical_reduction, AVX2, "(_FOLD_FACTOR)\n    for", "(20)\n    for"),
+    (prove_field_operations, PORTABLE, "i % 2 and j % 2", "i % 2 or j % 2"),
+    (prove_field_operations, PORTABLE, "i + j < 10", "i + j <= 10"),
+    (prove_field_operations, PORTABLE, "1 if i == j else 2", "1"),
+    (prove_field_operations, PORTABLE, "&= 2 ** widths[index] - 1", "&= 2**26 - 1"),
+    (prove_field_operations, AVX2, "subtract_limbs(a, b)", "subtract_limbs(b, a)"),
+    (prove_double_limbs, AVX2, "2 * _ROUNDING_OFFSET if", "_ROUNDING_OFFSET if"),
+    (prove_double_limbs, AVX2, "_MAX_ROUNDED_MAGNITUDE = 2**102", "_MAX_ROUNDED_MAGNITUDE = 9 * 2**99"),
+    (prove_double_limbs, AVX2, "-chains[-1].form.center", "chains[-1].form.center"),
+    (prove_double_limbs, AVX2, "(offset - previous_offset)", "(offset)"),
+    (prove_double_limbs, AVX2, "(start - chains[-1])", "(chains[-1] - start)"),
+    (prove_double_limbs, AVX2, "-1 if index else -FOLD_FACTOR", "-1"),
+    (prove_double_limbs, AVX2, "negated_excesses[index - 1]", "negated_excesses[index]"),
+    (prove_double_limbs, AVX2, "scaled_left[factor]", "left"),
+    (prove_double_limbs, AVX2, "(value + centering) % P", "value % P"),
+    (prove_canonical_reduction, AVX2, "(FOLD_FACTOR)\n    for", "(20)\n    for"),
+    (prove_canonical_reduction, IFMA, "(FOLD_FACTOR)\n    for", "(18)\n    for"),
+    (prove_canonical_reduction, PORTABLE, "(FOLD_FACTOR)\n    for", "(20)\n    for"),
     (prove_canonical_reduction, IFMA, "Element(limbs).carry()", "Element(limbs)"),
-    (prove_canonical_reduction, AVX2, "carry = total >> width", "carry = limb >> width"),
+    (prove_canonical_reduction, PORTABLE, "carry = total >> width", "carry = limb >> width"),
     (prove_packing, IFMA, "wrapping(64 - shift)", "wrapping(63 - shift)"),
-    (prove_packing, AVX2, "limbs.append(bits & 2**width - 1)", "limbs.append(bits & 2**26 - 1)"),
-    (prove_packing, AVX2, "limb >> 64 - shift", "limb >> 65 - shift"),
+    (prove_packing, PORTABLE, "limbs.append(bits & 2**width - 1)", "limbs.append(bits & 2**26 - 1)"),
+    (prove_packing, PORTABLE, "limb >> 64 - shift", "limb >> 65 - shift"),
     (prove_exponents, IFMA, "powers[250], 2)", "powers[250], 1)"),
     (prove_exponents, IFMA, "(element.square() * element)", "element.square()"),
     (prove_selection, IFMA, "(2**63 - 1)) >> 63", "(2**63 - 2)) >> 63"),
@@ -220,8 +244,14 @@ MUTANTS = [
 ]  # fmt: skip
 
 
-@pytest.mark.parametrize("target", [IFMA, AVX2], ids=lambda target: target.name)
-@pytest.mark.parametrize("prove", PROOFS)
+@pytest.mark.parametrize(
+    ("prove", "target"),
+    [
+        pytest.param(prove, target, id=f"{prove.__name__}-{target.name}")
+        for prove, target in itertools.product(PROOFS, [IFMA, AVX2, PORTABLE])
+        if target.has_double_limbs or prove is not prove_double_limbs
+    ],
+)
 def test_property_holds_for_all_inputs(prove, target):
     prove(copy_module(PROOFS[prove]), target)
 
@@ -234,11 +264,12 @@ def test_proof_rejects_mutant(prove, target, old_text, new_text):
 
 
 @pytest.mark.parametrize("target", TARGETS, ids=lambda target: target.name)
-def test_limb_bounds_hold_in_every_stage_and_have_no_slack(target):
+def test_limb_bounds_hold_in_every_stage_and_wider_ones_are_refused(target):
     """Generation is the proof: every operation checks its interval, and every loop its invariant."""
     assert "multiply_points" in stages.generate_module(target)
     wider_target = dataclasses.replace(target)
-    vars(wider_target)["operand_bounds"] = [bound + 1 for bound in target.operand_bounds]
+    increase = 2**48 if target.has_double_limbs else 1
+    vars(wider_target)["operand_bounds"] = [bound + increase for bound in target.operand_bounds]
     with pytest.raises(BoundError):
         stages.generate_module(wider_target)
 
@@ -261,6 +292,40 @@ def test_interval_contains_the_hardware_result(operation, bounds):
     backend = BitVectorBackend(IFMA)
     result = operation(*backend.create_words("word", bounds))
     backend.prove_claim(z3.And(z3.UGE(result.value, result.low), z3.ULE(result.value, result.high)))
+
+
+def test_affine_forms_hold_for_extreme_and_random_doubles(monkeypatch):
+    """The rules of the forms are not proved. This checks them on every intermediate result."""
+    initialize_double = double_limbs.Double.__init__
+
+    def check_form(double, bits, form):
+        assert abs(bits.value - form.center) <= form.radius
+        assert form.exponent < 0 or bits.value % 2**form.exponent == 0
+        initialize_double(double, bits, form)
+
+    monkeypatch.setattr(double_limbs.Double, "__init__", check_form)
+    field, backend, generator = copy_module("field"), RationalBackend(AVX2), random.Random(1)
+    bound = AVX2.operand_bounds[0]
+    draws = [
+        lambda: bound - generator.randrange(3),
+        lambda: bound - generator.getrandbits(27),
+        lambda: generator.choice([-1, 1]) * generator.choice([0, 1, 2**25, 2**50 - 1, 2**50, bound]),
+        lambda: generator.randint(-bound, bound),
+    ]
+    for draw in draws * 50:
+        a, b = (field.Element([Word(backend, draw(), bound) for _ in range(5)]) for _ in range(2))
+        x, y = sum_limbs(a.limbs), sum_limbs(b.limbs)
+        assert (sum_limbs((a * b - a.square()).operand.limbs) - (x * y - x * x)) % P == 0
+
+
+def test_conversions_of_doubles_are_exact_at_each_power_of_two():
+    """Z3 evaluates them. It does not finish a proof for all values."""
+    backend, addend = BitVectorBackend(AVX2), 2**51 - 1
+    for value in [2**exponent - 1 for exponent in range(52)] + [2**52 - 2]:
+        limb = doubles.convert_from_integer(backend.make_constant(value))
+        assert z3.is_true(z3.simplify(limb.value == backend.emit_double(value)))
+        word = doubles.convert_to_integer(Word(backend, backend.emit_double(value - addend), addend), addend)
+        assert z3.simplify(word.value).as_long() == value <= word.high
 
 
 def test_constants_satisfy_their_definitions():

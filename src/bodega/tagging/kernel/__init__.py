@@ -5,6 +5,8 @@ control flow therefore cannot depend on a secret. From the bottom up:
 
     targets      the instruction sets, and the limb layout of each
     words        64-bit operations, with an interval that excludes overflow
+    doubles      integers in floating point, with an affine form that excludes rounding
+    double_limbs multiplication and carries of limbs in doubles
     field        GF(2^255 - 19)
     edwards      the group law, and multiplication by signed windows
     ristretto    RFC 9496

@@ -4,12 +4,14 @@
 
 A scalar is a string of 4-bit windows. The window w stands for the odd digit 2w - 15, so n windows with
 the binary value b stand for 2b - (16^n - 1). No digit is zero, and any bit string is a valid scalar.
+The windows for a fixed base are alike, with `Target.base_window_bits` each.
 """
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from bodega.tagging.kernel.field import Element, P, flatten_elements, group_limbs
+from bodega.tagging.kernel.field import Element, flatten_elements, group_limbs
+from bodega.tagging.kernel.targets import P
 from bodega.tagging.kernel.words import Word
 
 D = -121665 * pow(121666, -1, P) % P
@@ -75,15 +77,20 @@ def is_on_curve(point: Point) -> Word:
 
 
 def split_window(window: Word) -> tuple[Word, Word]:
-    """Return whether the digit 2 * window - 15 is negative, and the table index of its magnitude."""
-    is_negative = (window >> WINDOW_BITS - 1) ^ 1
-    return is_negative, (window ^ is_negative.mask) & TABLE_SIZE - 1
+    """Return whether the window's digit is negative, and the table index of its magnitude."""
+    index_bits = window.high.bit_length() - 1
+    is_negative = (window >> index_bits) ^ 1
+    return is_negative, (window ^ is_negative.mask) & 2**index_bits - 1
 
 
 def select_multiple(table: Sequence[Sequence[Element]], window: Word) -> Addend:
     """Return the window's digit times the point whose odd multiples are the addends in `table`."""
     is_negative, index = split_window(window)
-    y_plus_x, y_minus_x, t_times_2d, *z_times_2 = group_limbs(index.look_up([*map(flatten_elements, table)]))
+    return negate_addend_if(is_negative, group_limbs(index.look_up([*map(flatten_elements, table)])))
+
+
+def negate_addend_if(is_negative: Word, addend: Sequence[Element]) -> Addend:
+    y_plus_x, y_minus_x, t_times_2d, *z_times_2 = addend
     return Addend(
         y_plus_x.replace_if(is_negative, y_minus_x),
         y_minus_x.replace_if(is_negative, y_plus_x),

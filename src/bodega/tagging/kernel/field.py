@@ -11,13 +11,13 @@ import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from bodega.tagging.kernel import double_limbs
+from bodega.tagging.kernel.doubles import convert_from_integer
+from bodega.tagging.kernel.targets import FOLD_FACTOR, Multiplier, P
 from bodega.tagging.kernel.words import Backend, BoundError, Word
 
-P = 2**255 - 19
 SQRT_M1 = pow(2, (P - 1) // 4, P)
 ENCODING_WORD_COUNT = 4  # 32 bytes, little-endian.
-
-_FOLD_FACTOR = 19  # 2^255 modulo P.
 
 
 class Element:
@@ -32,10 +32,13 @@ class Element:
         return make_constant(self.backend, value)
 
     def __add__(self, other: Element | int) -> Element:
-        return Element([a + b for a, b in self._pair_limbs(other)])
+        add_limbs = double_limbs.add_limbs if self.target.has_double_limbs else operator.add
+        return Element([add_limbs(a, b) for a, b in self._pair_limbs(other)])
 
     def __sub__(self, other: Element | int) -> Element:
-        """Add the smallest multiple of P's limbs that keeps every limb of the difference nonnegative."""
+        """Unsigned limbs get the smallest multiple of P's limbs that keeps the difference's nonnegative."""
+        if self.target.has_double_limbs:
+            return Element([double_limbs.subtract_limbs(a, b) for a, b in self._pair_limbs(other)])
         rows = list(zip(self._pair_limbs(other), self.target.split_limbs(P), strict=True))
         multiple = max(-(-b.high // prime_limb) for (_, b), prime_limb in rows)
         return Element([a + multiple * prime_limb - b for (a, b), prime_limb in rows])
@@ -53,7 +56,7 @@ class Element:
         )
 
     def carry(self, indexes: Sequence[int] | None = None) -> Element:
-        """Move the excess bits of the given limbs, by default of all, to their successors, in parallel."""
+        """Move the excess bits of unsigned limbs, by default of all, to their successors, in parallel."""
         widths = self.target.limb_widths
         indexes = range(len(widths)) if indexes is None else indexes
         limbs = list(self.limbs)
@@ -64,9 +67,9 @@ class Element:
             if index + 1 < len(limbs):
                 limbs[index + 1] += excess
             elif self.target.has_ifma:
-                limbs[0] = limbs[0].add_low_product_52(excess, self.backend.make_constant(_FOLD_FACTOR))
+                limbs[0] = limbs[0].add_low_product_52(excess, self.backend.make_constant(FOLD_FACTOR))
             else:
-                limbs[0] += excess * _FOLD_FACTOR
+                limbs[0] += excess * FOLD_FACTOR
         return Element(limbs)
 
     @functools.cached_property
@@ -75,11 +78,13 @@ class Element:
         bounds = self.target.operand_bounds
         if all(limb.high <= bound for limb, bound in zip(self.limbs, bounds, strict=True)):
             return self
+        if self.target.has_double_limbs:
+            return Element(double_limbs.carry_limbs(self.limbs)).operand
         return self.carry().operand
 
     @functools.cached_property
     def canonical_limbs(self) -> list[Word]:
-        """The limbs of the representative in [0, P), each within its width."""
+        """The unsigned limbs of the representative in [0, P), each within its width."""
         return self.backend.call_function(reduce_limbs, self.operand.limbs, self.target.operand_bounds)
 
     def is_zero(self) -> Word:
@@ -103,6 +108,8 @@ class Element:
 
 
 def make_constant(backend: Backend, value: int) -> Element:
+    if backend.target.has_double_limbs:
+        return Element(double_limbs.make_constant_limbs(backend, value))
     return Element([backend.make_constant(limb) for limb in backend.target.split_limbs(value % P)])
 
 
@@ -144,7 +151,12 @@ def square_limbs(limbs: list[Word]) -> list[Word]:
 
 
 def _sum_terms(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) -> list[Word]:
-    return (_sum_terms_52 if a[0].backend.target.has_ifma else _sum_terms_32)(a, b, terms)
+    functions = {
+        Multiplier.INTEGER_52: _sum_terms_52,
+        Multiplier.DOUBLE: double_limbs.sum_terms,
+        Multiplier.INTEGER_32: _sum_terms_32,
+    }
+    return functions[a[0].backend.target.multiplier](a, b, terms)
 
 
 def _sum_terms_52(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) -> list[Word]:
@@ -160,7 +172,7 @@ def _sum_terms_52(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]
         while scales[k] > factor:
             columns[k], scales[k] = columns[k] + columns[k], scales[k] // 2
         columns[k], scales[k] = add_half(columns[k], a[i], b[j]), factor
-    return [columns[k] * scales[k] + columns[k + 5] * (_FOLD_FACTOR * scales[k + 5]) for k in range(5)]
+    return [columns[k] * scales[k] + columns[k + 5] * (FOLD_FACTOR * scales[k + 5]) for k in range(5)]
 
 
 def _sum_terms_32(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) -> list[Word]:
@@ -171,7 +183,7 @@ def _sum_terms_32(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]
     which would spill the products.
     """
     backend = a[0].backend
-    folded_b = [limb.multiply_32(backend.make_constant(_FOLD_FACTOR)).copy_opaquely() for limb in b]
+    folded_b = [limb.multiply_32(backend.make_constant(FOLD_FACTOR)).copy_opaquely() for limb in b]
     scaled_a = {1: a, 2: [limb + limb for limb in a]}
     scaled_a[4] = [limb + limb for limb in scaled_a[2]]
     columns = [backend.make_constant(0)] * 10
@@ -190,15 +202,16 @@ def _sum_terms_32(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]
 
 def reduce_limbs(limbs: list[Word]) -> list[Word]:
     """For v < 2P, the quotient floor(v / P) is bit 255 of v + 19. Add 19 times it, and drop bit 255."""
-    element = Element(limbs).carry()
+    has_doubles = limbs[0].backend.target.has_double_limbs
+    element = Element(double_limbs.convert_to_integers(limbs)) if has_doubles else Element(limbs).carry()
     widths, offsets = element.target.limb_widths, element.target.limb_offsets
     high = sum(limb.high << offset for limb, offset in zip(element.limbs, offsets, strict=True))
     if high >= 2 * P:
         raise BoundError(f"{high=} is not below 2 * P")
-    quotient = element.backend.make_constant(_FOLD_FACTOR)
+    quotient = element.backend.make_constant(FOLD_FACTOR)
     for limb, width in zip(element.limbs, widths, strict=True):
         quotient = (limb + quotient) >> width
-    carry = quotient * _FOLD_FACTOR
+    carry = quotient * FOLD_FACTOR
     result = []
     for limb, width in zip(element.limbs, widths, strict=True):
         total = limb + carry
@@ -209,6 +222,13 @@ def reduce_limbs(limbs: list[Word]) -> list[Word]:
 
 def unpack_words(words: Sequence[Word]) -> Element:
     """Return the low 255 bits of an encoding, which may be at least P."""
+    limbs = unpack_limbs(words)
+    return Element(
+        list(map(convert_from_integer, limbs)) if words[0].backend.target.has_double_limbs else limbs
+    )
+
+
+def unpack_limbs(words: Sequence[Word]) -> list[Word]:
     target = words[0].backend.target
     limbs = []
     for offset, width in zip(target.limb_offsets, target.limb_widths, strict=True):
@@ -217,7 +237,7 @@ def unpack_words(words: Sequence[Word]) -> Element:
         if shift + width > 64:
             bits |= words[index + 1].shift_left_wrapping(64 - shift)
         limbs.append(bits & 2**width - 1)
-    return Element(limbs)
+    return limbs
 
 
 def pack_limbs(canonical_limbs: Sequence[Word]) -> list[Word]:

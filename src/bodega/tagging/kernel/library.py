@@ -7,7 +7,7 @@ takes one row per limb of its four extended coordinates.
 import ctypes
 import functools
 from collections.abc import Callable
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import llvmlite.binding as llvm
 import numpy as np
@@ -15,16 +15,22 @@ import numpy.typing as npt
 
 from bodega.protocol.errors import InvariantError
 from bodega.tagging.kernel import sha512, stages
-from bodega.tagging.kernel.edwards import TABLE_SIZE, WINDOW_COUNT, D
-from bodega.tagging.kernel.field import ENCODING_WORD_COUNT, P
+from bodega.tagging.kernel.field import ENCODING_WORD_COUNT
 from bodega.tagging.kernel.object_code import create_target_machine, load_object_code
 from bodega.tagging.kernel.targets import GROUP_SIZE, Target, choose_target
 
 Words: TypeAlias = npt.NDArray[np.uint64]
-ByteRows: TypeAlias = npt.NDArray[np.uint8]  # One row per value.
 
 _ROUND_CONSTANTS = np.array(sha512.ROUND_CONSTANTS, np.uint64)
+_INITIAL_STATE = np.array(sha512.INITIAL_STATE, np.uint64)
 _SHA512_BLOCK_BYTES = 128
+
+
+class ByteColumns(NamedTuple):
+    """One string of bytes per column, as SHA-512 reads it: in big-endian words, padded with zeros."""
+
+    words: Words
+    byte_count: int
 
 
 def convert_to_columns(batch: bytes, word_count: int = ENCODING_WORD_COUNT) -> Words:
@@ -44,6 +50,11 @@ class Kernel:
     def __init__(self, target: Target, object_code: bytes) -> None:
         self.target = target
         self._point_row_count = 4 * target.limb_count
+        self._table_shape = (
+            target.base_window_count,
+            3 * target.limb_count,
+            2 ** (target.base_window_bits - 1),
+        )
         empty_module = llvm.parse_assembly("", llvm.create_context())
         # The code reaches its constants by 32-bit offsets. llvmlite's memory manager maps all sections in one
         # range. LLVM's own maps each separately, and aborts the process if they are over 2 GiB apart.
@@ -84,9 +95,21 @@ class Kernel:
         scalar = np.frombuffer(scalar_windows, "<u8").reshape(ENCODING_WORD_COUNT)
         return self._run_stage(stages.multiply_points, count, _allocate(*points.shape), points, scalar)
 
+    def tabulate_base(self, multiples: Words) -> Words:
+        """Return the tables of `add_base_multiples`, from the encodings of their points, table by table."""
+        points, _ = self.decode_points(multiples)
+        count, row_count = points.shape[1], 3 * self.target.limb_count
+        addends = self._run_stage(stages.prepare_addends, count, _allocate(row_count, count), points)
+        window_count, _, table_size = self._table_shape
+        tables = addends[:, : window_count * table_size].reshape(row_count, window_count, table_size)
+        aligned_tables = _allocate(window_count * row_count, table_size).reshape(self._table_shape)
+        aligned_tables[:] = tables.swapaxes(0, 1)
+        return aligned_tables
+
     def add_base_multiples(self, points: Words, scalar_windows: Words, tables: Words) -> Words:
-        count = _count_columns((points, self._point_row_count), (scalar_windows, ENCODING_WORD_COUNT))
-        tables = tables.reshape(WINDOW_COUNT, TABLE_SIZE, 3, self.target.limb_count)
+        scalar_row_count = self.target.base_scalar_word_count
+        count = _count_columns((points, self._point_row_count), (scalar_windows, scalar_row_count))
+        tables = tables.reshape(self._table_shape)
         sums = _allocate(*points.shape)
         return self._run_stage(stages.add_base_multiples, count, sums, points, scalar_windows, tables)
 
@@ -104,44 +127,35 @@ class Kernel:
         count = _count_columns((hashes, ENCODING_WORD_COUNT))
         return self._run_stage(stages.map_to_coordinates, count, _allocate(*hashes.shape), hashes)
 
-    def compute_sha512(self, count: int, *parts: ByteRows | bytes) -> ByteRows:
-        """Hash `count` messages, each a concatenation of `parts`. A `bytes` part is common to all."""
-        arrays = [np.frombuffer(part, np.uint8) if isinstance(part, bytes) else part for part in parts]
-        length = sum(array.shape[-1] for array in arrays)
-        padding = b"\x80" + bytes(-(length + 17) % _SHA512_BLOCK_BYTES) + (8 * length).to_bytes(16)
-        arrays.append(np.frombuffer(padding, np.uint8))
-        messages = np.empty((count, length + len(padding)), np.uint8)
-        np.concatenate([np.broadcast_to(array, (count, array.shape[-1])) for array in arrays], 1, messages)
-        states = np.repeat(np.array(sha512.INITIAL_STATE, np.uint64)[:, None], count, axis=1)
-        for start in range(0, messages.shape[1], _SHA512_BLOCK_BYTES):
-            blocks = (
-                messages[:, start : start + _SHA512_BLOCK_BYTES].view(">u8").T.astype(np.uint64, order="C")
-            )
-            _count_columns((blocks, sha512.BLOCK_WORD_COUNT))
-            self._run_stage(stages.compress_blocks, count, states, states, blocks, _ROUND_CONSTANTS)
-        return states.T.astype(">u8", order="C").view(np.uint8)
-
-    def tabulate_base(self, encoding: bytes, sign: int) -> Words | None:
-        """Return the tables of `add_base_multiples` for sign * B, or None if B's encoding is invalid.
-
-        B is public, so Python integers may hold it.
-        """
-        points, validity = self.decode_points(convert_to_columns(encoding))
-        if not validity.all():
-            return None
-        x, y, _, _ = (
-            sum(limb << offset for limb, offset in zip(limbs, self.target.limb_offsets, strict=True))
-            for limbs in points[:, 0].reshape(4, -1).tolist()
+    def compute_sha512(self, *parts: ByteColumns | bytes) -> ByteColumns:
+        """Hash messages that are each a concatenation of `parts`. A `bytes` part is common to all."""
+        template, variable_parts = b"", []
+        for part in parts:
+            if not isinstance(part, bytes):
+                variable_parts.append((len(template), part.words))
+            template += part if isinstance(part, bytes) else bytes(part.byte_count)
+        length = len(template)
+        template += b"\x80" + bytes(-(length + 17) % _SHA512_BLOCK_BYTES) + (8 * length).to_bytes(16)
+        first_offset, first_words = variable_parts[0]
+        common_bytes = first_offset - first_offset % _SHA512_BLOCK_BYTES
+        common_states = self._compress_blocks(
+            _INITIAL_STATE, _repeat_words(template[:common_bytes], GROUP_SIZE)
         )
-        base, limbs = (sign * x, y), []
-        for _ in range(WINDOW_COUNT):
-            multiples, twice_the_base = [base], _add_affine_points(base, base)
-            while len(multiples) < TABLE_SIZE:
-                multiples.append(_add_affine_points(multiples[-1], twice_the_base))
-            for x, y in multiples:
-                limbs += [self.target.split_limbs(value % P) for value in (y + x, y - x, 2 * D * x * y)]
-            base = _add_affine_points(multiples[-1], base)
-        return np.array(limbs, np.uint64)
+        blocks = _repeat_words(template[common_bytes:], first_words.shape[1])
+        for offset, words in variable_parts:
+            row, shift = divmod(8 * (offset - common_bytes), 64)
+            blocks[row : row + len(words)] |= words >> np.uint64(shift)
+            if shift:
+                blocks[row + 1 : row + 1 + len(words)] |= words << np.uint64(64 - shift)
+        return ByteColumns(self._compress_blocks(common_states[:, 0], blocks), 8 * len(_INITIAL_STATE))
+
+    def _compress_blocks(self, initial_state: Words, blocks: Words) -> Words:
+        states = np.repeat(initial_state[:, None], blocks.shape[1], axis=1)
+        for start in range(0, len(blocks), sha512.BLOCK_WORD_COUNT):
+            block = blocks[start : start + sha512.BLOCK_WORD_COUNT]
+            count = _count_columns((block, sha512.BLOCK_WORD_COUNT))
+            self._run_stage(stages.compress_blocks, count, states, states, block, _ROUND_CONSTANTS)
+        return states
 
     def _run_stage(self, stage: Callable[..., None], count: int, *arrays: Words) -> Words:
         """Return the first array, which is an output."""
@@ -161,7 +175,14 @@ def _load_target_kernel(target: Target) -> Kernel:
 
 
 def _allocate(row_count: int, column_count: int) -> Words:
-    return np.empty((row_count, column_count), np.uint64)
+    """Align the array, so that no vector spans two cache lines."""
+    words = np.empty(row_count * column_count + 8, np.uint64)
+    start = -words.ctypes.data % 64 // 8
+    return words[start : start + row_count * column_count].reshape(row_count, column_count)
+
+
+def _repeat_words(data: bytes, column_count: int) -> Words:
+    return np.repeat(np.frombuffer(data, ">u8").astype(np.uint64)[:, None], column_count, axis=1)
 
 
 def _count_columns(*arrays_and_row_counts: tuple[Words, int]) -> int:
@@ -171,12 +192,3 @@ def _count_columns(*arrays_and_row_counts: tuple[Words, int]) -> int:
         if array.shape != (row_count, count) or not count or count % GROUP_SIZE:
             raise InvariantError(f"shape={array.shape}, expected {row_count} rows of {GROUP_SIZE}n columns")
     return count
-
-
-def _add_affine_points(first: tuple[int, int], second: tuple[int, int]) -> tuple[int, int]:
-    (x1, y1), (x2, y2) = first, second
-    product = D * x1 * x2 * y1 * y2 % P
-    inverse = pow(1 - product * product, -1, P)
-    return (x1 * y2 + y1 * x2) * (1 - product) * inverse % P, (y1 * y2 + x1 * x2) * (
-        1 + product
-    ) * inverse % P

@@ -26,7 +26,15 @@ _INSTRUCTIONS = {
     Operation.SHIFT_LEFT: "shl",
     Operation.SHIFT_RIGHT: "lshr",
 }
+_DOUBLE_INSTRUCTIONS = {
+    Operation.ADD_DOUBLES: "fadd",
+    Operation.ADD_ROUNDING: "fadd",
+    Operation.SUBTRACT_DOUBLES: "fsub",
+    Operation.MULTIPLY_ADD_DOUBLES: "fma",
+    Operation.MULTIPLY_ADD_ROUNDING: "fma",
+}
 _INTRINSICS = {
+    Operation.PERMUTE: "@llvm.x86.avx512.vpermi2var.q.512",
     Operation.MULTIPLY_ADD_LOW_52: "@llvm.x86.avx512.vpmadd52l.uq.512",
     Operation.MULTIPLY_ADD_HIGH_52: "@llvm.x86.avx512.vpmadd52h.uq.512",
 }
@@ -122,6 +130,8 @@ class Function(Backend):
         if symbol := _INTRINSICS.get(operation):
             self._module.definitions[symbol] = f"declare {vector} {symbol}({vector}, {vector}, {vector})"
             return self.emit_instruction(f"call {vector} {symbol}({self._format_arguments(names)})")
+        if instruction := _DOUBLE_INSTRUCTIONS.get(operation):
+            return self._emit_double_instruction(instruction, names)
         if operation is Operation.COPY:  # Empty assembly. "x" is a vector register on x86-64 and AArch64.
             return self.emit_instruction(f'call {vector} asm "", "=x,0"({vector} {names[0]}) {_PURE}')
         if operation is Operation.MULTIPLY_32:  # LLVM selects one instruction for this pattern.
@@ -129,6 +139,19 @@ class Function(Backend):
             names = [self.emit_instruction(f"and {vector} {name}, {mask}") for name in names]
             operation = Operation.MULTIPLY
         return self.emit_instruction(f"{_INSTRUCTIONS[operation]} {vector} {names[0]}, {names[1]}")
+
+    def _emit_double_instruction(self, instruction: str, names: Sequence[str]) -> str:
+        """Without fast-math flags, LLVM keeps the result of each instruction as IEEE 754 defines it."""
+        vector = f"<{self.target.lane_count} x double>"
+        a, *others = (self.emit_instruction(f"bitcast {self.vector_type} {n} to {vector}") for n in names)
+        if instruction == "fma":
+            symbol = f"@llvm.fma.v{self.target.lane_count}f64"
+            self._module.definitions[symbol] = f"declare {vector} {symbol}({vector}, {vector}, {vector})"
+            arguments = ", ".join(f"{vector} {name}" for name in (*others, a))
+            result = self.emit_instruction(f"call {vector} {symbol}({arguments})")
+        else:
+            result = self.emit_instruction(f"{instruction} {vector} {a}, {others[0]}")
+        return self.emit_instruction(f"bitcast {vector} {result} to {self.vector_type}")
 
     def repeat(
         self,
@@ -267,6 +290,32 @@ class Array:
         shift = self.function.broadcast_scalar((offset % 64).name, 63)
         shifted = Word(self.function, self.function.emit_operation(Operation.SHIFT_RIGHT, word, shift))
         return shifted & (1 << bit_count) - 1
+
+    def look_up_elements(self, element_count: int, column: Word) -> list[Element]:
+        """Give each lane the elements in its own secret `column`, reading every column.
+
+        AVX-512 selects among 16 columns with one permutation of registers.
+        """
+        function, column_count = self.function, column.high + 1
+        bounds = element_count * function.target.operand_bounds
+        if not function.target.has_permutation:
+            words = self.view_as_uniform()
+            starts = range(0, len(bounds) * column_count, column_count)
+            entries = [
+                [words.load_word(start + index, high) for start, high in zip(starts, bounds, strict=True)]
+                for index in range(column_count)
+            ]
+            return group_limbs(column.look_up(entries))
+        conditions = [(column >> bit) & 1 for bit in range(4, column.high.bit_length())]
+        parts = [self.skip_columns(start) for start in range(0, column_count, function.lane_count)]
+        limbs = []
+        for row, high in enumerate(bounds):
+            vectors = [part.load_word(row, high) for part in parts]
+            candidates = list(map(column.permute_lanes, vectors[::2], vectors[1::2]))
+            for condition in conditions:
+                candidates = list(map(condition.select, candidates[1::2], candidates[::2]))
+            limbs += candidates
+        return group_limbs(limbs)
 
     def load_elements(self, element_count: int) -> list[Element]:
         bounds = element_count * self.function.target.operand_bounds

@@ -5,7 +5,15 @@ import operator
 from collections.abc import Sequence
 
 from bodega.tagging.kernel.edwards import CompletedPoint, D, Point, extend_point
-from bodega.tagging.kernel.field import SQRT_M1, Element, P, compute_sqrt_ratio, pack_limbs, unpack_words
+from bodega.tagging.kernel.field import (
+    SQRT_M1,
+    Element,
+    compute_sqrt_ratio,
+    pack_limbs,
+    unpack_limbs,
+    unpack_words,
+)
+from bodega.tagging.kernel.targets import P
 from bodega.tagging.kernel.words import Word
 
 # Section 4.1.
@@ -17,8 +25,7 @@ D_MINUS_ONE_SQ = (D - 1) ** 2 % P
 
 def is_canonical(words: Sequence[Word]) -> Word:
     """Whether the 256-bit integer is below P."""
-    element = unpack_words(words)
-    differences = map(operator.xor, element.limbs, element.canonical_limbs)
+    differences = map(operator.xor, unpack_limbs(words), unpack_words(words).canonical_limbs)
     return functools.reduce(operator.or_, differences, words[-1] >> 63).is_zero()
 
 

@@ -99,16 +99,31 @@ def multiply_points(count: Index, products: Array, points: Array, scalar: Array)
     _map_columns(count, multiply_column, products, points)
 
 
+def prepare_addends(count: Index, addends: Array, points: Array) -> None:
+    """For points with z = 1, as `decode_points` returns them."""
+
+    def prepare_column(addends: Array, points: Array) -> None:
+        addends.store_elements(prepare_addend(_load_point(points))[:3])
+
+    _map_columns(count, prepare_column, addends, points)
+
+
 def add_base_multiples(count: Index, sums: Array, points: Array, scalars: Array, tables: Array) -> None:
-    """Add scalar * B to each point. Table i has the odd multiples of 16^i * B, as addends with z = 1."""
+    """Add scalar * B to each point. Column j of table i is the addend (2j + 1) * 2^(i * window_bits) * B."""
+    target = count.function.target
+    window_bits = target.base_window_bits
+    windows_per_word = 64 // window_bits
+    tables = Array(count.function, tables.pointer, 2 ** (window_bits - 1))
 
     def add_column(sums: Array, points: Array, scalars: Array) -> None:
         def add_window(index: Index, total: list[Element]) -> Point:
-            table = _load_table(tables.view_as_uniform().skip_elements(index * (3 * TABLE_SIZE)), 3)
-            addend = select_multiple(table, scalars.load_bits(index * WINDOW_BITS, WINDOW_BITS))
+            offset = index // windows_per_word * 64 + index % windows_per_word * window_bits
+            is_negative, column = edwards.split_window(scalars.load_bits(offset, window_bits))
+            multiple = tables.skip_elements(index * 3).look_up_elements(3, column)
+            addend = edwards.negate_addend_if(is_negative, multiple)
             return extend_point(edwards.add_points(Point(*total), addend))
 
-        sums.store_elements(repeat(WINDOW_COUNT, add_window, _load_point(points), is_hot=True))
+        sums.store_elements(repeat(target.base_window_count, add_window, _load_point(points), is_hot=True))
 
     _map_columns(count, add_column, sums, points, scalars)
 
@@ -181,13 +196,14 @@ def map_to_coordinates(count: Index, coordinates: Array, hashes: Array) -> None:
     _map_columns(count, map_column, coordinates, hashes)
 
 
-# Each stage, and the vectors that it interleaves with IFMA. A square root is one long dependency chain.
+# Each stage, and the vectors that it interleaves with five limbs. A square root is one long dependency chain.
 STAGES: dict[Callable[..., None], int] = {
     decode_points: 2,
     encode_points: 2,
     encode_doubled_points: 1,
     map_to_points: 2,
     multiply_points: 1,
+    prepare_addends: 1,
     add_base_multiples: 1,
     combine_points: 1,
     compress_blocks: 1,
@@ -199,7 +215,7 @@ STAGES: dict[Callable[..., None], int] = {
 def generate_module(target: Target) -> str:
     module = Module(target)
     for stage, vector_count in STAGES.items():
-        function = Function(module, vector_count if target.has_ifma else 1)
+        function = Function(module, vector_count if target.limb_count == 5 else 1)
         function.define_exported(stage.__name__, len(inspect.signature(stage).parameters) - 1, stage)
     return module.format_text()
 

@@ -10,7 +10,9 @@ from __future__ import annotations
 import abc
 import enum
 import functools
+import struct
 from collections.abc import Callable, Sequence
+from fractions import Fraction
 from typing import Any, TypeAlias
 
 from bodega.protocol.errors import InvariantError
@@ -38,6 +40,13 @@ class Operation(enum.Enum):
     SHIFT_LEFT = enum.auto()
     SHIFT_RIGHT = enum.auto()
     COPY = enum.auto()
+    PERMUTE = enum.auto()  # Lane (b mod 16) of the 16 lanes of a and c.
+    # On the bits of doubles. `doubles` shows that the first three are exact.
+    ADD_DOUBLES = enum.auto()
+    SUBTRACT_DOUBLES = enum.auto()
+    MULTIPLY_ADD_DOUBLES = enum.auto()  # a + b * c, fused.
+    ADD_ROUNDING = enum.auto()
+    MULTIPLY_ADD_ROUNDING = enum.auto()
 
 
 class Backend(abc.ABC):
@@ -51,6 +60,9 @@ class Backend(abc.ABC):
 
     @abc.abstractmethod
     def emit_operation(self, operation: Operation, *operands: Word) -> Any: ...
+
+    def emit_double(self, value: int | Fraction) -> Any:
+        return self.emit_constant(int.from_bytes(struct.pack(">d", value)))
 
     def make_constant(self, value: int) -> Word:
         return Word(self, self.emit_constant(value), value, value)
@@ -164,6 +176,10 @@ class Word:
                 result |= word & mask
             results.append(Word(self.backend, result.value, max(word.high for word in column)))
         return results
+
+    def permute_lanes(self, first: Word, second: Word) -> Word:
+        """Return lane `self` modulo 16 of two vectors of 8 lanes."""
+        return first._apply(Operation.PERMUTE, [self, second], max(first.high, second.high))
 
     def _convert_operand(self, operand: Word | int) -> Word:
         return operand if isinstance(operand, Word) else self.backend.make_constant(operand)
