@@ -25,7 +25,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.request import Request, ResponseT
-from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
 from bodega.transport.certificates import check_identity, encode_private_key, load_private_key
 from bodega.transport.router import Router
@@ -72,10 +72,7 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
 async def refresh_credentials(path: Path) -> Credentials:
     """Replace the file's manifest and addresses. Its certificate authority and tag public key stay pinned."""
     credentials = load_credentials(path)
-    processes = credentials.topology.processes.values()
-    gateways = [
-        process.describe_for_members() for process in processes if process.role == ProcessRole.GATEWAY
-    ]
+    gateways = credentials.topology.list_member_gateways()
     run = await _fetch_run(credentials.tls, gateways, credentials.manifest.tags.public_key)
     credentials = msgspec.structs.replace(credentials, manifest=run.manifest, topology=run.topology)
     write_config_file(path, credentials)

@@ -10,7 +10,7 @@ from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfi
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.manifest import RunManifest, TensorSpec
-from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology, format_shard_group
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, format_shard_group
 
 OPERATOR = Peer(Role.OPERATOR, "operator")
 
@@ -31,9 +31,14 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def plan_topology(machines: list[Machine], shard_count: int | None = None) -> Topology:
-    """Place `shard_count` shards, by default one per process that may hold them, and the ledger."""
     validate_machines(machines)
-    processes = [process for machine in machines for process in machine.describe_processes()]
+    return place_groups(
+        [process for machine in machines for process in machine.describe_processes()], shard_count
+    )
+
+
+def place_groups(processes: list[ProcessInfo], shard_count: int | None) -> Topology:
+    """Place `shard_count` shards, by default one per process that may hold them, and the ledger."""
     for role in (ProcessRole.REGISTRY, ProcessRole.STORE, ProcessRole.AGGREGATOR):
         if not any(process.role == role for process in processes):
             raise InputError(f"no machine has the role {role}")
