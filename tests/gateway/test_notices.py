@@ -11,7 +11,7 @@ from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.protocol.gateway_messages import GroupEvents, ShardEvents, WatchRecords
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.shard_messages import FreedTags
+from bodega.protocol.shard_messages import FreedTagPage
 from tests.gateway.test_queues import run_in_virtual_time
 
 LEADER_EVENTS = GroupEvents({"ledger": 1, "shard-0": 1}, {})
@@ -25,24 +25,34 @@ class ScriptedGateway:
             topology=types.SimpleNamespace(version=1),
             runtime=types.SimpleNamespace(random=random.Random(0)),
             start_background_task=asyncio.create_task,
-            call_process=lambda name, request, timeout_seconds: asyncio.sleep(
-                0, FreedTags(b"abcd", 1, False)
-            ),
+            call_process=lambda name, request, timeout_seconds: asyncio.sleep(0, self.page),
         )
+        self.page = FreedTagPage(b"abcd", 1, False)
         self.notices = Notices(router, self.leaders, 1)
 
-    async def start_poll(self, claim_ids, watcher_id=1, wake_on_done=False, freed_positions=b""):
-        claims = [(0, np.array(claim_ids, "<u8").tobytes())]
-        request = WatchRecords(watcher_id, claims, wake_on_done, freed_positions, 25.0)
-        poll = asyncio.create_task(self.notices.watch_records(Peer(Role.MEMBER, "library", 1), request))
+    async def start_poll(
+        self, claim_ids, watcher_id=1, wake_on_done=False, freed_positions=b"", member_number=1, **fields
+    ):
+        request = WatchRecords(
+            watcher_id, encode_claims(claim_ids), wake_on_done, freed_positions, 25.0, **fields
+        )
+        poll = asyncio.create_task(self.notices.watch_records(Peer(Role.MEMBER, "", member_number), request))
         await asyncio.sleep(0.001)
         return poll
 
     def report_ended_claims(self, expired_ids=(), done_ids=()):
-        """A shard reports only the claims that the gateway asks about."""
-        watched_ids = np.frombuffer(self.notices.encode_watched_claims(0), "<u8").tolist()
-        ended_ids = [[number for number in ids if number in watched_ids] for ids in (expired_ids, done_ids)]
-        self.notices.record_events(0, ShardEvents(0, 0, *ended_ids))
+        """These ended before the cursor, so the shard reports only those that it is asked about."""
+        cursor = self.notices.create_cursors([0])[0]
+        ended_ids = [[n for n in ids if n in cursor.claim_ids] for ids in (expired_ids, done_ids)]
+        self.notices.record_events(0, cursor, ShardEvents(0, 0, 0, *ended_ids))
+        return cursor.claim_ids
+
+    def stream_expiries(self, claim_ids):
+        self.notices.record_events(0, None, ShardEvents(0, 0, 0, claim_ids, []))
+
+
+def encode_claims(claim_ids):
+    return [(0, np.array(claim_ids, "<u8").tobytes())]
 
 
 def run_with_gateway(scenario):
@@ -65,7 +75,7 @@ def test_done_claim_wakes_only_watchers_that_asked():
         await asyncio.sleep(1)
         assert done_poll.result().ended_claim_ids == {0: [7]}
         assert not other_poll.done()
-        gateway.report_ended_claims(expired_ids=[8])
+        gateway.stream_expiries([8])
         assert (await asyncio.wait_for(other_poll, 1)).ended_claim_ids == {0: [7, 8]}
 
     run_with_gateway(run_scenario)
@@ -101,10 +111,65 @@ def test_tags_that_were_freed_just_before_an_election_are_reported_just_after_it
     async def run_scenario(gateway):
         polling = asyncio.create_task(poll_until_tags_are_freed(gateway))
         await asyncio.sleep(1)
-        gateway.notices.record_events(0, ShardEvents(0, 1, [], []))
+        gateway.notices.record_events(0, None, ShardEvents(0, 1, 0, [], []))
         gateway.leaders.record_loss("a")
         await asyncio.sleep(1.5)
         gateway.leaders.record_events("b", LEADER_EVENTS)
         await asyncio.wait_for(polling, 1)
+
+    run_with_gateway(run_scenario)
+
+
+def test_shard_is_asked_about_each_claim_once_and_again_after_a_gap_or_a_lost_reply():
+    async def run_scenario(gateway):
+        poll = await gateway.start_poll([7])
+        assert gateway.notices.create_cursors([0])[0].claim_ids == [7]  # This request gets no reply.
+        assert [gateway.report_ended_claims() for _ in range(2)] == [[7], []]
+        gateway.notices.record_events(0, None, ShardEvents(5, 0, 5, [], []))
+        assert gateway.report_ended_claims(expired_ids=[7]) == [7]
+        assert (await asyncio.wait_for(poll, 1)).ended_claim_ids == {0: [7]}
+
+    run_with_gateway(run_scenario)
+
+
+def test_members_with_many_claims_neither_enlarge_a_request_nor_delay_another_member():
+    async def run_scenario(gateway):
+        polls = [
+            await gateway.start_poll(range(number * 10**6, number * 10**6 + 20_000), member_number=number)
+            for number in range(2, 10)
+        ]
+        poll = await gateway.start_poll([7])
+        assert len(gateway.report_ended_claims(expired_ids=[7])) <= 16_384
+        assert (await asyncio.wait_for(poll, 1)).ended_claim_ids == {0: [7]}
+        await asyncio.gather(*polls)
+
+    run_with_gateway(run_scenario)
+
+
+def test_incremental_poll_needs_its_predecessor_and_may_be_repeated():
+    async def run_scenario(gateway):
+        assert (await (await gateway.start_poll([9], poll_number=2, removed_claims=[]))).needs_all_claims
+        await gateway.start_poll([7, 8], poll_number=3)
+        poll = await gateway.start_poll([9], poll_number=4, removed_claims=encode_claims([8]))
+        gateway.stream_expiries([7, 8, 9])
+        assert (await poll).ended_claim_ids == {0: [7, 9]}
+        retry = await gateway.start_poll([9], poll_number=4, removed_claims=encode_claims([8]))
+        assert retry.result().ended_claim_ids == {0: [7, 9]}
+        assert (await (await gateway.start_poll([], poll_number=6, removed_claims=[]))).needs_all_claims
+        poll = await gateway.start_poll([], poll_number=5, removed_claims=encode_claims([7, 9]))
+        assert (await poll).ended_claim_ids == {}
+
+    run_with_gateway(run_scenario)
+
+
+def test_unshared_freed_tags_wake_only_their_own_member():
+    async def run_scenario(gateway):
+        gateway.page = FreedTagPage(b"", 1, False, {2: b"abcd"})
+        other, own = [await gateway.start_poll([], freed_positions=bytes(8), member_number=n) for n in (1, 2)]
+        gateway.notices.record_events(0, None, ShardEvents(0, 1, 0, [], []))
+        await asyncio.sleep(20)
+        assert own.result().freed_tags[0].fingerprints == b"abcd"
+        assert not other.done()
+        assert not (await other).freed_tags
 
     run_with_gateway(run_scenario)

@@ -1,5 +1,6 @@
 import pytest
 
+from bodega.protocol.gateway_messages import ShardCursor
 from bodega.shard import claim_outcomes
 from tests.shard.shard_harness import run_scenario
 
@@ -11,7 +12,8 @@ async def create_claim(harness, numbers):
 
 
 def find_ended_claims(harness, claim_ids):
-    events = harness.leader.collect_events(claim_ids)
+    position = harness.leader.collect_events(None).ledger_position
+    events = harness.leader.collect_events(ShardCursor(position, 0, claim_ids))
     return events.expired_claim_ids, events.done_claim_ids
 
 
@@ -41,5 +43,24 @@ def test_forgotten_outcome_counts_as_an_expiry(tmp_path, monkeypatch, changes_le
             await harness.change_leader()
             await harness.wait_until_saved()
         assert find_ended_claims(harness, [claim_id]) == ([claim_id], [])
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_stream_has_each_ended_claim_after_the_cursor_or_shows_a_gap(tmp_path, monkeypatch):
+    monkeypatch.setattr(claim_outcomes, "_MAX_STREAMED_CLAIMS", 4)
+
+    async def scenario(harness):
+        claims = [await create_claim(harness, [number]) for number in range(3)]
+        cursor = ShardCursor(harness.leader.collect_events(None).ledger_position, 0, [])
+        await harness.accept_update(claims[0][0], (0, 1))
+        await harness.expire_session(claims[1][0])
+        events = harness.leader.collect_events(cursor)
+        assert (events.done_claim_ids, events.expired_claim_ids) == ([claims[0][1]], [claims[1][1]])
+        assert events.start_position == cursor.ledger_position
+        await harness.expire_session(claims[2][0])
+        assert harness.leader.collect_events(cursor).start_position > cursor.ledger_position
+        events = harness.leader.collect_events(ShardCursor(events.ledger_position, 0, []))
+        assert (events.done_claim_ids, events.expired_claim_ids) == ([], [claims[2][1]])
 
     run_scenario(tmp_path, scenario)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import traceback
@@ -12,12 +13,13 @@ from bodega.protocol.errors import (
     CorruptionError,
     SessionExpiredError,
 )
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion, Rejection
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import SMALL_SETTINGS, ClusterShape
 from bodega.simulation.deterministic.disk import damage_file
-from bodega.simulation.deterministic.processes import compute_simulated_tags
+from bodega.simulation.deterministic.processes import ClientProfile, compute_simulated_tags
 from bodega.simulation.deterministic.replica_probe import probe_replica
 from tests.simulation.scripting import (
     SHARD_GROUP,
@@ -122,13 +124,18 @@ async def resume_holder_after_takeover(cluster):
     assert not any(verdict.accepted for verdict in get_verdicts(cluster, holder))
 
 
-async def expire_holder_of_unasked_records(cluster):
+async def expire_holder_of_unasked_records(cluster, is_same_member=False):
     """Return once the holder has expired. The survivor has 100 s of unique records to train first."""
     holder = await ScriptedMember(cluster).open_session()
     async with holder.keep_renewing():
         await holder.register_texts(TEXTS[:10])
         await holder.claim_texts(TEXTS)
-        start_client(cluster, create_texts("own", 200) + TEXTS, delay_seconds_per_record=0.5)
+        survivor = cluster.add_client(
+            ClientProfile(create_texts("own", 200) + TEXTS, delay_seconds_per_record=0.5)
+        )
+        if is_same_member:
+            survivor.peer = Peer(Role.MEMBER, survivor.name, survivor.peer.member_number - 1)
+        survivor.start()
         await asyncio.sleep(3)
     while await holder.look_up_texts(TEXTS) == {TagState.CONTESTED}:
         await asyncio.sleep(0.1)
@@ -138,6 +145,16 @@ async def expire_holder_of_unasked_records(cluster):
 async def free_records_that_nobody_has_asked_for(cluster):
     """The survivor is told that half of them are shared, and that the others are unique so far."""
     await expire_holder_of_unasked_records(cluster)
+
+
+@register_scenario()
+async def free_records_that_only_the_holders_member_has_registered(cluster):
+    """The survivor is another process of the holder's member, so it is told that all of them are unique."""
+    await expire_holder_of_unasked_records(cluster, is_same_member=True)
+    observer, deadline = ScriptedMember(cluster), cluster.scheduler.now + 33
+    while TagState.UNCLAIMED in await observer.look_up_texts(TEXTS) and cluster.scheduler.now < deadline:
+        await asyncio.sleep(1)
+    cluster.clients[0].kill()
 
 
 @register_scenario()
@@ -540,6 +557,24 @@ async def cut_power_after_each_reply(cluster):
             server.kill(loses_power=True)
         cluster.clear_faults()
         assert set((await rival.claim_texts([text])).states) == {TagState.CONTESTED}
+
+
+@register_scenario(lease_seconds=300.0, settings={})
+async def cut_power_after_each_verdict(cluster):
+    """Each acceptance is the last entry of the ledger's log when the power fails."""
+    member = await ScriptedMember(cluster).open_session()
+    for text in TEXTS[:6]:
+        request = await member.prepare_update([text])
+        cluster.network.filter_frame = functools.partial(cut_power_at_verdict, cluster, member)
+        assert (await member.router.call_leader(request)).accepted
+        cluster.clear_faults()
+
+
+def cut_power_at_verdict(cluster, member, source, destination, frame):
+    if destination == member.name and b"update_number" in frame:
+        for server in cluster.servers.values():
+            cluster.loop.call_soon(server.kill, True)
+    return True
 
 
 # Stores and aggregators

@@ -10,6 +10,7 @@ import pytest
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import RecordQueue
+from bodega.gateway import freed_pages
 from bodega.index.run_set import RunSet
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.incarnations import StoreIncarnations
@@ -30,15 +31,19 @@ def wrap_method(monkeypatch, owner, name, wrapper):
     monkeypatch.setattr(owner, name, lambda self, *arguments: wrapper(original, self, *arguments))
 
 
-def acknowledge_before_fsync(monkeypatch):
+def acknowledge_before_fsync(monkeypatch, group="shard-0"):
     def sync_all_but_last_log_write(original, disk, descriptor):
         inode = os.fstat(descriptor).st_ino
         last_writes = disk._unsynced_writes.get(inode, [])[-1:]
         original(disk, descriptor)
-        if re.search(r"/shard-0/log/\d", os.readlink(f"/proc/self/fd/{descriptor}")):
+        if re.search(rf"/{group}/log/\d", os.readlink(f"/proc/self/fd/{descriptor}")):
             disk._unsynced_writes[inode] = last_writes
 
     wrap_method(monkeypatch, FaultyDisk, "sync_file", sync_all_but_last_log_write)
+
+
+def acknowledge_before_ledger_fsync(monkeypatch):
+    acknowledge_before_fsync(monkeypatch, "ledger")
 
 
 def skip_the_fence(monkeypatch):
@@ -90,6 +95,10 @@ def ignore_freed_tags(monkeypatch):
     monkeypatch.setattr(RecordQueue, "remove_matching_entries", lambda queue, match_entries: [])
 
 
+def list_only_shared_freed_tags(monkeypatch):
+    monkeypatch.setattr(freed_pages, "get_registrant_value", lambda member_number: 0)
+
+
 def forget_releases_on_restart(monkeypatch):
     monkeypatch.setattr(storage, "_load_expiries", lambda directory: [])
 
@@ -122,6 +131,7 @@ def drop_won_records(monkeypatch):
 
 PLANTED_BUGS = [
     (acknowledge_before_fsync, "cut_power_after_each_reply", "P6"),
+    (acknowledge_before_ledger_fsync, "cut_power_after_each_verdict", "P1"),
     (skip_the_fence, "submit_prepared_update_after_takeover", "P2"),
     (read_without_confirming_leadership, "read_from_deposed_leader", "P5"),
     (vote_with_an_old_disk, "restart_old_disk_while_peer_is_down", "P1"),
@@ -130,6 +140,7 @@ PLANTED_BUGS = [
     (cut_leases_short, "race_requests_against_expiry", "P5"),
     (restart_leases_on_election, "elect_more_often_than_the_lease", "P4"),
     (ignore_freed_tags, "free_records_that_nobody_has_asked_for", "P4"),
+    (list_only_shared_freed_tags, "free_records_that_only_the_holders_member_has_registered", "P4"),
     (forget_releases_on_restart, "restart_every_replica_after_freeing_unasked_records", "P4"),
     (forget_verdicts, "retry_accepted_update", "P1"),
     (forget_verdicts_of_deleted_blobs, "drop_reply_and_change_leader", "P1"),

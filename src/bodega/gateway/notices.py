@@ -1,41 +1,41 @@
 """Tells each member of the ended claims, freed tags and newly shared tags that concern it.
 
-The shards are asked once per gateway about all watched claims, so their work does not grow with the
-number of members. Everything here is a hint to claim again, and each poll repeats what the member is
-waiting for, so nothing is lost with a gateway.
+A member's poll carries only the changes of its watched claims, and the shards' work does not grow with the
+number of members. Everything here is a hint to claim again, and a gateway that lacks a member's previous poll
+asks for all of its claims, so nothing is lost with a gateway.
 """
 
 import asyncio
 import collections
 import dataclasses
 import math
+from collections.abc import Iterable
 
 import numpy as np
 import numpy.typing as npt
 
+from bodega.gateway.freed_pages import FreedPages
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.wakeups import StagedWakeups
+from bodega.gateway.watched_claims import WatchedClaims
 from bodega.protocol import limits
-from bodega.protocol.errors import BodegaError, InputError, RequestRefusedError
-from bodega.protocol.gateway_messages import RecordNotices, ShardEvents, WatchRecords
+from bodega.protocol.errors import InputError, RequestRefusedError
+from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, ShardCursor, ShardEvents, WatchRecords
 from bodega.protocol.identity import Peer, get_registrant_value
-from bodega.protocol.shard_messages import FreedTags, ListFreedTags
+from bodega.protocol.shard_messages import FreedTags
 from bodega.protocol.tags import SHARING_HINT_DTYPE
 from bodega.protocol.topology import format_shard_group
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
 _MAX_WATCHERS_PER_MEMBER = 4096
-# Of all of a member's watchers. Watched ids are sent to the shard in one frame, and it may never end them.
+# Of all of a member's watchers. It bounds the gateway's memory, since a claim id may never end.
 # A poll past this limit is not watched: it ends soon enough for P4, and reports all of its claims as ended.
 _MAX_CLAIMS_PER_MEMBER = 4 * limits.MAX_WATCHED_CLAIMS
 _UNWATCHED_WAIT_SECONDS = 8.0
 _WATCHER_RETENTION_SECONDS = 10.0  # Without a poll. A watcher keeps its turn from one poll to the next.
 _MAX_UNREPORTED_DONE_CLAIMS = 256  # A busy member hears of done claims in batches of this size.
-_PAGE_CACHE_SECONDS = 0.25
-_PAGE_TIMEOUT_SECONDS = 1.0
-_MAX_REPLY_FINGERPRINT_BYTES = 2**18  # 2 s on a link of 1 Mbit/s, during which no claim is answered.
-_MAX_PAGES_PER_REPLY = 32
+_MAX_CHECKS_PER_POLL = 16_384  # Claim ids in one request to a registry process: about 2 ms of its time.
 _INCOMPLETE_WAIT_SECONDS = 2.0
 _HINT_INTERVAL_SECONDS = 0.05
 _MAX_HINT_BYTES = 2**17  # That wait for one watcher. Further ones are dropped.
@@ -44,11 +44,12 @@ _MAX_HINT_BYTES = 2**17  # That wait for one watcher. Further ones are dropped.
 @dataclasses.dataclass(eq=False, slots=True)
 class _Watcher:
     member_number: int
-    claims: dict[int, bytes] = dataclasses.field(
-        default_factory=dict
-    )  # Of its last poll, less the reported ones.
-    ended_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # By shard; a part of `claims`.
-    freed_positions: npt.NDArray[np.uint64] | None = None
+    freed_positions: npt.NDArray[np.uint64]  # Ahead of the member's where it has nothing to read.
+    poll_number: int | None = None  # Of the poll whose claims are watched.
+    claim_counts: dict[int, int] = dataclasses.field(default_factory=dict)  # By shard, if it has any.
+    ended_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # By shard; still watched.
+    reported_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # Those of the last reply.
+    reads_freed_tags: bool = False
     wake_on_done: bool = False
     has_expired_claim: bool = False  # Set when its stage has come, as are the next two.
     may_read_freed_tags: bool = False
@@ -62,7 +63,6 @@ class _Watcher:
         done_count = sum(map(len, self.ended_ids.values()))
         return (
             self.has_expired_claim
-            or self.may_read_freed_tags
             or self.has_due_hints
             or done_count >= (1 if self.wake_on_done else _MAX_UNREPORTED_DONE_CLAIMS)
         )
@@ -75,10 +75,8 @@ class Notices:
         self._loop = asyncio.get_running_loop()
         self._watchers: dict[int, dict[int, _Watcher]] = {}  # By member number, then by watcher id.
         self._claim_counts: collections.Counter[int] = collections.Counter()  # By member number.
-        # By shard, then by the id of each claim that is not known to have ended.
-        self._claim_watchers: list[dict[int, dict[_Watcher, None]]] = [{} for _ in range(shard_count)]
-        self._freed_positions = np.zeros(shard_count, np.uint64)
-        self._pages: dict[tuple[int, int], asyncio.Future[FreedTags | None]] = {}
+        self._claims = [WatchedClaims[_Watcher]() for _ in range(shard_count)]
+        self._freed_pages = FreedPages(router, leaders, shard_count)
         # A member that waits for a claim is woken within a second or so. One that has merely registered
         # records must search its queues, and is woken early enough for P4 with half of the time to spare.
         self._expiry_wakeups = StagedWakeups(_report_expiry, 0.01, 4, 5.0)
@@ -87,7 +85,6 @@ class Notices:
         self._hint_wakeups = StagedWakeups(_report_hints, _HINT_INTERVAL_SECONDS, 1, 25.0)
         self._unsorted_hints: list[bytes] = []
         self._hint_signal = ChangeSignal()
-        self.hint_positions = [0] * shard_count
 
     @property
     def watcher_count(self) -> int:
@@ -103,66 +100,104 @@ class Notices:
                 await asyncio.sleep(_WATCHER_RETENTION_SECONDS)
                 self._remove_idle_watchers()
 
-    def encode_watched_claims(self, shard: int) -> bytes:
-        return np.fromiter(self._claim_watchers[shard], "<u8").tobytes()
+    def create_cursors(self, shards: list[int]) -> dict[int, ShardCursor]:
+        """Return the cursors for one poll of the process that leads `shards`."""
+        return {
+            shard: self._claims[shard].create_cursor(_MAX_CHECKS_PER_POLL // len(shards)) for shard in shards
+        }
 
-    def record_events(self, shard: int, events: ShardEvents) -> None:
+    def record_events(self, shard: int, cursor: ShardCursor | None, events: ShardEvents) -> None:
+        self._claims[shard].advance_cursor(cursor, events)
         for claim_id in events.done_claim_ids:
             for watcher in self._end_claim(shard, claim_id):
-                watcher.changed.notify_waiters()
+                if watcher.has_notices():
+                    watcher.changed.notify_waiters()
         for claim_id in events.expired_claim_ids:
             for index, watcher in enumerate(self._end_claim(shard, claim_id)):
-                # The first watcher of a claim wins its tags, so it passes those that will lose.
+                # One watcher is enough to take a claim over, so each claim's first goes to the queue's front.
                 self._expiry_wakeups.add_item(watcher, is_first=not index)
-        self.hint_positions[shard] = events.hint_position
         if events.sharing_hints:
             self._unsorted_hints.append(events.sharing_hints)
             self._hint_signal.notify_waiters()
-        has_advanced = events.freed_position > self._freed_positions[shard]
-        self._freed_positions[shard] = events.freed_position
+        has_advanced = events.freed_position > self._freed_pages.stop_positions[shard]
+        self._freed_pages.stop_positions[shard] = events.freed_position
         if has_advanced:
-            for watchers in self._watchers.values():
-                for watcher in watchers.values():
-                    if watcher.freed_positions is not None:
-                        self._freed_tag_wakeups.add_item(watcher)
+            self._freed_tag_wakeups.add_items(
+                w for watchers in self._watchers.values() for w in watchers.values() if w.reads_freed_tags
+            )
 
     async def watch_records(self, peer: Peer, request: WatchRecords) -> RecordNotices:
         self._validate_request(request)
         watcher = self._get_watcher(peer.member_number, request.watcher_id)
-        claims = dict(request.claims)
-        other_count = self._claim_counts[peer.member_number] - _count_claims(watcher.claims)
-        is_watched = other_count + _count_claims(claims) <= _MAX_CLAIMS_PER_MEMBER
-        self._replace_claims(watcher, claims if is_watched else {})
-        watcher.wake_on_done = request.wake_on_done
-        watcher.freed_positions = (
-            np.frombuffer(request.freed_positions, "<u8") if request.freed_positions else None
-        )
+        is_known = watcher.poll_number in (request.poll_number - 1, request.poll_number)  # Or is a retry.
+        if request.removed_claims is not None and not is_known:
+            return RecordNotices(self._router.topology.version, needs_all_claims=True)
+        unwatched_ids = self._update_claims(watcher, request)
+        poll_count = self._start_poll(watcher, request)
+        wait_seconds = min(request.wait_seconds, _UNWATCHED_WAIT_SECONDS if unwatched_ids else math.inf)
+        if self._is_incomplete():
+            wait_seconds = min(wait_seconds, _INCOMPLETE_WAIT_SECONDS)
+        freed_tags = await self._wait_for_notices(watcher, poll_count, self._loop.time() + wait_seconds)
+        notices = RecordNotices(self._router.topology.version, unwatched_ids, freed_tags)
+        if watcher.poll_count == poll_count:
+            watcher.reported_ids, watcher.ended_ids = watcher.ended_ids, {}
+            notices.ended_claim_ids |= {shard: sorted(ids) for shard, ids in watcher.reported_ids.items()}
+            notices.is_incomplete = self._is_incomplete()
+            notices.sharing_hints, watcher.sharing_hints = watcher.sharing_hints, b""
+            watcher.has_expired_claim = watcher.has_due_hints = False
+        return notices
+
+    def _start_poll(self, watcher: _Watcher, request: WatchRecords) -> int:
+        """End the watcher's previous poll, and return its new `poll_count`."""
+        for shard, claim_ids in watcher.reported_ids.items():
+            if unacknowledged_ids := claim_ids & self._claims[shard].get_claim_ids(watcher):
+                watcher.ended_ids.setdefault(shard, set()).update(unacknowledged_ids)
+                watcher.has_expired_claim = True
+        watcher.reported_ids = {}
+        watcher.wake_on_done, watcher.reads_freed_tags = request.wake_on_done, bool(request.freed_positions)
+        if watcher.reads_freed_tags:
+            positions = np.frombuffer(request.freed_positions, "<u8")
+            np.maximum(watcher.freed_positions, positions, out=watcher.freed_positions)
+        self._queue_unread_watcher(watcher)
         watcher.deadline = self._loop.time() + request.wait_seconds + _WATCHER_RETENTION_SECONDS
-        watcher.poll_count = poll_count = watcher.poll_count + 1
+        watcher.poll_count += 1
         watcher.changed.notify_waiters()
-        if not self._list_unread_shards(watcher):
+        return watcher.poll_count
+
+    def _queue_unread_watcher(self, watcher: _Watcher) -> None:
+        if not (watcher.reads_freed_tags and self._freed_pages.list_unread_shards(watcher.freed_positions)):
             watcher.may_read_freed_tags = False
         elif not watcher.may_read_freed_tags:
             self._freed_tag_wakeups.add_item(watcher)
 
-        wait_seconds = min(request.wait_seconds, math.inf if is_watched else _UNWATCHED_WAIT_SECONDS)
-        if self._is_incomplete():
-            wait_seconds = min(wait_seconds, _INCOMPLETE_WAIT_SECONDS)
-        await watcher.changed.wait_until(
-            lambda: watcher.poll_count != poll_count or watcher.has_notices(), wait_seconds
-        )
-        notices = RecordNotices(self._router.topology.version)
-        if watcher.poll_count == poll_count:
-            notices.ended_claim_ids = {shard: sorted(ids) for shard, ids in watcher.ended_ids.items()}
-            self._forget_ended_claims(watcher)
-            notices.is_incomplete = self._is_incomplete()
-            notices.sharing_hints, watcher.sharing_hints = watcher.sharing_hints, b""
-            watcher.has_expired_claim = watcher.has_due_hints = False
-            if watcher.may_read_freed_tags:
-                notices.freed_tags = await self._read_freed_tags(watcher)
-        if not is_watched:
-            notices.ended_claim_ids = {s: np.frombuffer(ids, "<u8").tolist() for s, ids in claims.items()}
-        return notices
+    async def _wait_for_notices(
+        self, watcher: _Watcher, poll_count: int, deadline: float
+    ) -> dict[int, FreedTags]:
+        """Return the freed tags for the reply. Pages that list nothing for the member end no poll.
+
+        The watcher keeps its turn for as long as it makes progress and has more to read.
+        """
+
+        def is_over() -> bool:
+            return watcher.poll_count != poll_count or watcher.has_notices()
+
+        freed_tags: dict[int, FreedTags] = {}
+        while True:
+            await watcher.changed.wait_until(
+                lambda: watcher.may_read_freed_tags or is_over(), deadline - self._loop.time()
+            )
+            if watcher.poll_count != poll_count or not watcher.may_read_freed_tags:
+                return freed_tags
+            pages = await self._freed_pages.read_pages(watcher.member_number, watcher.freed_positions)
+            for shard, page in pages.items():
+                if page.fingerprints:
+                    freed_tags[shard] = page
+                else:
+                    watcher.freed_positions[shard] = page.position
+            watcher.may_read_freed_tags = bool(pages)
+            self._queue_unread_watcher(watcher)
+            if freed_tags or self._is_incomplete() or is_over() or self._loop.time() >= deadline:
+                return freed_tags
 
     async def _distribute_hints(self) -> None:
         """Sort the hints of all shards by member. The interval grows with the watchers, as the cost does."""
@@ -183,125 +218,90 @@ class Notices:
             await asyncio.sleep(max(_HINT_INTERVAL_SECONDS, len(registrants) / 1000))
 
     def _validate_request(self, request: WatchRecords) -> None:
-        shard_count = len(self._claim_watchers)
+        shard_count = len(self._claims)
         if len(request.freed_positions) not in (0, 8 * shard_count):
             raise InputError(
                 f"freed_positions has {len(request.freed_positions)} bytes, expected {8 * shard_count}"
             )
-        if any(shard >= shard_count or len(ids) % 8 for shard, ids in request.claims):
-            raise InputError(f"claims must map shards below {shard_count} to arrays of uint64 values")
-        if sum(len(ids) for _, ids in request.claims) > 8 * limits.MAX_WATCHED_CLAIMS:
-            raise InputError(f"claims has over {limits.MAX_WATCHED_CLAIMS} claim ids")
+        for name, claims in (("claims", request.claims), ("removed_claims", request.removed_claims or [])):
+            if any(shard >= shard_count or len(ids) % 8 for shard, ids in claims):
+                raise InputError(f"{name} must map shards below {shard_count} to arrays of uint64 values")
+            if sum(len(ids) for _, ids in claims) > 8 * limits.MAX_WATCHED_CLAIMS:
+                raise InputError(f"{name} has over {limits.MAX_WATCHED_CLAIMS} claim ids")
 
     def _get_watcher(self, member_number: int, watcher_id: int) -> _Watcher:
         watchers = self._watchers.setdefault(member_number, {})
         if watcher_id not in watchers:
             if len(watchers) >= _MAX_WATCHERS_PER_MEMBER:
                 raise RequestRefusedError(f"the member has {len(watchers)} watchers", retry_after_seconds=1.0)
-            watchers[watcher_id] = _Watcher(member_number)
+            watchers[watcher_id] = _Watcher(member_number, np.zeros(len(self._claims), np.uint64))
         return watchers[watcher_id]
 
-    def _forget_ended_claims(self, watcher: _Watcher) -> None:
-        """If the reply is lost, the next poll names them again, and the shard is asked again."""
-        claims = dict(watcher.claims)
-        for shard, ended_ids in watcher.ended_ids.items():
-            claim_ids = np.frombuffer(claims[shard], "<u8").tolist()
-            claims[shard] = np.fromiter((n for n in claim_ids if n not in ended_ids), "<u8").tobytes()
-        self._replace_claims(watcher, claims)
+    def _update_claims(self, watcher: _Watcher, request: WatchRecords) -> dict[int, list[int]]:
+        """Apply the poll's claims. If they exceed the member's limit, watch none and return them all."""
+        added = _decode_claim_ids(request.claims)
+        if request.removed_claims is None:
+            for shard in list(watcher.claim_counts):
+                self._remove_claims(
+                    watcher, shard, self._claims[shard].get_claim_ids(watcher) - added.get(shard, set())
+                )
+        else:
+            for shard, claim_ids in _decode_claim_ids(request.removed_claims).items():
+                self._remove_claims(watcher, shard, self._claims[shard].get_claim_ids(watcher) & claim_ids)
+        for shard, claim_ids in added.items():
+            claim_ids -= claim_ids & self._claims[shard].get_claim_ids(watcher)
+        if self._claim_counts[watcher.member_number] + sum(map(len, added.values())) > _MAX_CLAIMS_PER_MEMBER:
+            for shard in watcher.claim_counts:
+                added.setdefault(shard, set()).update(self._claims[shard].get_claim_ids(watcher))
+            self._remove_all_claims(watcher)
+            return {shard: list(claim_ids) for shard, claim_ids in added.items()}
+        for shard, claim_ids in added.items():
+            if claim_ids:
+                self._claims[shard].add_claims(watcher, claim_ids)
+                self._count_claims(watcher, shard, len(claim_ids))
+        watcher.poll_number = request.poll_number
+        return {}
 
-    def _replace_claims(self, watcher: _Watcher, claims: dict[int, bytes]) -> None:
-        self._claim_counts[watcher.member_number] += _count_claims(claims) - _count_claims(watcher.claims)
-        for shard in watcher.claims | claims:
-            old_data, new_data = watcher.claims.get(shard, b""), claims.get(shard, b"")
-            if old_data == new_data:
-                continue
-            old_ids, new_ids = (set(np.frombuffer(data, "<u8").tolist()) for data in (old_data, new_data))
-            claim_watchers = self._claim_watchers[shard]
-            for claim_id in old_ids - new_ids:
-                if (watchers := claim_watchers.get(claim_id)) is not None:
-                    watchers.pop(watcher, None)
-                    if not watchers:
-                        del claim_watchers[claim_id]
-            for claim_id in new_ids - old_ids:
-                claim_watchers.setdefault(claim_id, {})[watcher] = None
-            if ended_ids := watcher.ended_ids.pop(shard, set()) & new_ids:
+    def _remove_claims(self, watcher: _Watcher, shard: int, claim_ids: set[int]) -> None:
+        if claim_ids:
+            self._claims[shard].remove_claims(watcher, claim_ids)
+            self._count_claims(watcher, shard, -len(claim_ids))
+            if ended_ids := watcher.ended_ids.pop(shard, set()) - claim_ids:
                 watcher.ended_ids[shard] = ended_ids
-        watcher.claims = claims
 
-    def _end_claim(self, shard: int, claim_id: int) -> list[_Watcher]:
-        watchers = list(self._claim_watchers[shard].pop(claim_id, ()))
+    def _remove_all_claims(self, watcher: _Watcher) -> None:
+        watcher.poll_number = None
+        for shard in list(watcher.claim_counts):
+            self._remove_claims(watcher, shard, self._claims[shard].get_claim_ids(watcher).copy())
+
+    def _count_claims(self, watcher: _Watcher, shard: int, added_count: int) -> None:
+        self._claim_counts[watcher.member_number] += added_count
+        if claim_count := watcher.claim_counts.pop(shard, 0) + added_count:
+            watcher.claim_counts[shard] = claim_count
+
+    def _end_claim(self, shard: int, claim_id: int) -> Iterable[_Watcher]:
+        watchers = self._claims[shard].get_watchers(claim_id)
         for watcher in watchers:
             watcher.ended_ids.setdefault(shard, set()).add(claim_id)
         return watchers
 
     def _is_incomplete(self) -> bool:
-        shard_count = len(self._claim_watchers)
+        shard_count = len(self._claims)
         return self._leaders.reachable_group_count <= shard_count and any(
             self._leaders.is_unreachable(format_shard_group(shard)) for shard in range(shard_count)
         )
-
-    def _list_unread_shards(self, watcher: _Watcher) -> list[int]:
-        if watcher.freed_positions is None:
-            return []
-        shards: list[int] = np.flatnonzero(watcher.freed_positions < self._freed_positions).tolist()
-        return shards
-
-    async def _read_freed_tags(self, watcher: _Watcher) -> dict[int, FreedTags]:
-        """The watcher keeps its turn for as long as it makes progress and has more to read.
-
-        A shard without a leader stays unread, so the next poll queues the watcher for another turn.
-        """
-        positions, shards = watcher.freed_positions, self._list_unread_shards(watcher)
-        shards = [shard for shard in shards if self._leaders.get_leader(format_shard_group(shard))]
-        if positions is None or not shards:
-            watcher.may_read_freed_tags = False
-            return {}
-        self._router.runtime.random.shuffle(shards)  # Members of one stage then race less.
-        fetches = {s: self._fetch_page(s, int(positions[s])) for s in shards[:_MAX_PAGES_PER_REPLY]}
-        await asyncio.wait(fetches.values())
-        pages, byte_count = {}, 0
-        for shard, fetch in fetches.items():
-            page = fetch.result()
-            if (
-                page is not None
-                and page.position > positions[shard]
-                and byte_count < _MAX_REPLY_FINGERPRINT_BYTES
-            ):
-                pages[shard] = page
-                byte_count += len(page.fingerprints)
-        watcher.may_read_freed_tags = bool(pages) and (
-            len(pages) < len(shards) or any(page.has_more for page in pages.values())
-        )
-        return pages
-
-    def _fetch_page(self, shard: int, position: int) -> asyncio.Future[FreedTags | None]:
-        key = (shard, position)
-        if key not in self._pages:
-            page = self._pages[key] = self._loop.create_future()
-            self._router.start_background_task(self._load_page(shard, position, page))
-        return self._pages[key]
-
-    async def _load_page(self, shard: int, position: int, page: asyncio.Future[FreedTags | None]) -> None:
-        leader = self._leaders.get_leader(format_shard_group(shard)) or ""
-        request = ListFreedTags(shard, position)
-        try:
-            page.set_result(await self._router.call_process(leader, request, _PAGE_TIMEOUT_SECONDS))
-        except BodegaError:
-            page.set_result(None)  # The member's position stays, so it gets another turn.
-        await asyncio.sleep(_PAGE_CACHE_SECONDS)
-        del self._pages[shard, position]
 
     def _remove_idle_watchers(self) -> None:
         now = self._loop.time()
         for member_number, watchers in list(self._watchers.items()):
             for watcher_id in [key for key, watcher in watchers.items() if watcher.deadline < now]:
-                self._replace_claims(watchers.pop(watcher_id), {})
+                self._remove_all_claims(watchers.pop(watcher_id))
             if not watchers:
                 del self._watchers[member_number]
 
 
-def _count_claims(claims: dict[int, bytes]) -> int:
-    return sum(map(len, claims.values())) // 8
+def _decode_claim_ids(claims: ClaimIds) -> dict[int, set[int]]:
+    return {shard: set(np.frombuffer(data, "<u8").tolist()) for shard, data in claims}
 
 
 def _report_expiry(watcher: _Watcher) -> None:
@@ -315,5 +315,5 @@ def _report_hints(watcher: _Watcher) -> None:
 
 
 def _report_freed_tags(watcher: _Watcher) -> None:
-    watcher.may_read_freed_tags = True
+    watcher.may_read_freed_tags = watcher.reads_freed_tags
     watcher.changed.notify_waiters()

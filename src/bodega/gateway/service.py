@@ -83,17 +83,16 @@ class GatewayService:
     async def _poll_registry(self, name: str, wait_seconds: float) -> None:
         terms = self._leaders.get_terms(name)
         shards = [parse_shard_group(group) for group in terms if group != LEDGER_GROUP]
-        claims = {shard: ids for shard in shards if (ids := self._notices.encode_watched_claims(shard))}
-        hint_positions = {shard: self._notices.hint_positions[shard] for shard in shards}
+        cursors = self._notices.create_cursors(shards)
         try:
-            request = WatchGroups(terms, claims, wait_seconds, hint_positions)
+            request = WatchGroups(terms, cursors, wait_seconds)
             events = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
         except BodegaError:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             return
         self._leaders.record_events(name, events)
         for shard, shard_events in events.shards.items():
-            self._notices.record_events(shard, shard_events)
+            self._notices.record_events(shard, cursors.get(shard), shard_events)
 
     async def _describe_run(self, peer: Peer, request: DescribeRun) -> RunDescription:
         return RunDescription(self._manifest, self._router.topology)

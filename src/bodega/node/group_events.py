@@ -2,8 +2,6 @@
 
 from typing import cast
 
-import numpy as np
-
 from bodega.protocol.gateway_messages import GroupEvents, WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group, parse_shard_group
@@ -16,7 +14,6 @@ from bodega.transport.service import GroupService
 async def watch_groups(
     host: ReplicaHost, changed: ChangeSignal, peer: Peer, request: WatchGroups
 ) -> GroupEvents:
-    claims = {shard: np.frombuffer(data, "<u8").tolist() for shard, data in request.claims.items()}
     events = GroupEvents({}, {})
 
     def collect_events() -> bool:
@@ -27,14 +24,17 @@ async def watch_groups(
                 events.terms[group] = term
                 if group != LEDGER_GROUP:
                     shard = parse_shard_group(group)
-                    events.shards[shard] = cast(ShardService, service).collect_events(claims.get(shard, []))
+                    events.shards[shard] = cast(ShardService, service).collect_events(
+                        request.cursors.get(shard)
+                    )
         return events.terms != request.known_terms or any(s.expired_claim_ids for s in events.shards.values())
 
     await changed.wait_until(collect_events, request.wait_seconds)
     for shard, shard_events in events.shards.items():
         group = format_shard_group(shard)
+        cursor = request.cursors.get(shard)
         is_same_term = request.known_terms.get(group) == events.terms[group]
         shard_events.sharing_hints, shard_events.hint_position = cast(
             ShardService, host.get_state_machine(group)
-        ).read_sharing_hints(request.hint_positions.get(shard, 0) if is_same_term else 0)
+        ).read_sharing_hints(cursor.hint_position if cursor and is_same_term else 0)
     return events

@@ -93,7 +93,7 @@ class RegistryService:
         service = cast(shard_service.ShardService | None, self.host.get_state_machine(request.group))
         # A claim whose session the shard has not heard of waits for the ledger's feed. It is no work
         # meanwhile, and must not use the capacity of the claims that can run.
-        if service is None or request.session_id > service.collect_events([]).ledger_position:
+        if service is None or request.session_id > service.ledger_position:
             return None
         self._context.scheduler.record_claim(peer.member_number)
         return self._claim_queues[request.shard]

@@ -1,12 +1,15 @@
 """Requests that a gateway answers by itself, and its subscription to each registry process."""
 
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 import msgspec
 
 from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.request import GATEWAYS, MEMBERS, Count, Request, WaitSeconds
 from bodega.protocol.shard_messages import FreedTags
+
+# Shards with their distinct uint64 claim ids.
+ClaimIds: TypeAlias = Annotated[list[tuple[Count, bytes]], msgspec.Meta(max_length=MAX_SHARD_COUNT)]
 
 
 class PingGateway(Request[int]):
@@ -21,6 +24,7 @@ class RecordNotices(msgspec.Struct):
     freed_tags: dict[int, FreedTags] = {}  # By shard.
     is_incomplete: bool = False  # The gateway reaches no leader of some shard, so ask another one next.
     sharing_hints: bytes = b""  # SHARING_HINT_DTYPE: tags that are no longer unique. Hints may be lost.
+    needs_all_claims: bool = False  # The gateway lacks the previous poll, and has ignored this one.
 
 
 class WatchRecords(Request[RecordNotices]):
@@ -28,21 +32,32 @@ class WatchRecords(Request[RecordNotices]):
 
     A claim ends when each of its tags is done, or when its session expires. An expiry ends the wait; a
     claim that became done does so only with `wake_on_done`. Claim ids survive a change of leader.
+    An ended claim is reported in every reply until a poll removes it, so a reply may be lost.
     """
 
     roles = MEMBERS
     watcher_id: Count  # Random. A poll ends the earlier one of the same member and id.
-    # Shards with their distinct uint64 claim ids.
-    claims: Annotated[list[tuple[Count, bytes]], msgspec.Meta(max_length=MAX_SHARD_COUNT)]
+    claims: ClaimIds
     wake_on_done: bool
     # Empty, or one uint64 per shard: the `position` of its last FreedTags, at first 0.
     freed_positions: bytes
     wait_seconds: WaitSeconds
+    poll_number: Count = 0
+    # Unless this is None, the poll is incremental: it watches what poll `poll_number - 1` did, without
+    # these and with `claims`.
+    removed_claims: ClaimIds | None = None
+
+
+class ShardCursor(msgspec.Struct, array_like=True):
+    ledger_position: Count  # Of the last ShardEvents, as is the next.
+    hint_position: Count
+    claim_ids: list[int]  # Report these too if they have ended, whenever that was.
 
 
 class ShardEvents(msgspec.Struct, array_like=True):
     ledger_position: int
     freed_position: int  # The end of the list of freed tags.
+    start_position: int  # The next two have all claims that ended after it, up to `ledger_position`.
     expired_claim_ids: list[int]  # Also those whose outcome the leader does not know.
     done_claim_ids: list[int]
     sharing_hints: bytes = b""  # SHARING_HINT_DTYPE, for all members.
@@ -55,10 +70,9 @@ class GroupEvents(msgspec.Struct):
 
 
 class WatchGroups(Request[GroupEvents]):
-    """Wait until the process leads other groups than `known_terms`, or one of `claims` has expired."""
+    """Wait until the process leads other groups than `known_terms`, or has an expired claim to report."""
 
     roles = GATEWAYS
     known_terms: dict[str, int]
-    claims: dict[Count, bytes]  # By shard: uint64 claim ids.
+    cursors: dict[Count, ShardCursor]  # By shard, in `known_terms`.
     wait_seconds: WaitSeconds
-    hint_positions: dict[Count, Count] = msgspec.field(default_factory=dict)  # By shard, in `known_terms`.

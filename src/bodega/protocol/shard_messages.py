@@ -92,11 +92,17 @@ class FreedTags(msgspec.Struct):
     has_more: bool  # Whether that request should follow at once.
 
 
-class ListFreedTags(ShardRequest[FreedTags]):
+class FreedTagPage(FreedTags):
+    # By registrant value: the tags that only their last holder's member has registered. They are not in
+    # `fingerprints`, because only that member's other processes can take them over.
+    unshared_fingerprints: dict[int, bytes] = {}
+
+
+class ListFreedTags(ShardRequest[FreedTagPage]):
     """List the tags that recent expiries freed after `position`, as a hint to claim them.
 
-    Left out are those that have been claimed again, and those that no other member than their last
-    holder has registered. Positions start at 0 and survive a change of leader.
+    Left out are those that have been claimed again, and those that no member has registered.
+    Positions start at 0 and survive a change of leader.
     """
 
     roles = GATEWAYS

@@ -16,8 +16,8 @@ import numpy as np
 from bodega.index.tag_index import TagIndex
 from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
-from bodega.protocol.shard_messages import FreedTags, TagState
-from bodega.protocol.tags import TAG_BYTES, TagArray, compute_fingerprints, decode_tags
+from bodega.protocol.shard_messages import FreedTagPage, TagState
+from bodega.protocol.tags import FINGERPRINT_DTYPE, TAG_BYTES, TagArray, compute_fingerprints, decode_tags
 from bodega.raft.interface import Leadership
 from bodega.shard.claim_table import ClaimTable
 from bodega.shard.settings import ShardSettings
@@ -103,6 +103,7 @@ class _Page:
     tags: TagArray  # Registered by another member than their last holder, and unclaimed at `check_time`.
     fingerprints: bytes
     check_time: float
+    unshared_fingerprints: dict[int, bytes]  # See FreedTagPage.
 
 
 class FreedTagFeed:
@@ -125,22 +126,26 @@ class FreedTagFeed:
         self._filtered_position = 0
         self._filter_lock = asyncio.Lock()
 
-    async def list_freed_tags(self, position: int) -> FreedTags:
+    async def list_freed_tags(self, position: int) -> FreedTagPage:
         del self._pages[: bisect.bisect_right(self._pages, self._log.start_position, key=_get_stop_position)]
         if position >= self._log.stop_position:
-            return FreedTags(b"", position, has_more=False)
+            return FreedTagPage(b"", position, has_more=False)
         if self._filtered_position < self._log.stop_position:
             await self._filter_next_page(self._filtered_position)
         parts, fingerprint_count = [], 0
+        unshared: dict[int, bytes] = {}
         next_position = max(position, self._filtered_position)
         for page in self._pages[bisect.bisect_right(self._pages, position, key=_get_stop_position) :]:
             await self._recheck_page(page)
             parts.append(page.fingerprints)
             fingerprint_count += len(page.tags)
+            for registrant_value, fingerprints in page.unshared_fingerprints.items():
+                unshared[registrant_value] = unshared.get(registrant_value, b"") + fingerprints
+                fingerprint_count += len(fingerprints) // FINGERPRINT_DTYPE.itemsize
             if fingerprint_count + _PAGE_TAG_COUNT > MAX_FREED_FINGERPRINTS:
                 next_position = page.stop_position
                 break
-        return FreedTags(b"".join(parts), next_position, has_more=next_position < self._log.stop_position)
+        return FreedTagPage(b"".join(parts), next_position, next_position < self._log.stop_position, unshared)
 
     async def _filter_next_page(self, position: int) -> None:
         """Do nothing if a concurrent request filters the page at `position` first."""
@@ -151,12 +156,18 @@ class FreedTagFeed:
             is_unclaimed = await self._find_unclaimed_tags(tags)
             tags = tags.compress(is_unclaimed, axis=0)
             registrants = await self._registrants.lookup_values(tags)
-            tags = tags.compress(
-                (registrants != 0) & (registrants != registrant_values[is_unclaimed]), axis=0
-            )
-            if len(tags):
+            is_unshared = registrants == registrant_values[is_unclaimed]
+            fingerprints = compute_fingerprints(tags)
+            unshared = {
+                value: fingerprints[is_unshared & (registrants == value)].tobytes()
+                for value in np.unique(registrants[is_unshared]).tolist()
+            }
+            tags = tags.compress((registrants != 0) & ~is_unshared, axis=0)
+            if len(tags) or unshared:
                 now = asyncio.get_running_loop().time()
-                self._pages.append(_Page(stop_position, tags, compute_fingerprints(tags).tobytes(), now))
+                self._pages.append(
+                    _Page(stop_position, tags, compute_fingerprints(tags).tobytes(), now, unshared)
+                )
             self._filtered_position = stop_position
 
     async def _recheck_page(self, page: _Page) -> None:

@@ -16,7 +16,7 @@ from bodega.protocol.errors import (
     NotLeaderError,
     RequestRefusedError,
 )
-from bodega.protocol.gateway_messages import ShardEvents
+from bodega.protocol.gateway_messages import ShardCursor, ShardEvents
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.protocol.shard_messages import (
@@ -104,17 +104,19 @@ class ShardService:
         return self._storage.state.progress.applied_index
 
     @property
+    def ledger_position(self) -> int:
+        return self._storage.state.progress.ledger_position
+
+    @property
     def is_leading(self) -> bool:
         return self._leader is not None
 
-    def collect_events(self, claim_ids: list[int]) -> ShardEvents:
-        storage = self._storage
-        expired_ids, done_ids = (
-            self._leader.outcomes.find_ended_claims(claim_ids) if self._leader else ([], [])
-        )
-        return ShardEvents(
-            storage.state.progress.ledger_position, storage.expiry_log.stop_position, expired_ids, done_ids
-        )
+    def collect_events(self, cursor: ShardCursor | None) -> ShardEvents:
+        position, freed_position = self.ledger_position, self._storage.expiry_log.stop_position
+        if cursor is None or self._leader is None:
+            return ShardEvents(position, freed_position, position, [], [])
+        ended_claims = self._leader.outcomes.read_ended_claims(cursor.ledger_position, cursor.claim_ids)
+        return ShardEvents(position, freed_position, *ended_claims)
 
     def read_sharing_hints(self, position: int) -> tuple[bytes, int]:
         """Also return the next position."""

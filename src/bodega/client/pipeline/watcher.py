@@ -13,7 +13,7 @@ import numpy.typing as npt
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
 from bodega.client.pipeline.record_queue import Entries, decode_entries
-from bodega.protocol.gateway_messages import RecordNotices, WatchRecords
+from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
 from bodega.protocol.tags import FINGERPRINT_DTYPE, SHARING_HINT_DTYPE
 from bodega.transport.member_router import MemberRouter
@@ -43,6 +43,9 @@ class ClaimWatcher:
         self._backlog = backlog
         self._watcher_id = router.runtime.random.getrandbits(52)
         self._contested: dict[int, _ContestedRecords] = {}  # By shard, if it has any.
+        self._poll_number = 0
+        self._full_poll_number = 0  # Of the last poll that was not incremental.
+        self._watched_ids: dict[int, set[int]] = {}  # By shard: what the next poll's changes are relative to.
         self._freed_positions = np.zeros(backlog.shard_count, "<u8")
         self._uses_sharing_hints = uses_sharing_hints
         self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
@@ -79,7 +82,7 @@ class ClaimWatcher:
                     )
                 )
                 request = self._build_request()
-                poll = tasks.create_task(self._poll_gateway(request))
+                poll = tasks.create_task(self._poll_gateway(request, self._watched_ids))
                 poll.add_done_callback(self._finish_poll)
                 self._polls.append(poll)
                 await asyncio.wait([poll], timeout=_MIN_POLL_SECONDS)
@@ -101,36 +104,44 @@ class ClaimWatcher:
 
     def _build_request(self) -> WatchRecords:
         self._is_poll_stale = False
-        claims, remaining_count = {}, MAX_WATCHED_CLAIMS
+        self._poll_number += 1
+        previous_ids, self._watched_ids, remaining_count = self._watched_ids, {}, MAX_WATCHED_CLAIMS
         for shard, contested in self._contested.items():
             if claim_ids := sorted(contested.distinct_claim_ids)[:remaining_count]:
-                claims[shard] = np.array(claim_ids, "<u8").tobytes()
+                self._watched_ids[shard] = set(claim_ids)
                 remaining_count -= len(claim_ids)
+        if not previous_ids:
+            self._full_poll_number = self._poll_number
         return WatchRecords(
             self._watcher_id,
-            list(claims.items()),
+            _encode_difference(self._watched_ids, previous_ids),
             self._is_client_idle,
             self._freed_positions.tobytes() if self._has_unasked_records() else b"",
             _IDLE_WAIT_SECONDS if self._is_client_idle or not remaining_count else _WAIT_SECONDS,
+            self._poll_number,
+            _encode_difference(previous_ids, self._watched_ids) if previous_ids else None,
         )
 
-    async def _poll_gateway(self, request: WatchRecords) -> None:
+    async def _poll_gateway(self, request: WatchRecords, watched_ids: dict[int, set[int]]) -> None:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + 0.9 * request.wait_seconds  # The gateway's clock may run faster.
         notices = await self._router.call_gateway(request, self._incomplete_count)
+        if notices.needs_all_claims:
+            if request.poll_number > self._full_poll_number:
+                self._watched_ids = {}
+                self._mark_poll_stale()
+            return
         self._incomplete_count = self._incomplete_count + 1 if notices.is_incomplete else 0
         self._router.note_topology_version(notices.topology_version)
         for shard, claim_ids in notices.ended_claim_ids.items():
             self._free_entries(shard, claim_ids)
         has_timed_out = loop.time() >= deadline or notices.is_incomplete
-        claims = dict(request.claims)
-        is_truncated = sum(map(len, claims.values())) == 8 * MAX_WATCHED_CLAIMS
+        is_truncated = sum(map(len, watched_ids.values())) == MAX_WATCHED_CLAIMS
         for shard, contested in list(self._contested.items()):
             if has_timed_out and self._is_client_idle and request.wake_on_done:
                 self._free_entries(shard, list(contested.distinct_claim_ids))
             elif is_truncated:
-                watched_ids = np.frombuffer(claims.get(shard, b""), "<u8").tolist()
-                self._free_entries(shard, list(contested.distinct_claim_ids.difference(watched_ids)))
+                self._free_entries(shard, list(contested.distinct_claim_ids - watched_ids.get(shard, set())))
         await self._search_backlog(notices)
 
     def _free_entries(self, shard: int, ended_ids: list[int]) -> None:
@@ -168,3 +179,8 @@ class ClaimWatcher:
                         await self._backlog.demote_matching_entries(
                             shard, create_fingerprint_matcher(fingerprints)
                         )
+
+
+def _encode_difference(claim_ids: dict[int, set[int]], other_ids: dict[int, set[int]]) -> ClaimIds:
+    differences = ((shard, ids - other_ids.get(shard, set())) for shard, ids in claim_ids.items())
+    return [(shard, np.array(sorted(ids), "<u8").tobytes()) for shard, ids in differences if ids]
