@@ -1,13 +1,18 @@
 """Which requests wait for the batch interval, and for how long."""
 
 import asyncio
+import itertools
 import random
 
 import pytest
 
 from bodega.gateway.batching import RequestBatcher
+from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.transport.framing import HEADER, FrameKind
+from tests.simulation.scripting import ScriptedMember
+from tests.simulation.test_consensus_scenarios import check_scenario
 
 
 def test_calls_are_released_together_and_wait_for_at_most_half_of_their_slack():
@@ -37,3 +42,25 @@ def test_calls_are_released_together_and_wait_for_at_most_half_of_their_slack():
 
 def test_timer_that_fires_early_is_not_set_for_the_same_instant():
     assert compute_batch_delay(1000.4995) == pytest.approx(0.5005)
+
+
+def test_gateway_answers_calls_with_slack_together_and_an_urgent_call_at_once():
+    async def run_faults(cluster):
+        member = await ScriptedMember(cluster).open_session()
+        frame_kinds = set()
+        cluster.network.filter_frame = lambda _, __, frame: not frame_kinds.add(HEADER.unpack_from(frame)[2])
+
+        async def time_call(delay_seconds, slack_seconds):
+            await asyncio.sleep(delay_seconds)
+            start_time = cluster.scheduler.now
+            await member.router.call_leader(GetModelVersion(), slack_seconds=slack_seconds)
+            return cluster.scheduler.now, cluster.scheduler.now - start_time
+
+        times = await asyncio.gather(*(time_call(n / 40, 10.0 * (n % 2)) for n in range(40)))
+        assert max(seconds for _, seconds in times[::2]) < 0.1
+        assert max(seconds for _, seconds in times[1::2]) < 0.6
+        end_times = sorted(end_time for end_time, _ in times[1::2])
+        assert 1 <= sum(later - earlier > 0.4 for earlier, later in itertools.pairwise(end_times)) <= 2
+        assert FrameKind.PROGRESS not in frame_kinds
+
+    check_scenario(run_faults)

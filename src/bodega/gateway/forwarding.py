@@ -13,6 +13,7 @@ from typing import TypeAlias
 
 import msgspec
 
+from bodega.gateway.batching import RequestBatcher
 from bodega.gateway.leaders import LeaderTable
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -55,9 +56,8 @@ _OVERLOAD_RETRY_SECONDS = 2.0
 _DOWNLOAD_BYTES_PER_STORE = 16 * MAX_BLOB_CHUNK_BYTES  # Asked for and not received yet.
 
 _LOOKUP_TYPES = frozenset({"RegisterTags", "LookUpTags"})
-# Renewals wait for the ledger's next tick anyway, so they are sent in batches.
-_SEND_DELAYS = {"RenewSession": 0.025}
 _MAX_UNPACED_READ_BYTES = 2**16
+_MAX_BATCHED_BYTES = 2**17  # A larger request gains nothing from sharing a wake-up.
 
 
 class _Envelope(msgspec.Struct, gc=False):
@@ -102,7 +102,7 @@ class _Call:
             "is_credit",
             "destination",
         ),
-        *("forwarder", "member_call_id", "progress_time", "report_time", "send_delay_seconds"),
+        *("forwarder", "member_call_id", "progress_time", "report_time"),
         *("needed_time", "timeout_seconds", "upstream_call_id", "wait_seconds"),
     )
 
@@ -128,7 +128,6 @@ class _Call:
         self.needed_time = self.arrival_time + slack_seconds
         self.report_time = self.arrival_time + MIN_PROGRESS_INTERVAL_SECONDS  # Of the next PROGRESS frame.
         self.bulk_byte_count = 0  # Of the credit or the chunk that it asks for.
-        self.send_delay_seconds = 0.0
         self.channel: Channel | None = None
         self.upstream_call_id = 0
         self.is_credit = False
@@ -162,6 +161,7 @@ class Forwarder:
         self._leaders = leaders
         self._local_types = local_types
         self._loop = asyncio.get_running_loop()
+        self._batcher = RequestBatcher(router.runtime.get_unix_time, self.start_call)
         self._destinations: dict[str, _Destination] = {}
         self._calls: dict[ServerConnection, _CallSet] = {}
         self._held_byte_count = 0  # Of the calls that are not sent yet.
@@ -208,11 +208,13 @@ class Forwarder:
             self._scheduler.record_claim(connection.peer.member_number)
         elif envelope.type == "RequestCredit":
             call.is_credit, call.bulk_byte_count = True, envelope.byte_count
+        is_small = len(frame) <= _MAX_BATCHED_BYTES and not (call.is_credit or envelope.type in _LOOKUP_TYPES)
         if envelope.reply_byte_count > _MAX_UNPACED_READ_BYTES:
             call.bulk_byte_count = envelope.reply_byte_count
             destination.downloads.add_item(call, connection.peer.member_number, call.bulk_byte_count)
+        elif is_small and (release_time := self._batcher.hold_call(call, slack_seconds)):
+            call.report_time = release_time + MIN_PROGRESS_INTERVAL_SECONDS
         else:
-            call.send_delay_seconds = _SEND_DELAYS.get(envelope.type, 0.0)
             self.start_call(call)
         if call.body is not None:  # The view would retain all frames of the same read while the call waits.
             call.body = memoryview(bytes(call.body))
@@ -314,7 +316,6 @@ class Forwarder:
                 FrameKind.FORWARDED_REQUEST,
                 encode_prefix(call.connection.peer),
                 call.body,
-                call.send_delay_seconds,
                 slack_seconds=call.needed_time - self._loop.time(),
                 timeout_seconds=call.timeout_seconds,
             )
