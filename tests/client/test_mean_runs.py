@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from bodega.client.model_export import export_model
 from bodega.client.work import round_work
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import ListUpdates
 from bodega.protocol.manifest import Aggregation
 from tests.client.simulated import create_texts, simulate
@@ -41,3 +42,31 @@ async def test_abandoned_task_whose_start_report_is_retried_takes_no_share(harne
             await task.submit(await task.load_model())
     [update] = await harness.cluster.router.call_leader(ListUpdates(0))
     assert (len(dropped_frames), update.weight.share) == (1, 1)
+
+
+@simulate(aggregation=Aggregation.MEAN)
+async def test_records_of_a_refused_update_go_to_the_next_task(harness):
+    async with harness.create_client(create_texts(30)) as client:
+        tasks = client.iter_tasks()
+        refused_texts = await harness.train_task(task := await anext(tasks))
+        with pytest.raises(InputError, match="model limit --max-rms"):
+            await task.submit({name: values + 1001 for name, values in (await task.load_model()).items()})
+        assert (await harness.fetch_summary()).accepted_record_count == 0
+        task = await anext(tasks)
+        assert sorted(await harness.train_task(task)) == sorted(refused_texts)
+        assert (await task.submit(await task.load_model())).update_number == 1
+
+
+@simulate()
+async def test_export_fails_while_an_accepted_update_is_not_aggregated(harness, tmp_path):
+    for name, server in harness.cluster.servers.items():
+        if "aggregator" in name:
+            server.kill()
+    async with harness.create_client(create_texts(30)) as client:
+        await harness.train_all(client)
+    with pytest.raises(NotFoundError, match="only 0 of the 1 accepted updates"):
+        await export_model(harness.cluster.router, tmp_path / "model", {})
+    assert list(tmp_path.iterdir()) == []
+    assert (
+        await export_model(harness.cluster.router, tmp_path / "model", {}, allow_incomplete=True)
+    ).version == 0

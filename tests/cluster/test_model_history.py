@@ -72,3 +72,8 @@ def test_operator_finds_a_refused_member_and_exports_an_earlier_version(start_ne
         "model", "export", cluster.path, "--output", tmp_path / "out", "--version", 99, expected_exit_code=2
     )
     assert f"the newest one before it is {versions[-1]['version']}" in result.stderr
+
+    run_command("model", "limit", cluster.path, "--max-rms", "nan", expected_exit_code=2)
+    limits = json.loads(run_command("model", "limit", cluster.path, "--max-ratio", "inf", "--json").stdout)
+    assert limits == {"max_ratio": None, "max_rms": 1e3, "max_buffer_rms": 1e12}
+    asyncio.run(train_together({"large": 500}))

@@ -16,10 +16,17 @@ from bodega.cluster.members import escape_name
 from bodega.cluster.update_reports import iter_update_reports
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol.errors import InputError
-from bodega.protocol.ledger_messages import ForgetModelVersion
+from bodega.protocol.ledger_messages import ForgetModelVersion, SetNormLimits
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
+from bodega.protocol.manifest import Aggregation
+from bodega.protocol.outliers import LimitKind
 
 _UPDATE_ROW_FORMAT = "{:>10} {:>8} {:>10} {:>10} {:>10} {:>12}  {}"
+_LEDGER_TIMEOUT_SECONDS = 10.0
+
+_allow_incomplete_option = click.option(
+    "--allow-incomplete", is_flag=True, help="If aggregation has stalled, write a version that lacks updates."
+)
 
 
 @click.group("model")
@@ -35,8 +42,11 @@ def manage_models() -> None:
     type=click.IntRange(min=0),
     help="One of those in `bodega model list`.  [default: the newest]",
 )
-def export_as_operator(cluster: ClusterDirectory, output_path: Path, version: int | None) -> None:
-    """Write the newest model version as safetensors, once aggregation is complete or stalls for 20 s.
+@_allow_incomplete_option
+def export_as_operator(
+    cluster: ClusterDirectory, output_path: Path, version: int | None, allow_incomplete: bool
+) -> None:
+    """Write the model with every accepted update as safetensors. Fails if aggregation stalls for 20 s.
 
     If the run trains a PEFT adapter and FILE is an existing directory, write the files that PEFT loads.
     """
@@ -45,7 +55,9 @@ def export_as_operator(cluster: ClusterDirectory, output_path: Path, version: in
     async def export_version() -> ExportedModel:
         metadata = cluster.read_config().plan.manifest.model_metadata
         async with cluster.connect_as_operator() as router:
-            return await export_model(router, output_path, metadata, version)
+            return await export_model(
+                router, output_path, metadata, version, allow_incomplete=allow_incomplete
+            )
 
     _print_exported_model(asyncio.run(export_version()))
 
@@ -53,9 +65,10 @@ def export_as_operator(cluster: ClusterDirectory, output_path: Path, version: in
 @manage_models.command("download")
 @credentials_option
 @output_option
-def download_as_member(credentials: Path, output_path: Path) -> None:
+@_allow_incomplete_option
+def download_as_member(credentials: Path, output_path: Path, allow_incomplete: bool) -> None:
     """Like `export`, for a member."""
-    _print_exported_model(download_model(credentials, output_path))
+    _print_exported_model(download_model(credentials, output_path, allow_incomplete=allow_incomplete))
 
 
 def _print_exported_model(model: ExportedModel) -> None:
@@ -125,14 +138,17 @@ def list_updates(
             print_json([report async for report in reports])
             return
         click.echo(
-            _UPDATE_ROW_FORMAT.format("UPDATE", "RECORDS", "NORM", "SHARE", "CLIP", "BASE VERSION", "MEMBER")
+            _UPDATE_ROW_FORMAT.format(
+                "UPDATE", "RECORDS", "TOKENS", "NORM", "SHARE", "BASE VERSION", "MEMBER"
+            )
         )
         async for report in reports:
-            figures = (report.norm, report.share, report.clip_factor)
+            figures = (report.norm, report.share)
             click.echo(
                 _UPDATE_ROW_FORMAT.format(
                     report.update_number,
                     report.record_count,
+                    report.token_count or "-",
                     *("-" if figure is None else f"{figure:.3g}" for figure in figures),
                     report.base_version,
                     escape_name(report.member),
@@ -140,6 +156,35 @@ def list_updates(
             )
 
     asyncio.run(print_updates())
+
+
+@manage_models.command("limit")
+@cluster_argument
+@click.option("--max-ratio", type=float, help="Of a norm to the other members' median.  [initially: 30]")
+@click.option("--max-rms", type=float, help="Of the deltas' root mean square.  [initially: 1000]")
+@click.option("--max-buffer-rms", type=float, help="The same for buffers.  [initially: 1e12]")
+@json_option
+def set_norm_limits(cluster: ClusterDirectory, as_json: bool, **options: float | None) -> None:
+    """Print or change the limits above which a `mean` run refuses an update. The value `inf` lifts one."""
+    if cluster.read_config().plan.manifest.aggregation != Aggregation.MEAN:
+        raise InputError("this is a `sum` run, which refuses no update for its size")
+    changes = {LimitKind(name): limit for name, limit in options.items() if limit is not None}
+    for kind, limit in changes.items():
+        if not limit > 0:
+            raise InputError(f"{kind.option_name}={limit} must be above 0")
+    cluster.check_started()
+
+    async def send_changes() -> dict[LimitKind, float]:
+        async with cluster.connect_as_operator() as router:
+            limits = await router.call_leader(SetNormLimits(changes), _LEDGER_TIMEOUT_SECONDS)
+        return {kind: getattr(limits, kind) for kind in LimitKind}
+
+    limits = asyncio.run(send_changes())
+    if as_json:
+        print_json(limits)
+        return
+    for kind, limit in limits.items():
+        click.echo(f"{kind.option_name} {limit:g}")
 
 
 @manage_models.command("skip-lost-updates")

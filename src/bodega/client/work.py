@@ -23,5 +23,5 @@ def create_outlier_error(update_id: str, outlier: Outlier) -> InputError:
         f"update {update_id} was refused: the norm of its {'buffers' if outlier.is_buffer else 'deltas'} is "
         f"{outlier.norm:.3g}, above the limit of {outlier.max_norm:.3g} that follows from {origin}. "
         f"Its records stay untrained. Check {cause}; if the update is right, ask the operator to raise "
-        f"`bodega model limit --{outlier.limit_kind.replace('_', '-')}`"
+        f"`bodega model limit {outlier.limit_kind.option_name}`"
     )

@@ -21,6 +21,11 @@ class LimitKind(enum.StrEnum):
     RMS = "max_rms"
     BUFFER_RMS = "max_buffer_rms"
 
+    @property
+    def option_name(self) -> str:
+        """Of `bodega model limit`."""
+        return "--" + self.replace("_", "-")
+
 
 class Outlier(msgspec.Struct, frozen=True):
     """Why an update was refused."""
