@@ -1,6 +1,6 @@
 // A session: its lease, its claims and its updates.
 
-import { randomInt, randomUUID } from "node:crypto";
+import { randomInt } from "node:crypto";
 import { computeDigest, uploadBlob } from "./blobs.js";
 import { CallError } from "./connection.js";
 
@@ -82,9 +82,9 @@ export class Session {
     const request = {
       type: "ReportTask",
       session_id: this.#id,
-      update_id: randomUUID(),
+      update_id: `${this.#id}-${++this.#taskCount}`,
       record_count: recordCount,
-      task_number: ++this.#taskCount,
+      task_number: this.#taskCount,
     };
     if (this.#isMean) await this.#router.callGateway(request);
     return request.update_id;

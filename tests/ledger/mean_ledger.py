@@ -7,16 +7,22 @@ import numpy as np
 from bodega.ledger import commands
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.live_state import Feed, LiveState
+from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.protocol.ledger_messages import ModelVersion
+from bodega.runtime.disk import Disk
 from tests.ledger.released_ledgers import ELEMENT_COUNT, MANIFEST
+
+
+def open_database(directory, disk=None, **settings):
+    return LedgerDatabase(directory, disk or Disk(), LedgerSettings(cached_update_count=0, **settings))
 
 
 class Ledger:
     """Member N has session N."""
 
     def __init__(self, directory):
-        self.database = LedgerDatabase(directory)
+        self.database = open_database(directory)
         self.live = asyncio.run(self.database.load_live_state()) or LiveState([Feed()])
         self.state = LedgerState(MANIFEST, ELEMENT_COUNT, self.live, self.database)
         self.update_ids = {}

@@ -7,11 +7,12 @@ import sqlite3
 
 import pytest
 
-from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
+from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.history import UpdateEntry
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from tests.ledger.mean_ledger import open_database
 
 SESSION_ID = 5
 
@@ -47,7 +48,7 @@ def test_live_state_older_than_the_history_is_corruption(tmp_path, add_row):
     original_directory.mkdir()
 
     async def save_twice():
-        with contextlib.closing(LedgerDatabase(original_directory)) as database:
+        with contextlib.closing(open_database(original_directory)) as database:
             await database.load_live_state()
             database.find_update(SESSION_ID, "absent")  # An open reader keeps the WAL.
             live = LiveState([Feed()])
@@ -63,7 +64,7 @@ def test_live_state_older_than_the_history_is_corruption(tmp_path, add_row):
     content[-1] ^= 1
     wal_path.write_bytes(content)
     with (
-        contextlib.closing(LedgerDatabase(copy_directory)) as database,
+        contextlib.closing(open_database(copy_directory)) as database,
         pytest.raises(CorruptionError, match="live state"),
     ):
         asyncio.run(database.load_live_state())
@@ -71,7 +72,7 @@ def test_live_state_older_than_the_history_is_corruption(tmp_path, add_row):
 
 def test_damaged_index_never_changes_a_verdict(tmp_path):
     async def save_updates():
-        with contextlib.closing(LedgerDatabase(tmp_path)) as database:
+        with contextlib.closing(open_database(tmp_path)) as database:
             await database.load_live_state()
             live = LiveState([Feed()])
             for _ in range(3):
@@ -89,7 +90,7 @@ def test_damaged_index_never_changes_a_verdict(tmp_path):
             content = bytearray(intact_content)
             content[offset] ^= 1
             path.write_bytes(content)
-            with contextlib.closing(LedgerDatabase(tmp_path)) as database:
+            with contextlib.closing(open_database(tmp_path)) as database:
                 try:
                     entries = [database.find_update(SESSION_ID, f"update-{number}") for number in (1, 2, 3)]
                 except CorruptionError:

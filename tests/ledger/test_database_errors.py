@@ -6,10 +6,11 @@ import sqlite3
 
 import pytest
 
-from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
+from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.errors import is_damage_error
+from tests.ledger.mean_ledger import open_database
 from tests.ledger.test_database import SESSION_ID, add_update
 
 
@@ -25,7 +26,7 @@ def limit_parameter_count(monkeypatch, max_count):
 
 
 async def save_updates(directory, update_count):
-    with contextlib.closing(LedgerDatabase(directory)) as database:
+    with contextlib.closing(open_database(directory)) as database:
         live = await database.load_live_state() or LiveState([Feed()])
         for _ in range(update_count):
             add_update(database, live)

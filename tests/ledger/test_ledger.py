@@ -25,6 +25,7 @@ from bodega.protocol.receipts import sign_blob, sign_claims
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.raft.errors import is_resource_error
+from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.transport.service import ServiceContext
 from bodega.transport.tensors import create_publication
@@ -88,7 +89,7 @@ class LocalLedger:
 
 
 async def open_service(directory):
-    runtime = Runtime(None, None, random.Random(0))
+    runtime = Runtime(None, Disk(), random.Random(0))
     return await LedgerService.open(
         ServiceContext("p", CONFIG, runtime, FakeStores(), directory, directory), directory
     )

@@ -8,10 +8,11 @@ import msgspec
 import pytest
 
 from bodega.ledger import commands, state, validation
-from bodega.ledger.database import DATABASE_FILE_NAME, LedgerDatabase
+from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.history import HistoryMark
+from tests.ledger.mean_ledger import open_database
 from tests.ledger.test_database import SESSION_ID
 from tests.ledger.test_database_errors import save_updates
 from tests.ledger.test_ledger import (
@@ -274,7 +275,7 @@ DROP TABLE saved;
 def test_row_that_is_missing_or_misplaced_is_corruption(tmp_path, script, read_rows):
     asyncio.run(save_updates(tmp_path, 3))
     run_script(tmp_path, script)
-    with contextlib.closing(LedgerDatabase(tmp_path)) as database, pytest.raises(errors.CorruptionError):
+    with contextlib.closing(open_database(tmp_path)) as database, pytest.raises(errors.CorruptionError):
         read_rows(database)
 
 

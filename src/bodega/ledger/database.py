@@ -1,4 +1,6 @@
-"""The ledger's SQLite file: the live state and the history, saved in one transaction.
+"""The ledger's SQLite file: the live state and the recent history, saved in one transaction.
+
+Older rows are *sealed*: moved to segments, so that the file's size does not grow with the run's length.
 
 SQLite has no checksums, so every value carries its own, and a scrub checks the B-trees. A checksum
 cannot prove that a row is absent, so a lookup by key reads two copies of the index.
@@ -7,21 +9,28 @@ cannot prove that a row is absent, so a lookup by key reads two copies of the in
 import asyncio
 import contextlib
 import hashlib
+import logging
 import sqlite3
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from bodega.ledger.database_errors import translate_errors
 from bodega.ledger.encoding import encode_parts, iter_slices
-from bodega.ledger.history import UpdateEntry
+from bodega.ledger.history import UpdateEntry, add_row_digests
 from bodega.ledger.live_state import LiveState
+from bodega.ledger.segments import MODELS, TABLES, UPDATES, RowT, SegmentManifest, Segments, Table
+from bodega.ledger.settings import LedgerSettings
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.raft.errors import is_resource_error
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
+from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
+
+logger = logging.getLogger(__name__)
 
 DATABASE_FORMAT_VERSION = 3  # Earlier values lack fields that have defaults; version 1 also members' totals.
 DATABASE_FILE_NAME = "ledger.sqlite"
@@ -29,6 +38,7 @@ DATABASE_FILE_NAME = "ledger.sqlite"
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
 CREATE TABLE IF NOT EXISTS live_state (number INTEGER PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS segment_manifest (number INTEGER PRIMARY KEY, value BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS models (number INTEGER PRIMARY KEY, value BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS updates (
     number INTEGER PRIMARY KEY, session_id INTEGER NOT NULL, update_id TEXT NOT NULL, value BLOB NOT NULL,
@@ -40,12 +50,11 @@ _FIND_UPDATE_QUERY = " UNION ALL ".join(
     f"SELECT value FROM updates INDEXED BY {index} WHERE session_id = :session_id AND update_id = :update_id"
     for index in ("sqlite_autoindex_updates_1", "updates_second_index")
 )
-_LAST_NUMBERS_QUERY = "SELECT (SELECT max(number) FROM updates), (SELECT max(number) FROM models)"
-_DIGEST_ROW_COUNT = 4096  # The digest depends on it.
 # Each of these takes about a millisecond or less.
-_SCAN_ROW_COUNT = 512
+_SCAN_ROW_COUNT = 256
 _ROWS_PER_STATEMENT = 999 // 4  # SQLite before 3.32 allows 999 parameters, and a row has four.
 _RELEASED_ROWS_PER_SLICE = 1024
+_MAX_FREE_PAGE_COUNT = 2**15  # 128 MiB. Only the sealing of a file of format 2 frees more.
 
 ValueT = TypeVar("ValueT")
 
@@ -53,10 +62,12 @@ ValueT = TypeVar("ValueT")
 class LedgerDatabase:
     """Implements `History`. New rows stay in memory until a checkpoint has written them."""
 
-    def __init__(self, directory: Path, cached_update_count: int = 0) -> None:
+    def __init__(self, directory: Path, disk: Disk, settings: LedgerSettings) -> None:
+        self.segments = Segments(directory, disk, SegmentManifest(settings.segment_update_count))
         self._path = directory / DATABASE_FILE_NAME
         self._row_description = f"a row of {self._path}"
-        self._cached_update_count = cached_update_count
+        self._cached_update_count = settings.cached_update_count
+        self._write_lock = asyncio.Lock()  # While it is free, `segments.manifest` is the saved one.
         self._unsaved_updates: dict[tuple[int, str], UpdateEntry] = {}
         self._recent_updates: list[AcceptedUpdate] = []  # The unsaved ones, after some saved ones.
         self._unsaved_models: list[ModelVersion] = []
@@ -68,22 +79,19 @@ class LedgerDatabase:
             connection.executescript(_SCHEMA)
             row = connection.execute("SELECT value FROM live_state").fetchone()
             live = None if row is None else self._decode_value(row[0], LiveState)
-            # A damaged WAL can mix transactions. Replay would then skip the updates that it finds saved.
-            expected_numbers = (
-                live.final_update_count if live and live.final_update_count else None,
-                live.model.version if live and live.model else None,
-            )
-            if (last_numbers := connection.execute(_LAST_NUMBERS_QUERY).fetchone()) != expected_numbers:
-                raise CorruptionError(
-                    f"the last update and model version in {self._path} are {last_numbers}, "
-                    f"but its live state expects {expected_numbers}"
-                )
-            if live is not None and not live.members:
-                for (value,) in connection.execute("SELECT value FROM updates ORDER BY number"):
-                    live.count_update(self._decode_value(value, UpdateEntry).update)
+            if row := connection.execute("SELECT value FROM segment_manifest").fetchone():
+                self.segments.manifest = self._decode_value(row[0], SegmentManifest)
+            self._check_numbers(connection, UPDATES, live.final_update_count if live else 0)
+            self._check_numbers(connection, MODELS, live.model.version if live and live.model else -1)
             return live
 
-        return await self._run_in_thread(load_state)
+        live = await self._run_in_thread(load_state)
+        await self.segments.open_files()
+        if live is not None and not live.members:  # Format 1 has no totals.
+            async for numbers in iter_slices(range(1, live.final_update_count + 1), _SCAN_ROW_COUNT):
+                for entry in self._read_rows(UPDATES, numbers):
+                    live.count_update(entry.update)
+        return live
 
     def add_update(self, entry: UpdateEntry) -> None:
         self._recent_updates.append(entry.update)
@@ -99,7 +107,7 @@ class LedgerDatabase:
             key = {"session_id": session_id, "update_id": update_id}
             rows = self._reader.execute(_FIND_UPDATE_QUERY, key).fetchall()
         if not rows:
-            return None
+            return self.segments.find_update(session_id, update_id)
         entry = self._decode_value(rows[0][0], UpdateEntry)
         found_key = (entry.update.session_id, entry.update.update_id)
         if rows != [rows[0]] * 2 or found_key != (session_id, update_id):
@@ -109,13 +117,13 @@ class LedgerDatabase:
     def read_updates(self, numbers: range) -> list[AcceptedUpdate]:
         first_number = self._recent_updates[0].update_number if self._recent_updates else numbers.stop
         saved_numbers, indexes = _split_numbers(numbers, first_number)
-        entries = self._read_rows("updates", UpdateEntry, saved_numbers)
+        entries = self._read_rows(UPDATES, saved_numbers)
         return [entry.update for entry in entries] + self._recent_updates[indexes]
 
     def read_models(self, versions: range) -> list[ModelVersion]:
         first_version = self._unsaved_models[0].version if self._unsaved_models else versions.stop
         saved_versions, indexes = _split_numbers(versions, first_version)
-        return self._read_rows("models", ModelVersion, saved_versions) + self._unsaved_models[indexes]
+        return self._read_rows(MODELS, saved_versions) + self._unsaved_models[indexes]
 
     async def save_state(self, live: LiveState) -> None:
         """Capture `live` and the new rows before the first suspension, then write them durably.
@@ -146,7 +154,8 @@ class LedgerDatabase:
                     [(model.version, _encode_value(model)) for model in models],
                 )
 
-        await self._run_in_thread(write_rows)
+        async with self._write_lock:
+            await self._run_in_thread(write_rows)
         del self._unsaved_models[: len(models)]
         while entries:  # Freeing the entries takes time too.
             await asyncio.sleep(0)
@@ -156,10 +165,22 @@ class LedgerDatabase:
             saved_count = len(self._recent_updates) - len(self._unsaved_updates)
             del self._recent_updates[: max(0, saved_count - self._cached_update_count)]
 
+    async def seal_rows(self) -> None:
+        """Move the saved rows that fill segments out of the file. Never call it concurrently with itself."""
+        while manifest := await self._write_next_file():
+            await self._save_manifest(manifest)
+        if self._query_row("PRAGMA freelist_count")[0] > _MAX_FREE_PAGE_COUNT:
+            async with self._write_lock:
+                await self._run_in_thread(
+                    lambda connection: connection.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
+                )
+
     async def copy_to(self, directory: Path) -> None:
-        await self._run_in_thread(
-            lambda connection: connection.execute("VACUUM INTO ?", (str(directory / DATABASE_FILE_NAME),))
-        )
+        async with self._write_lock:
+            await self._run_in_thread(
+                lambda connection: connection.execute("VACUUM INTO ?", (str(directory / DATABASE_FILE_NAME),))
+            )
+            await run_blocking(self.segments.link_files, directory)
 
     async def check_structure(self) -> None:
         result = await self._run_in_thread(
@@ -169,39 +190,88 @@ class LedgerDatabase:
             raise CorruptionError(f"{self._path} is damaged: {result}")
 
     async def compute_digest(self, live: LiveState) -> bytes:
-        """Hash `live` as it is at the call, and the history up to it. Verifies every row on the way."""
-        update_numbers = range(1, live.final_update_count + 1)
-        versions = range(0 if live.model is None else live.model.version + 1)
-        digest = hashlib.sha256(msgspec.msgpack.encode(await encode_parts(live)))
-        for read_rows, numbers in ((self._read_stored_updates, update_numbers), (self.read_models, versions)):
-            for start in range(0, len(numbers), _DIGEST_ROW_COUNT):
-                rows: list[object] = []
-                async for part in iter_slices(numbers[start : start + _DIGEST_ROW_COUNT], _SCAN_ROW_COUNT):
-                    rows += read_rows(part)
-                digest.update(msgspec.msgpack.encode(rows))
-                await asyncio.sleep(0.005)
-        return digest.digest()
+        """Hash `live` as it is at the call, and the history up to it. Verifies every unsealed row."""
+        manifest = self.segments.manifest
+        update_numbers = range(manifest.get_next_numbers(UPDATES).start, live.final_update_count + 1)
+        versions = range(manifest.get_next_numbers(MODELS).start, live.model.version + 1 if live.model else 0)
+        state, row_digest = msgspec.msgpack.encode(await encode_parts(live)), manifest.row_digest
+        for read_rows, numbers in ((self._read_stored_entries, update_numbers), (self.read_models, versions)):
+            async for part in iter_slices(numbers, _SCAN_ROW_COUNT):
+                row_digest = add_row_digests(row_digest, read_rows(part))
+        return hashlib.sha256(state + row_digest).digest()
 
     def close(self) -> None:
         self._reader.close()
 
-    def _read_stored_updates(self, numbers: range) -> list[AcceptedUpdate]:
+    async def _write_next_file(self) -> SegmentManifest | None:
+        """Return the manifest with a new segment or merged key run, if one is due and there is room."""
+        try:
+            if manifest := await self.segments.merge_key_runs():
+                return manifest
+            for table in TABLES:
+                [last_number] = self._query_row(f"SELECT max(number) FROM {table.name}")
+                # The last row stays, for `_check_numbers`.
+                if (last_number or 0) >= self.segments.manifest.get_next_numbers(table).stop:
+                    return await self.segments.write_segment(table, self._read_rows)
+        except OSError as error:
+            if not is_resource_error(error):
+                raise
+            logger.warning("the rows of %s are sealed after the next checkpoint: %s", self._path, error)
+            await run_blocking(self.segments.delete_leftovers)
+        return None
+
+    async def _save_manifest(self, manifest: SegmentManifest) -> None:
+        def replace_rows(connection: sqlite3.Connection) -> None:
+            with connection:
+                connection.execute("REPLACE INTO segment_manifest VALUES (0, ?)", (_encode_value(manifest),))
+                for table in TABLES:
+                    first_number = manifest.get_next_numbers(table).start
+                    connection.execute(f"DELETE FROM {table.name} WHERE number < ?", (first_number,))
+
+        async with self._write_lock:
+            previous_manifest = self.segments.manifest
+            self.segments.manifest = manifest  # Reads turn to the segment before its rows are deleted.
+            await self._run_in_thread(replace_rows)
+            await run_blocking(self.segments.delete_merged_runs, previous_manifest)
+
+    def _check_numbers(self, connection: sqlite3.Connection, table: Table[Any], last_number: int) -> None:
+        """A damaged WAL can mix transactions. Replay would then skip the updates that it finds saved."""
+        first_number = self.segments.manifest.get_next_numbers(table).start
+        is_empty = last_number < first_number == table.first_number
+        expected_numbers = (None, None) if is_empty else (first_number, last_number)
+        query = f"SELECT (SELECT min(number) FROM {table.name}), (SELECT max(number) FROM {table.name})"
+        if (numbers := connection.execute(query).fetchone()) != expected_numbers:
+            raise CorruptionError(
+                f"the first and last of the {table.name} in {self._path} are {numbers}, "
+                f"but its manifest and live state expect {expected_numbers}"
+            )
+
+    def _read_stored_entries(self, numbers: range) -> list[UpdateEntry]:
         """Bypass the cache for the updates that are saved."""
         first_unsaved = next(iter(self._unsaved_updates.values()), None)
         first_number = first_unsaved.update.update_number if first_unsaved else numbers.stop
         saved_numbers, _ = _split_numbers(numbers, first_number)
-        entries = self._read_rows("updates", UpdateEntry, saved_numbers)
-        return [entry.update for entry in entries] + self.read_updates(numbers[len(saved_numbers) :])
+        return self._read_rows(UPDATES, saved_numbers) + [
+            self._unsaved_updates[update.session_id, update.update_id]
+            for update in self.read_updates(numbers[len(saved_numbers) :])
+        ]
 
-    def _read_rows(self, table: str, row_type: type[ValueT], numbers: range) -> list[ValueT]:
+    def _read_rows(self, table: Table[RowT], numbers: range) -> list[RowT]:
         if not numbers:
             return []
+        sealed_numbers, _ = _split_numbers(numbers, self.segments.manifest.get_next_numbers(table).start)
+        numbers = numbers[len(sealed_numbers) :]
         with self._translate_errors():
-            query = f"SELECT value FROM {table} WHERE number >= ? AND number < ? ORDER BY number"
+            query = f"SELECT value FROM {table.name} WHERE number >= ? AND number < ? ORDER BY number"
             rows = self._reader.execute(query, (numbers.start, numbers.stop)).fetchall()
         if len(rows) != len(numbers):
-            raise CorruptionError(f"{self._path} has {len(rows)} rows of {table} in {numbers}")
-        return [self._decode_value(value, row_type) for (value,) in rows]
+            raise CorruptionError(f"{self._path} has {len(rows)} rows of {table.name} in {numbers}")
+        unsealed_rows = [self._decode_value(value, table.row_type) for (value,) in rows]
+        return self.segments.read_rows(table, sealed_numbers) + unsealed_rows
+
+    def _query_row(self, query: str) -> Any:
+        with self._translate_errors():
+            return self._reader.execute(query).fetchall()[0]
 
     def _decode_value(self, value: object, value_type: type[ValueT]) -> ValueT:
         data = value if isinstance(value, bytes) else b""

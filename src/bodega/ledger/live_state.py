@@ -24,6 +24,9 @@ class Session(msgspec.Struct, array_like=True, gc=False):
     accepted_ranges: dict[int, bytes] = {}  # By shard. Never mutated, so that a checkpoint can share it.
     opening_id: int = 0
     last_task_number: int = 0
+    # The largest (length, id) of its accepted updates; None if an earlier release opened it. Ids usually
+    # count upward, so a new one needs no lookup in the history.
+    update_id_bound: tuple[int, str] | None = None
 
 
 class Feed(msgspec.Struct, array_like=True):

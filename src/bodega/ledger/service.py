@@ -26,6 +26,7 @@ from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.raft.interface import Leadership
+from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.service import ServiceContext
 
 _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awaitable[Any]]] = {
@@ -54,6 +55,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.GetLedgerSummary: LedgerLeader.get_summary,
 }
 REQUEST_TYPES = tuple(_HANDLERS)
+_SCRUB_BYTES_PER_SECOND = 128 * 2**20
 
 
 class LedgerService:
@@ -67,13 +69,14 @@ class LedgerService:
         self._state = LedgerState(context.config.manifest, element_count, live, database)
         self._leader: LedgerLeader | None = None
         self._aggregation_lag = AggregationLag()
+        self._has_new_checkpoint = asyncio.Event()
+        self._is_scrub_due = asyncio.Event()
 
     @classmethod
     async def open(cls, context: ServiceContext, directory: Path) -> Self:
         async with contextlib.AsyncExitStack() as on_failure:
-            database = LedgerDatabase(
-                directory, context.config.get_settings("ledger", LedgerSettings).cached_update_count
-            )
+            settings = context.config.get_settings("ledger", LedgerSettings)
+            database = LedgerDatabase(directory, context.runtime.disk, settings)
             on_failure.callback(database.close)
             live = await database.load_live_state()
             on_failure.pop_all()
@@ -106,22 +109,37 @@ class LedgerService:
     async def save_checkpoint(self) -> int:
         applied_index = self.applied_index
         await self._database.save_state(self._state.live)
+        self._has_new_checkpoint.set()
         return applied_index
 
     async def export_snapshot(self, directory: Path) -> int:
         applied_index = await self.save_checkpoint()
         await self._verify_database()  # Damage that no read has found yet would spread to the receiver.
         await self._database.copy_to(directory)
+        self._is_scrub_due.set()  # If the receiver finds a damaged segment, this replica must find it too.
         return applied_index
 
     async def run_maintenance(self) -> None:
+        await self._database.seal_rows()  # The file of an earlier release is too large to scrub.
+        with unwrap_exception_group():
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._scrub_files())
+                while await self._has_new_checkpoint.wait():
+                    self._has_new_checkpoint.clear()
+                    await self._database.seal_rows()
+
+    async def _scrub_files(self) -> None:
         while True:
+            self._is_scrub_due.clear()
             await self._verify_database()
-            await asyncio.sleep(self._settings.scrub_interval_seconds)
+            await self._database.segments.verify_files(_SCRUB_BYTES_PER_SECOND)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._settings.scrub_interval_seconds):
+                    await self._is_scrub_due.wait()
 
     async def _verify_database(self) -> None:
         await self._database.check_structure()
-        await self.compute_state_digest()
+        await self._database.compute_digest(self._state.live)
 
     async def run_leader(self, leadership: Leadership) -> None:
         timeline = TimelineCommand(self._context.runtime.random.randrange(1, 2**53), COMMAND_FORMAT_VERSION)
@@ -170,4 +188,6 @@ class LedgerService:
         }
 
     async def compute_state_digest(self) -> tuple[int, bytes]:
-        return self.applied_index, await self._database.compute_digest(self._state.live)
+        result = self.applied_index, await self._database.compute_digest(self._state.live)
+        await self._database.segments.verify_files()  # The digest of their rows is a stored one.
+        return result

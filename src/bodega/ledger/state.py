@@ -77,9 +77,6 @@ class LedgerState:
         self._opened_session_ids = {(s.member_number, s.opening_id): key for key, s in live.sessions.items()}
         self.expiry_position = live.position  # No SessionExpired event has a later position.
         self._earliest_deadline_ms = 0  # A lower bound: renewals and openings only set later ones.
-        # For each session opened since `live` was loaded, an upper bound of its accepted update ids, as
-        # (length, id). Ids usually count upward, so a new one needs no lookup in the history.
-        self._update_id_bounds: dict[int, tuple[int, str]] = {}
         self._lease_seconds = manifest.lease_seconds
         self._lease_ms = round(manifest.lease_seconds * 1000 * (1 + MAX_CLOCK_DRIFT)) + _LEASE_MARGIN_MS
         self._progress_timeout_ms = manifest.progress_timeout_seconds * 1000
@@ -147,7 +144,8 @@ class LedgerState:
         self, session_id: int, member_number: int, update_id: str
     ) -> Verdict | BodegaError | None:
         """Return the final answer about an update, or None if it can still be accepted."""
-        bound = self._update_id_bounds.get(session_id)
+        session = self.live.sessions.get(session_id)
+        bound = session.update_id_bound if session else None
         may_be_accepted = bound is None or (len(update_id), update_id) <= bound
         if may_be_accepted and (entry := self.updates.find_update(session_id, update_id)):
             if entry.update.member_number != member_number:
@@ -157,7 +155,6 @@ class LedgerState:
             return Verdict(False, rejection=Rejection.OUTLIER, outlier=outlier)
         if self.has_expired(session_id):
             return Verdict(False, rejection=Rejection.SESSION_EXPIRED)
-        session = self.live.sessions.get(session_id)
         if session is not None and session.member_number != member_number:
             return _create_ownership_error(session_id)
         return None
@@ -227,10 +224,10 @@ class LedgerState:
             deadline_ms=live.time_ms + self._lease_ms,
             progress_time_ms=live.time_ms,
             opening_id=opening.opening_id,
+            update_id_bound=None if live.rule_version == 2 else (0, ""),
         )
         self._opened_session_ids[opening.member_number, opening.opening_id] = session_id
         self.member_session_counts[opening.member_number] += 1
-        self._update_id_bounds[session_id] = (0, "")
         self._broadcast_event(SessionOpened(session_id, opening.member_number))
         return self._create_lease(session_id)
 
@@ -287,7 +284,6 @@ class LedgerState:
         session = live.sessions.pop(session_id)
         self.member_session_counts[session.member_number] -= 1
         self._opened_session_ids.pop((session.member_number, session.opening_id), None)
-        self._update_id_bounds.pop(session_id, None)
         self._broadcast_event(SessionExpired(session_id))
         self.expiry_position = live.position
         live.weighting.end_session(session_id)
@@ -330,9 +326,9 @@ class LedgerState:
         if outlier := self.updates.refuse_outlier(command):
             return Verdict(False, rejection=Rejection.OUTLIER, outlier=outlier)
 
-        if bound := self._update_id_bounds.get(command.session_id):
-            self._update_id_bounds[command.session_id] = max(
-                bound, (len(command.update_id), command.update_id)
+        if session.update_id_bound is not None:
+            session.update_id_bound = max(
+                session.update_id_bound, (len(command.update_id), command.update_id)
             )
         session.accepted_ranges = session.accepted_ranges | merged_ranges
         session.accepted_record_count += command.record_count
