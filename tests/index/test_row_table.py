@@ -25,6 +25,11 @@ def test_operations_match_a_dict(distribution, pool_size, monkeypatch):
         tags = view_unaligned(pool[generator.integers(pool_size, size=generator.integers(pool_size // 3))])
         operation = int(generator.integers(12))
         if operation < 9:
+            if operation < 5:
+                memtable.hash_proposed_chunk(view_read_only(tags), 1 + operation % 3)
+                add_to_model(expected, tags, 1 + operation % 3)
+                asyncio.run(memtable.grow_table())
+                assert memtable.lookup_values(pool).tolist() == lookup_in_model(expected, pool)
             memtable.append_chunk(view_read_only(tags), 1 + operation % 3)
             add_to_model(expected, tags, 1 + operation % 3)
         elif operation == 9:

@@ -5,6 +5,7 @@ reads a range of keys from each, and needs no buffer for the whole memtable.
 """
 
 import asyncio
+import collections
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ from bodega.index.kernel import (
     view_read_only,
 )
 from bodega.index.manifest import SHARED_VALUE, IndexKind
+from bodega.index.registrant_table import RegistrantTable
 from bodega.index.row_table import RowTable
 from bodega.index.run_format import compute_key, get_key_shift
 from bodega.index.scratch_buffer import ScratchBuffer
@@ -30,9 +32,12 @@ Chunk = tuple[TagArray, int]
 _PARTITION_BITS = 10
 _PARTITION_SHIFT = np.uint64(64 - _PARTITION_BITS)
 # A full hash table is replaced by one for this multiple of the tags. So a tag is hashed again half a time on
-# average, and the slots, which are all written at once, take at most 32 bytes per tag.
+# average, and the slots, which are all written at once, take at most 36 bytes per tag.
 _GROWTH_FACTOR = 3
 _MIN_ROW_COUNT = 2**15
+# Chunks are cut from blocks. Thousands of small, long-lived allocations among the short-lived ones of the
+# network fragment the heap, and malloc's searches then took a tenth of a registry's time.
+_MAX_BLOCK_TAG_COUNT = 2**18
 
 
 class Memtable:
@@ -41,66 +46,85 @@ class Memtable:
     def __init__(self, kind: IndexKind, seed: int) -> None:
         self.chunks: list[Chunk] = []
         self.tag_count = 0
-        self._kind = kind
+        self._table_type = RegistrantTable if kind is IndexKind.REGISTRANTS else RowTable
         self._seed = seed
+        self._free_rows: TagArray = np.empty((0, 2), np.uint64)  # The rest of the newest block.
         self.drop_table()
 
     @property
     def memory_bytes(self) -> int:
         return self.tag_count * TAG_BYTES + self._table.memory_bytes
 
+    @property
+    def _row_count(self) -> int:
+        return self.tag_count + self._proposed_tag_count
+
     def append_chunk(self, tags: TagArray, value: int) -> None:
-        self.chunks.append((sort_by_partition(tags, self._seed), value))
+        if len(tags) > len(self._free_rows):
+            self._free_rows = np.empty(
+                (max(len(tags), min(self.tag_count, _MAX_BLOCK_TAG_COUNT)), 2), np.uint64
+            )
+        rows, self._free_rows = self._free_rows[: len(tags)], self._free_rows[len(tags) :]
+        self.chunks.append((sort_by_partition(tags, self._seed, rows), value))
         self.tag_count += len(tags)
+        if self._proposed_chunks:
+            self._proposed_tag_count -= len(self._proposed_chunks.popleft()[0])
 
     def remove_oldest_chunks(self, chunk_count: int) -> None:
         del self.chunks[:chunk_count]
         self.tag_count = sum(len(tags) for tags, _ in self.chunks)
+        if not self.chunks:
+            self._free_rows = np.empty((0, 2), np.uint64)
         self._table.clear_rows()
         self._hashed_chunk_count = 0
 
+    def hash_proposed_chunk(self, tags: TagArray, value: int) -> None:
+        """Insert a chunk while its slots are in the CPU cache from a lookup.
+
+        Lookups stay correct only while `append_chunk` brings exactly the proposed chunks, in order.
+        """
+        self._proposed_chunks.append((tags, value))
+        self._proposed_tag_count += len(tags)
+        self.hash_chunks(len(tags))
+
     def hash_chunks(self, max_tag_count: int) -> bool:
         """Insert about `max_tag_count` more tags into the hash table. Return whether it is complete."""
-        if self.tag_count > self._table.capacity:  # Tags were added since `grow_table`.
-            self._install_table(self._create_table(_GROWTH_FACTOR * self.tag_count))
-        table = self._table
-        while self._hashed_chunk_count < len(self.chunks):
+        if self._row_count > self._table.capacity:  # Tags were added since `grow_table`.
+            self._install_table(self._create_table(_GROWTH_FACTOR * self._row_count))
+        while (index := self._hashed_chunk_count - len(self.chunks)) < len(self._proposed_chunks):
             if max_tag_count <= 0:
                 return False
-            tags, value = self.chunks[self._hashed_chunk_count]
-            values = np.zeros(len(tags), np.uint64)
-            if self._kind is IndexKind.REGISTRANTS:
-                table.lookup_values(tags, values)
-            start = table.append_rows(tags, value)
-            table.values[start : table.row_count][(values != 0) & (values != value)] = SHARED_VALUE
-            table.index_rows(start, table.row_count)
+            tags, value = self.chunks[index] if index < 0 else self._proposed_chunks[index]
+            self._table.add_rows(tags, value)
             self._hashed_chunk_count += 1
             max_tag_count -= len(tags)
         return True
 
     async def grow_table(self) -> None:
         """Replace a nearly full hash table by an empty, larger one. A thread takes its page faults."""
-        if self.tag_count + _MIN_ROW_COUNT > (table := self._table).capacity and self.tag_count:
-            larger = await asyncio.to_thread(self._create_table, _GROWTH_FACTOR * self.tag_count)
+        if self._row_count + _MIN_ROW_COUNT > (table := self._table).capacity and self.tag_count:
+            larger = await asyncio.to_thread(self._create_table, _GROWTH_FACTOR * self._row_count)
             if table is self._table:
                 self._install_table(larger)
 
     def drop_table(self) -> None:
-        self._install_table(RowTable(self._seed, 0))
+        self._proposed_chunks: collections.deque[Chunk] = collections.deque()
+        self._proposed_tag_count = 0
+        self._install_table(self._table_type(self._seed, 0))
         self._table.clear_rows()
 
     def lookup_values(self, tags: TagArray) -> WordArray:
-        self.hash_chunks(self.tag_count)
+        self.hash_chunks(self._row_count)
         values = np.zeros(len(tags), np.uint64)
         self._table.lookup_values(view_read_only(tags), values)
         return values
 
-    def _create_table(self, row_count: int) -> RowTable:
-        table = RowTable(self._seed, row_count + _MIN_ROW_COUNT)
+    def _create_table(self, row_count: int) -> RowTable | RegistrantTable:
+        table = self._table_type(self._seed, row_count + _MIN_ROW_COUNT)
         table.clear_rows()
         return table
 
-    def _install_table(self, table: RowTable) -> None:
+    def _install_table(self, table: RowTable | RegistrantTable) -> None:
         self._table, self._hashed_chunk_count = table, 0
 
 
@@ -110,9 +134,9 @@ def combine_registrants(values: WordArray, other_values: WordArray) -> WordArray
     return np.where(is_conflict, np.uint64(SHARED_VALUE), np.maximum(values, other_values))
 
 
-def sort_by_partition(tags: TagArray, seed: int) -> TagArray:
+def sort_by_partition(tags: TagArray, seed: int, output: TagArray | None = None) -> TagArray:
     """Return a read-only copy of read-only `tags`."""
-    sorted_tags = np.empty_like(tags)
+    sorted_tags = np.empty_like(tags) if output is None else output
     _sort_tags(tags, np.uint64(seed), sorted_tags)
     sorted_tags.setflags(write=False)
     return sorted_tags

@@ -50,6 +50,9 @@ class RowTable:
         self.values[start : self.row_count] = values
         return start
 
+    def add_rows(self, tags: TagArray, value: int) -> None:
+        self.index_rows(self.append_rows(tags, value), self.row_count)
+
     def index_rows(self, start: int, stop: int) -> None:
         _index_rows(self.slots, self.tags, self.values, self.seed, start, stop)
 

@@ -105,6 +105,11 @@ class TagIndex:
             self._memtable.append_chunk(tags, value)
             self._unfrozen_tag_count += len(tags)
 
+    def add_proposed_tags(self, tags: TagArray, value: int) -> None:
+        """Let lookups see an `add_tags` ahead of time. If it does not follow, disable the lookups."""
+        self._require_lookups()
+        self._memtable.hash_proposed_chunk(self._validate_chunk(tags, value), value)
+
     async def enable_lookups(self, includes_memtable: bool = True) -> None:
         """Hash the memtable and load the small filters. `run_maintenance` loads the large ones.
 

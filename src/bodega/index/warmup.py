@@ -12,9 +12,10 @@ from bodega.index.scratch_buffer import ScratchBuffer
 
 def compile_kernels() -> None:
     """Call every kernel with its one signature, on inputs too small to touch a file."""
-    memtable = Memtable(IndexKind.REGISTRANTS, seed=0)
-    memtable.append_chunk(view_read_only(np.zeros((1, 2), np.uint64)), 1)
-    memtable.hash_chunks(1)
+    for kind in IndexKind:
+        memtable = Memtable(kind, seed=0)
+        memtable.append_chunk(view_read_only(np.zeros((1, 2), np.uint64)), 1)
+        memtable.lookup_values(memtable.chunks[0][0])
     PartitionedChunks(IndexKind.DONE, seed=0, chunks=memtable.chunks, buffer=ScratchBuffer()).read_entries(
         0, 1
     )

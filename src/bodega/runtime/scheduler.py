@@ -66,6 +66,10 @@ class Scheduler:
     def record_claim(self, member_number: int) -> None:
         self._claiming_members.add_member(member_number, asyncio.get_running_loop().time())
 
+    def count_bulk_members(self) -> int:
+        """Return how many members have had bulk work here in the last few seconds."""
+        return self._bulk_members.count_members(asyncio.get_running_loop().time())
+
     async def wait_for_step(self, byte_count: int, member: Hashable = 0, is_urgent: bool = False) -> None:
         """Call this before a few milliseconds of work on `byte_count` bytes."""
         started = asyncio.Event()

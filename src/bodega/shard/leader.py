@@ -14,9 +14,7 @@ from typing import Any, cast
 import numpy as np
 
 from bodega.index.direct_reader import IntegerArray
-from bodega.index.kernel import WordArray, view_read_only
-from bodega.index.memtable import Memtable, combine_registrants
-from bodega.index.tag_index import SHARED_VALUE, IndexKind
+from bodega.index.kernel import WordArray
 from bodega.protocol import limits
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -41,7 +39,6 @@ from bodega.protocol.shard_messages import (
     RegisterResult,
     RegisterTags,
     SavedPosition,
-    Sharing,
     TagState,
     WaitUntilSaved,
 )
@@ -55,10 +52,12 @@ from bodega.shard.claim_table import ClaimTable, SessionTail
 from bodega.shard.feed import ShardFeed
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.freed_tags import FreedTagFeed
+from bodega.shard.registration import RegistrationBatcher, classify_tags
 from bodega.shard.settings import ShardSettings
 from bodega.shard.sharing_hints import SharingHints
 from bodega.shard.state import AddRegistrant, EventEffects, GrantTags, encode_command
 from bodega.shard.storage import ShardStorage
+from bodega.transport.call_times import check_call_expiry, get_call_times
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
@@ -94,8 +93,7 @@ class ShardLeader:
             storage.expiry_log, storage.registrants, self.claim_table, leadership, settings
         )
         self.sharing_hints = SharingHints(shard)
-        # Registrations that are not applied yet. Otherwise two that race would both be answered UNIQUE.
-        self._proposed_registrants = Memtable(IndexKind.REGISTRANTS, seed)
+        self._registrations = RegistrationBatcher()
         self._batcher = ClaimBatcher(settings)
         self._last_commit: asyncio.Future[Any] | None = None  # Of the batch that is being evaluated.
         self.is_ready = False
@@ -132,6 +130,7 @@ class ShardLeader:
             self.is_ready = False
             self._has_ended = True
             self._batcher.close()
+            self._registrations.start_batch()
             self.claim_table.close()
             self._progress_signal.notify_waiters()
             self._storage.done.disable_lookups()
@@ -160,6 +159,7 @@ class ShardLeader:
         done, lookup = self._storage.done, None
         while True:
             self._check_term()
+            check_call_expiry()
             if result := await self._batcher.submit_claim(peer.member_number, request, lookup):
                 return result
             lookup = DoneLookup(await done.lookup_values(decode_tags(request.tags)), done.flushed_chunk_count)
@@ -175,36 +175,33 @@ class ShardLeader:
 
     async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
         tags = self._decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)
+        member_count = self._context.scheduler.count_bulk_members()
+        await self._registrations.wait_for_batch(len(tags), get_call_times().needed_time, member_count)
+        check_call_expiry()
         done_values = await self._storage.done.lookup_values(tags, is_bulk=True)
         self._check_term()
-        is_undone = self.claim_table.lookup_states(tags, done_values) != TagState.DONE.value
-        undone_tags = tags.compress(is_undone, axis=0)
+        states = self.claim_table.lookup_states(tags, done_values)
+        undone_tags = tags.compress(states != TagState.DONE.value, axis=0)
         registrants = await self._storage.registrants.lookup_values(undone_tags, is_bulk=True)
-        if self._proposed_registrants.tag_count:
-            registrants = combine_registrants(
-                registrants, self._proposed_registrants.lookup_values(undone_tags)
-            )
         self.feed.join_round()
         registrant_value = get_registrant_value(peer.member_number)
-        is_foreign = registrants != registrant_value
-        is_new = is_foreign & (registrants != SHARED_VALUE)
-        new_tags = undone_tags.compress(is_new, axis=0)
-        sharing = np.full(len(tags), Sharing.DONE, np.uint8)
-        sharing[is_undone] = is_foreign & (registrants != 0)
+        sharing, new_tags, previous = classify_tags(states, undone_tags, registrants, registrant_value)
         if len(new_tags):
             self._check_disk_space()
-            command = AddRegistrant(peer.member_number, new_tags.tobytes(), int((registrants == 0).sum()))
+            shared_rows = (previous != 0).nonzero()[0]
+            command = AddRegistrant(
+                peer.member_number, cast(bytes, new_tags.data), len(new_tags) - len(shared_rows)
+            )
             commit = self._leadership.propose_command(encode_command(command))
-            self._proposed_registrants.append_chunk(view_read_only(new_tags), registrant_value)
-            commit.add_done_callback(lambda _: self._proposed_registrants.remove_oldest_chunks(1))
+            # Otherwise two registrations that race would both be answered UNIQUE.
+            self._storage.registrants.add_proposed_tags(new_tags, registrant_value)
             await commit
-            is_second = is_new & (registrants != 0)
-            self.sharing_hints.add_hints(undone_tags.compress(is_second, axis=0), registrants[is_second])
+            self.sharing_hints.add_hints(new_tags.take(shared_rows, axis=0), previous.take(shared_rows))
         else:
             await self._leadership.confirm_leadership()
         self._counters["registered_tags_total"] += len(tags)
         self._counters["done_answers_total"] += len(tags) - len(undone_tags)
-        return RegisterResult(sharing.tobytes(), self.history_mark)
+        return RegisterResult(sharing, self.history_mark)
 
     async def wait_until_saved(self, request: WaitUntilSaved) -> SavedPosition:
         await self._wait_for_position(request.ledger_position, request.wait_seconds)

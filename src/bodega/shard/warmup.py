@@ -6,6 +6,7 @@ from bodega.index import warmup as index_warmup
 from bodega.index.row_table import RowTable
 from bodega.protocol.tags import TAG_BYTES, decode_tags
 from bodega.shard.claim_kernels import claim_tags, find_foreign_tag
+from bodega.shard.registration import classify_tags
 
 
 def compile_kernels() -> None:
@@ -16,3 +17,4 @@ def compile_kernels() -> None:
     table.clear_rows()
     claim_tags(table, tags, values, np.ones(2, np.uint64))
     find_foreign_tag(tags, 0, 1)
+    classify_tags(np.zeros(1, np.uint8), tags, values, 1)

@@ -43,12 +43,15 @@ class FrameKind(enum.IntEnum):
     HEALTH = 8  # A server's HealthReport, after each change. Until the first one it counts as empty.
 
 
-def compute_progress_interval(call_age_seconds: float) -> float:
-    """Return when the next PROGRESS frame is due, after one about a call of this age.
+def compute_progress_interval(call_age_seconds: float, slack_seconds: float = 0.0) -> float:
+    """Return when the next PROGRESS frame is due, after the call's start or a frame at this age.
 
     The interval grows, since under overload thousands of members wait and each frame is a system call.
     """
-    return min(max(MIN_PROGRESS_INTERVAL_SECONDS, call_age_seconds / 2), _MAX_PROGRESS_INTERVAL_SECONDS)
+    return min(
+        max(MIN_PROGRESS_INTERVAL_SECONDS, (call_age_seconds + slack_seconds) / 2),
+        _MAX_PROGRESS_INTERVAL_SECONDS,
+    )
 
 
 def encode_frame(kind: FrameKind, call_id: int, body: object, prefix: bytes = b"") -> bytearray:

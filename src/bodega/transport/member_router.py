@@ -141,6 +141,8 @@ class MemberRouter(Router):
 
     def _check_peer(self, call: FutureCall, attempt: Attempt, now: float) -> None:
         if attempt.due_time < now or attempt.channel.transport is None:
-            interval_seconds = compute_progress_interval(call.progress_time - attempt.start_time)
+            interval_seconds = compute_progress_interval(
+                call.progress_time - attempt.start_time, attempt.slack_seconds
+            )
             report_time = call.progress_time + interval_seconds - MIN_PROGRESS_INTERVAL_SECONDS
             self.gateways.check_silence(attempt.channel, max(attempt.due_time, report_time), now)

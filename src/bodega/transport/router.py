@@ -49,6 +49,7 @@ _encode_request = msgspec.msgpack.Encoder().encode
 class Attempt:
     channel: Channel
     start_time: float
+    slack_seconds: float
     due_time: float  # From when an answer or a progress report is expected.
     timeout_seconds: float
     store: str | None  # The addressee, if the caller can turn to another store.
@@ -299,7 +300,13 @@ class Router:
         store = addressee.name if addressee.role == ProcessRole.STORE and not is_about_addressee else None
         is_reported = store is not None and self.health.is_reported(store)
         self._attempts[call] = Attempt(
-            channel, call.progress_time, due_time, timeout_seconds, store, is_reported
+            channel,
+            call.progress_time,
+            max(0.0, slack_seconds),
+            due_time,
+            timeout_seconds,
+            store,
+            is_reported,
         )
         if self._check_timer is None:
             self._check_timer = channel.loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)

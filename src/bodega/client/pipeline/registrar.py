@@ -6,6 +6,7 @@ import numpy as np
 
 from bodega.client.history import HistoryVerifier
 from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.record_states import RecordState
 from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.settings import ClientSettings
@@ -18,6 +19,11 @@ from bodega.transport.router import Router
 _PARTIAL_REQUESTS_PER_SECOND = 2.0
 _PARTIAL_REQUEST_BURST_PER_SHARD = 2
 _TAGS_PER_STALL_TIMEOUT = 4096  # A large request waits for its disk reads, which is no outage.
+# Nor is a wait for credit. If such calls stalled, an overload would make every member call every shard.
+_STALL_LATENCY_FACTOR = 3
+_MAX_LATENCY_SECONDS = 60.0
+_FIRST_REQUEST_TAG_COUNT = 4000  # It needs no credit, so training starts however many members are joining.
+_SLACK_SECONDS = 5.0  # Of all requests but the one that a trainer short of records waits for.
 
 
 class Registrar:
@@ -32,6 +38,8 @@ class Registrar:
         self._settings = settings
         self._is_idle = np.ones(backlog.shard_count, np.bool_)
         self._max_token_count = self._token_count = _PARTIAL_REQUEST_BURST_PER_SHARD * backlog.shard_count
+        self._latency_seconds = 0.0  # Of the last answered call with slack.
+        self._urgent_call: ShardCall | None = None
         self.calls = ShardCalls(backlog.shard_count, backlog.changed.notify_waiters)
 
     def is_progressing(self) -> bool:
@@ -41,7 +49,7 @@ class Registrar:
         )
 
     async def run(self) -> None:
-        backlog, settings = self._backlog, self._settings
+        backlog = self._backlog
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._admit_shared_records())
@@ -49,14 +57,44 @@ class Registrar:
                 while True:
                     await backlog.changed.wait_until(lambda: self._choose_shard() is not None)
                     while (shard := self._choose_shard()) is not None:
-                        self._is_idle[shard] = False
-                        entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
-                        self._token_count = max(0, self._token_count - 1)
-                        stall_seconds = settings.stall_seconds * (1 + len(entries) // _TAGS_PER_STALL_TIMEOUT)
-                        call = self.calls.add_call(shard, entries, stall_seconds)
-                        tasks.create_task(self._register_entries(call))
+                        tasks.create_task(self._register_entries(*self._prepare_call(shard)))
         finally:
             self.calls.remove_all_calls()
+
+    def _prepare_call(self, shard: int) -> tuple[ShardCall, float]:
+        """Also return its slack."""
+        backlog, settings = self._backlog, self._settings
+        self._is_idle[shard] = False
+        if self._urgent_call is None and self._is_short_of_records():
+            entries = self._pop_first_entries(shard)
+        else:
+            entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
+        self._token_count = max(0, self._token_count - 1)
+        stall_factor = 1 + len(entries) // _TAGS_PER_STALL_TIMEOUT
+        stall_seconds = max(
+            settings.stall_seconds * stall_factor, _STALL_LATENCY_FACTOR * self._latency_seconds
+        )
+        call = self.calls.add_call(shard, entries, stall_seconds)
+        if self._is_short_of_records() and self._urgent_call not in self.calls.calls:
+            self._urgent_call = call
+            return call, 0.0
+        return call, _SLACK_SECONDS
+
+    def _pop_first_entries(self, shard: int) -> Entries:
+        backlog, settings = self._backlog, self._settings
+        if not settings.shuffle:
+            return backlog.pop_entries(
+                Stage.UNREGISTERED, shard, min(settings.register_tag_count, _FIRST_REQUEST_TAG_COUNT)
+            )
+        entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
+        if len(entries) > _FIRST_REQUEST_TAG_COUNT:
+            entries = entries.take(entries["tag"][:, 1].astype(np.uint32).argsort())  # Tags are pseudorandom.
+            backlog.append_entries(Stage.UNREGISTERED, shard, entries[_FIRST_REQUEST_TAG_COUNT:])
+        return entries[:_FIRST_REQUEST_TAG_COUNT]
+
+    def _is_short_of_records(self) -> bool:
+        counts = self._backlog.total_counts
+        return counts[Stage.UNIQUE] + counts[Stage.SHARED] < 2 * self._settings.claim_tag_count
 
     def _choose_shard(self) -> int | None:
         backlog, settings = self._backlog, self._settings
@@ -67,8 +105,7 @@ class Registrar:
             return None
         counts = backlog.counts[Stage.UNREGISTERED] * self._is_idle
         shard = int(counts.argmax())
-        claimable_count = backlog.total_counts[Stage.UNIQUE] + backlog.total_counts[Stage.SHARED]
-        is_urgent = self._token_count > 0 and claimable_count < 2 * settings.claim_tag_count
+        is_urgent = self._token_count > 0 and self._is_short_of_records()
         min_count = 1 if is_urgent or not backlog.is_tagging else settings.register_tag_count
         return shard if counts[shard] >= min_count else None
 
@@ -80,10 +117,14 @@ class Registrar:
             if self._token_count == 1:
                 backlog.changed.notify_waiters()
 
-    async def _register_entries(self, call: ShardCall) -> None:
+    async def _register_entries(self, call: ShardCall, slack_seconds: float) -> None:
         backlog, shard, entries = self._backlog, call.shard, call.entries
         request = RegisterTags(shard, entries["tag"].tobytes())
-        result = await self._router.call_leader(request)
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        result = await self._router.call_leader(request, slack_seconds=slack_seconds)
+        if slack_seconds:
+            self._latency_seconds = min(loop.time() - start_time, _MAX_LATENCY_SECONDS)
         self._history.observe_mark(result.mark)
         self.calls.remove_call(call)
         self._is_idle[shard] = True
