@@ -126,7 +126,7 @@ class _Call:
         self.timeout_seconds = timeout_seconds
         self.arrival_time = self.progress_time = connection.receive_time
         self.needed_time = self.arrival_time + slack_seconds
-        self.report_time = self.arrival_time + MIN_PROGRESS_INTERVAL_SECONDS  # Of the next PROGRESS frame.
+        self.report_time = self.arrival_time + compute_progress_interval(0.0, slack_seconds)
         self.bulk_byte_count = 0  # Of the credit or the chunk that it asks for.
         self.channel: Channel | None = None
         self.upstream_call_id = 0
@@ -345,7 +345,9 @@ class Forwarder:
                 is_report_due |= now >= call.report_time
             if is_report_due and calls:  # One frame for all, or each call would cause frames of its own.
                 for call in calls:
-                    call.report_time = now + compute_progress_interval(now - call.arrival_time)
+                    call.report_time = now + compute_progress_interval(
+                        now - call.arrival_time, call.needed_time - call.arrival_time
+                    )
                 connection.send_frame(
                     FrameKind.PROGRESS, CONNECTION_CALL_ID, [call.member_call_id for call in calls]
                 )
