@@ -1,12 +1,14 @@
 // Downloads of model versions and uploads of updates.
 
 import { hash, randomInt } from "node:crypto";
+import { blake3 } from "@noble/hashes/blake3.js";
 import { CallError } from "./connection.js";
 
 const CHUNK_BYTES = 1 << 20;
 
-export function computeDigest(data) {
-  return hash("sha256", data, "buffer");
+/** A digest's length names its algorithm. Uploads use SHA-256, which Node.js has natively. */
+export function computeDigest(data, length = 32) {
+  return length === 32 ? hash("sha256", data, "buffer") : Buffer.from([3, ...blake3(data)]);
 }
 
 /** Return the newest model as `{ version, data }`, where `data` is a safetensors file. */
@@ -58,6 +60,6 @@ async function downloadBlob(router, blobName, digest, receiptStores) {
     }
   }
   const data = Buffer.concat(chunks);
-  if (computeDigest(data).equals(digest)) return data;
+  if (computeDigest(data, digest.length).equals(digest)) return data;
   throw new CallError({ code: "not_found", message: `the download of ${blobName} does not match its digest` });
 }

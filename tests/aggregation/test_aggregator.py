@@ -6,7 +6,7 @@ import random
 import numpy as np
 
 from bodega.protocol.tensors import encode_update
-from bodega.transport.blobs import upload_blob
+from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks
 from tests.waiting import wait_until
 

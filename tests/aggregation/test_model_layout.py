@@ -9,8 +9,8 @@ from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.slices import MAX_SLICE_COUNT, ModelLayout
 from bodega.protocol.tensors import describe_tensors, encode_update, get_dtype
-from bodega.transport.blobs import upload_blob
 from bodega.transport.tensors import TensorReader
+from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import run_scenario
 
 

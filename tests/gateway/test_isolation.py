@@ -12,8 +12,8 @@ from bodega.gateway import forwarding, notices
 from bodega.protocol import limits
 from bodega.protocol.errors import InputError, OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.gateway_messages import PingGateway, WatchRecords
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags
-from bodega.protocol.store_messages import PingStore
 from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport import server as server_module
@@ -174,7 +174,7 @@ def test_damaged_frames_are_answered_and_stop_no_process():
         await asyncio.sleep(5)
         gateway, generator = get_gateway(cluster, ScriptedMember(cluster)), random.Random(0)
         store = cluster.router.topology.get_process_names(ProcessRole.STORE)[0]
-        channel, request = open_channel(cluster, gateway), PingStore()
+        channel, request = open_channel(cluster, gateway), Ping()
         body = msgspec.msgpack.encode(request)
         for addressee in (math.nan, [store]):
             prefix = encode_prefix(addressee)

@@ -25,11 +25,11 @@ from bodega.protocol.request import Request
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
 from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.tensors import encode_update
-from bodega.transport.blobs import upload_blob
 from bodega.transport.call_times import encode_times
 from bodega.transport.framing import HEADER, PROTOCOL_VERSION, FrameKind
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
+from bodega.transport.uploads import upload_blob
 
 TAGS = np.arange(20, dtype=np.uint64).reshape(-1, 2)
 REGISTRY = "server-1-registry-1"

@@ -8,13 +8,14 @@ import numpy as np
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.protocol import ledger_messages as ledger
 from bodega.protocol.blobs import format_update_blob_name
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags, TagState
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.simulation.deterministic.processes import ClientProfile, SimulatedClient, compute_simulated_tags
-from bodega.transport.blobs import upload_blob
 from bodega.transport.member_router import MemberRouter
+from bodega.transport.uploads import upload_blob
 
 SHARD_GROUP = "shard-0"
 
@@ -135,17 +136,23 @@ class ScriptedMember:
 
     async def prepare_update(self, texts):
         """Claim, train and upload `texts`, which must be unclaimed. Return the request that submits them."""
+        request, data = await self.prepare_submission(texts)
+        name = format_update_blob_name(self.session_id, request.update_id)
+        request.blob_receipts = (await upload_blob(self.router, name, data)).receipts
+        return request
+
+    async def prepare_submission(self, texts):
+        """Claim and train `texts`. Return the request without receipts, and the update."""
         result = await self.claim_texts(texts)
         assert set(result.states) == {TagState.WON}
         offsets = np.frombuffer(result.offsets, "<u4")
         update_id = f"{self.session_id}-{offsets[0]}"
         self._cluster.recording.trained_texts[update_id] = texts
         data = encode_update(compute_fake_delta(self._cluster.credentials.fake_trainer_seed, texts), b"salt")
-        blob = await upload_blob(self.router, format_update_blob_name(self.session_id, update_id), data)
         claims = ledger.ShardClaims(
             0, np.array([offsets[0], offsets[-1] + 1], "<u4").tobytes(), result.receipt
         )
-        return ledger.AcceptUpdate(self.session_id, update_id, 0, [claims], blob.digest, blob.receipts)
+        return ledger.AcceptUpdate(self.session_id, update_id, 0, [claims], hash_blob(data), []), data
 
     async def train_texts(self, texts):
         verdict = await self.router.call_leader(await self.prepare_update(texts))

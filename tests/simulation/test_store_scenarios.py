@@ -1,6 +1,7 @@
 """Replication of blobs under faults, in the deterministic simulator."""
 
 import asyncio
+import contextlib
 import shutil
 import sys
 
@@ -8,18 +9,20 @@ import msgspec
 import pytest
 
 from bodega.client.fake_trainer import compute_fake_delta
+from bodega.client.submission import request_verdict
 from bodega.cluster.lost_updates import discard_updates, find_lost_updates
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol import slices
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import DiscardUpdate, ForgetModelVersion, GetModelVersion, ListUpdates
-from bodega.protocol.store_messages import UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_update
 from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.upload_messages import UploadChunk
+from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.runner import run_scenario, run_seed
-from bodega.transport.blobs import upload_blob
 from bodega.transport.tensors import download_model
+from bodega.transport.uploads import upload_blob
 from tests.simulation.scripting import ScriptedMember, create_texts, start_servers
 
 ZONED_SHAPE = ClusterShape(node_count=5, shard_count=1, zone_count=3, lease_seconds=30.0)
@@ -179,6 +182,60 @@ def test_interrupted_transfers_resume(monkeypatch, fault):
         assert request_counts[b"ReadChunk"] <= len(model) / 8 + extra_count
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, lease_seconds=60.0))
+
+
+@contextlib.asynccontextmanager
+async def open_submitter(cluster, member):
+    """Yield a function that claims, trains and submits one text, as the production client does."""
+
+    async def submit_text(text):
+        request, data = await member.prepare_submission([text])
+        return await request_verdict(member.router, request, data)
+
+    async with member.keep_renewing():
+        yield submit_text
+
+
+@pytest.mark.parametrize("chunk_bytes", [2**20, 256])
+def test_store_without_peers_keeps_no_work_for_uploaders_that_have_left(monkeypatch, chunk_bytes):
+    use_small_chunks(monkeypatch, chunk_bytes)
+
+    async def scenario(cluster, member):
+        survivor, *peers = (cluster.servers[f"{node}-store"] for node in cluster.nodes)
+        for peer in peers:
+            peer.set_paused(True)
+        async with open_submitter(cluster, member) as submit_text:
+            submissions = [asyncio.create_task(submit_text(f"text {index}")) for index in range(6)]
+            counts = []
+            for _ in range(40):
+                await asyncio.sleep(1)
+                counts.append(survivor.server.service.get_metrics()["replication_count"])
+            assert 0 < max(counts) <= len(submissions)
+            await cancel_tasks(submissions[1:])
+            await asyncio.sleep(16)
+            assert survivor.server.service.get_metrics()["replication_count"] <= 1
+            cluster.clear_faults()
+            assert (await submissions[0]).accepted
+
+    check_scenario(scenario, SHAPE)
+
+
+def test_update_whose_verdict_was_lost_is_not_sent_again_after_its_aggregation(monkeypatch):
+    use_small_chunks(monkeypatch, 256)
+
+    async def scenario(cluster, member):
+        def filter_frame(source, destination, frame):
+            nonlocal first_chunk_count
+            first_chunk_count += source == member.name and b"__metadata__" in frame
+            return destination != member.name or b"update_number" not in frame or b"verdict" not in frame
+
+        first_chunk_count = 0
+        cluster.network.filter_frame = filter_frame
+        async with open_submitter(cluster, member) as submit_text:
+            assert (await submit_text("text")).accepted
+        assert first_chunk_count == 1
+
+    check_scenario(scenario, SHAPE)
 
 
 def test_operator_lets_aggregation_pass_an_update_with_no_copy():

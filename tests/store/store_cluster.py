@@ -3,7 +3,6 @@
 import asyncio
 import concurrent.futures
 import contextlib
-import hashlib
 import shutil
 
 import msgspec
@@ -15,21 +14,23 @@ from bodega.ledger.downloads import ModelDownloads
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.receipts import is_valid_blob_receipt
-from bodega.protocol.store_messages import FindBlobs, UploadChunk
+from bodega.protocol.store_messages import FindBlobs
 from bodega.protocol.tensors import decode_tensors, encode_tensors, encode_update, read_schema
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
+from bodega.protocol.upload_messages import UploadChunk
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.service import StoreService
-from bodega.transport.blobs import upload_blob
 from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 from bodega.transport.tensors import download_model
+from bodega.transport.uploads import upload_blob
 from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
 from tests.waiting import wait_until
 
@@ -44,7 +45,7 @@ both_sizes = pytest.mark.parametrize("element_count", [SMALL_ELEMENT_COUNT, LARG
 
 def create_chunk(name, data, offset=0):
     chunk = data[offset : offset + MAX_BLOB_CHUNK_BYTES]
-    return UploadChunk(name, hashlib.sha256(data).digest(), len(data), offset, chunk)
+    return UploadChunk(name, hash_blob(data), len(data), offset, chunk)
 
 
 async def send_chunks(cluster, name, data, store="store-0"):

@@ -1,16 +1,19 @@
 """Repair and deletion, as the ledger's state decides them."""
 
 import asyncio
-import hashlib
 import shutil
 
 import pytest
 
+from bodega.protocol.aggregator_messages import FoldedSlice
 from bodega.protocol.blobs import format_model_blob_name
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import NotFoundError
-from bodega.protocol.store_messages import ReadChunk, ReplicateBlobs
-from bodega.transport.blobs import download_blob, upload_blob
+from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.upload_messages import ReplicateChunks
+from bodega.transport.blobs import download_blob
 from bodega.transport.tensors import create_publication
+from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import (
     LARGE_ELEMENT_COUNT,
     SESSION_ID,
@@ -24,9 +27,9 @@ from tests.waiting import wait_until
 
 async def upload_model(cluster, version):
     _, data = cluster.create_update()
-    digest = hashlib.sha256(data).digest()
+    digest = hash_blob(data)
     blob = await upload_blob(cluster.node, format_model_blob_name(version, digest), data)
-    return create_publication(version, 0, [blob], [None]).model
+    return create_publication(version, 0, [FoldedSlice(blob, None, None)]).model
 
 
 def flip_last_bit(path):
@@ -58,7 +61,7 @@ def test_store_with_a_lost_disk_is_repaired(tmp_path, element_count, disk):
         await cluster.stop_process("store-1")
         await cluster.stop_process("store-2")
         for key in keys:
-            assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+            assert hash_blob(await download_blob(cluster.node, *key)) == key[1]
 
     run_scenario(tmp_path, scenario, element_count)
 
@@ -78,7 +81,7 @@ def test_scrub_replaces_a_damaged_copy(tmp_path, element_count, damage):
         for store in cluster.stores:
             await cluster.stop_process(store)
         await cluster.start_store("store-0")
-        assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+        assert hash_blob(await download_blob(cluster.node, *key)) == key[1]
 
     run_scenario(tmp_path, scenario, element_count, scrub_interval_seconds=0.05)
 
@@ -92,7 +95,7 @@ def test_scrub_rewrites_the_records_behind_a_damaged_header(tmp_path):
         await cluster.stop_process("store-0")
         await cluster.start_store("store-0")
         for key in keys:
-            assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+            assert hash_blob(await download_blob(cluster.node, *key)) == key[1]
 
     run_scenario(tmp_path, scenario, store_count=1, scrub_interval_seconds=0.05)
 
@@ -100,7 +103,7 @@ def test_scrub_rewrites_the_records_behind_a_damaged_header(tmp_path):
 def test_corrupt_copy_is_not_served_and_a_retry_rewrites_it(tmp_path):
     async def scenario(cluster):
         _, data = cluster.create_update()
-        key = ("update.1.a", hashlib.sha256(data).digest())
+        key = ("update.1.a", hash_blob(data))
         await send_chunks(cluster, key[0], data)
         flip_last_bit(cluster.list_files("store-0")[-1])
         await cluster.wait_for_collection()  # Until then, reads are served from memory.
@@ -189,12 +192,12 @@ def test_aggregated_updates_of_a_live_session_are_deleted_even_if_late_or_after_
         _, data = cluster.create_update()
         late_chunk = create_chunk("update.1.late", data)
         for store in ("store-1", "store-2"):
-            await cluster.node.call_process(store, ReplicateBlobs([(1, late_chunk)]))
+            await cluster.node.call_process(store, ReplicateChunks([(1, late_chunk)]))
         late_key = cluster.ledger.accept_update("late", late_chunk.digest)
         _, key = await cluster.submit_update("a")
         await cluster.fetch_final_weights()
         await cluster.wait_for_stores(key, [])
-        await cluster.node.call_process("store-0", ReplicateBlobs([(1, late_chunk)]))
+        await cluster.node.call_process("store-0", ReplicateChunks([(1, late_chunk)]))
         await cluster.wait_for_stores(late_key, [])
         await cluster.stop_process("store-1")
         await cluster.start_store("store-1")  # Its segment still has both records.
@@ -218,7 +221,7 @@ def test_compaction_frees_segments_and_keeps_the_live_blobs(tmp_path):
         await cluster.stop_process("store-0")
         await cluster.start_store("store-0")
         for key in kept_keys:
-            assert hashlib.sha256(await download_blob(cluster.node, *key)).digest() == key[1]
+            assert hash_blob(await download_blob(cluster.node, *key)) == key[1]
 
     run_scenario(tmp_path, scenario, store_count=1, segment_bytes=16_384)
 

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from bodega.protocol.blobs import format_model_blob_name
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import (
     AccessDeniedError,
     FormatVersionError,
@@ -25,14 +26,16 @@ from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_MODEL_BYTES
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.receipts import is_valid_blob_receipt
-from bodega.protocol.store_messages import ReadBlobs, ReadChunk, UploadChunk
+from bodega.protocol.store_messages import ReadBlobs, ReadChunk
 from bodega.protocol.tensors import encode_update
+from bodega.protocol.upload_messages import UploadChunk
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.store.blob_format import STORE_FORMAT_VERSION
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.settings import StoreSettings
-from bodega.transport.blobs import download_blob, upload_blob
+from bodega.transport.blobs import download_blob
+from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import (
     LARGE_ELEMENT_COUNT,
     RECEIPT_KEY,
@@ -78,7 +81,7 @@ def test_blob_reaches_two_stores_and_survives_a_restart(tmp_path, element_count)
         _, data = cluster.create_update()
         blob = await upload_blob(cluster.member, "update.1.a", data)
         digest = blob.digest
-        assert digest == hashlib.sha256(data).digest()
+        assert digest == hash_blob(data)
         assert all(is_valid_blob_receipt(RECEIPT_KEY, ("update.1.a", digest), r) for r in blob.receipts)
         assert len(blob.receipt_stores) == 2
         assert await cluster.find_stores(("update.1.a", digest)) == sorted(blob.receipt_stores)
@@ -98,11 +101,11 @@ def test_other_bytes_under_one_name_do_not_replace_a_copy(tmp_path, element_coun
             assert await send_chunks(cluster, "update.1.a", data)
         assert cluster.get_metric("store-0", "stored_bytes") == len(first) + len(second)
         for data in (first, second):
-            assert await download_blob(cluster.node, "update.1.a", hashlib.sha256(data).digest()) == data
-        with pytest.raises(InputError, match="has SHA-256 digest"):
-            await upload_blob(cluster.member, "update.1.b", first, digest=hashlib.sha256(second).digest())
+            assert await download_blob(cluster.node, "update.1.a", hash_blob(data)) == data
+        with pytest.raises(InputError, match="has digest"):
+            await upload_blob(cluster.member, "update.1.b", first, digest=hash_blob(second))
         with pytest.raises(NotFoundError):
-            await download_blob(cluster.node, "update.1.b", hashlib.sha256(second).digest())
+            await download_blob(cluster.node, "update.1.b", hash_blob(second))
 
     run_scenario(tmp_path, scenario, element_count)
 
@@ -304,3 +307,16 @@ def test_quota_follows_the_size_of_the_model(tmp_path):
             await cluster.member.call_process("store-0", query)
 
     run_scenario(tmp_path, scenario, store_count=1)
+
+
+@both_sizes
+def test_blob_with_a_sha256_digest_is_verified_as_such(tmp_path, element_count):
+    async def scenario(cluster):
+        _, data = cluster.create_update()
+        digest = hashlib.sha256(data).digest()
+        await upload_blob(cluster.member, "update.1.a", data, digest)
+        assert await download_blob(cluster.node, "update.1.a", digest) == data
+        with pytest.raises(InputError, match="has digest"):
+            await upload_blob(cluster.member, "update.1.b", data, hash_blob(data)[1:])
+
+    run_scenario(tmp_path, scenario, element_count, store_count=1)

@@ -42,14 +42,12 @@ def test_new_blob_is_refused_with_the_cause(tmp_path, element_count):
             await check_refusal(service, replace(chunk, blob_name=format_update_blob_name(9, "a")), "ledger")
             service._collector.session_owners[SESSION_ID] = MEMBER.member_number
             await check_refusal(service, chunk, "does not reach the ledger")
-        with mock.patch.object(service, "_buffered_byte_count", 2**40):
-            await check_refusal(service, chunk, "waiting for its disk")
         with mock.patch.object(service._storage, "free_byte_count", 0):
             await check_refusal(service, chunk, "low on disk space")
             with pytest.raises(RequestRefusedError, match="low on disk space"):  # A repair is not admitted.
-                service._storage._reserve_space(service._describe_blob(1, chunk), 0)
-        topology = service._router.topology
-        with mock.patch.object(service._router, "topology", Topology(9, {}, topology.replicas)):
+                service._storage._reserve_space(service._receiver._describe_blob(1, chunk), 0)
+        topology = service._receiver._router.topology
+        with mock.patch.object(service._receiver._router, "topology", Topology(9, {}, topology.replicas)):
             await check_refusal(service, chunk, "takes no new blobs")
 
     run_scenario(tmp_path, scenario, element_count)
@@ -74,14 +72,12 @@ def test_chunks_and_reads_of_a_large_blob_are_checked(tmp_path, monkeypatch):
         chunk = create_chunk(BLOB_NAME, data)
         await check_refusal(service, create_chunk(BLOB_NAME, data, 1), "not a chunk", InputError)
         await cluster.member.call_process("store-0", chunk)
-        with mock.patch.object(service, "_buffered_byte_count", 2**40):
-            await check_refusal(service, create_chunk(BLOB_NAME, data, MAX_BLOB_CHUNK_BYTES), "its disk")
         await send_chunks(cluster, BLOB_NAME, data)
         await check_refusal(service, replace(chunk, byte_count=len(data) + 1), "does not have", InputError)
 
-        absent_info = replace(service._describe_blob(1, chunk), digest=bytes(32))
+        absent_info = replace(service._receiver._describe_blob(1, chunk), digest=bytes(32))
         with pytest.raises(RequestRefusedError, match="no longer has"):
-            service._sign_blob(absent_info, b"")
+            service._receiver._sign_blob(absent_info, b"")
         with pytest.raises(LookupError, match="is gone"):
             await service._storage.read_written_chunk(absent_info, 0)
 

@@ -34,7 +34,6 @@ from bodega.transport.accepted_updates import list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
-from bodega.transport.store_calls import get_store_caller
 from bodega.transport.tensors import create_publication
 
 logger = logging.getLogger(__name__)
@@ -43,7 +42,7 @@ _RETRY_SECONDS = 0.5
 _POLL_SECONDS = 2.0
 _MIN_BYTES_PER_SECOND = 10e6  # A slice that takes longer than this implies counts as stuck.
 # A version holds at most this many bytes of updates, but may always hold the minimum count.
-_MAX_VERSION_BYTES = 4 * 2**30
+_MAX_VERSION_BYTES = 8 * 2**30
 _MIN_VERSION_CAPACITY = 16
 # Unless somebody waits for a version, writing it costs at most about this fraction of the time or bytes.
 _PUBLICATION_COST_FRACTION = 0.25
@@ -59,8 +58,9 @@ class Aggregator:
         self._settings = settings = config.get_settings("aggregator", AggregatorSettings)
         self._worker = SliceWorker(context)
         self._scheduler = SliceScheduler(self._name, self._router, self._worker, settings.takeover_seconds)
-        self._update_byte_count = estimate_update_bytes(config.model_schema)
-        self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest.aggregation)
+        self._model_byte_count = estimate_update_bytes(config.model_schema)
+        self._update_byte_count = estimate_update_bytes(config.model_schema, config.manifest.upload_encoding)
+        self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
         self._version_capacity = min(
             settings.max_version_update_count,
             max(_MIN_VERSION_CAPACITY, _MAX_VERSION_BYTES // self._update_byte_count),
@@ -135,9 +135,7 @@ class Aggregator:
 
     async def _wait_as_standby(self, version: ModelVersion | None) -> bool:
         """Return whether the version after `version` is due and no other aggregator is working on it."""
-        if version and not await list_updates(
-            self._router, version.last_update_number, 1, _POLL_SECONDS, omit_deferred=True
-        ):
+        if version and not await list_updates(self._router, version.last_update_number, 1, _POLL_SECONDS):
             return False
         await asyncio.sleep(self._settings.takeover_seconds * self._random.uniform(1, 1.25))
         self._is_active = (
@@ -158,7 +156,6 @@ class Aggregator:
                 base.last_update_number,
                 self._version_capacity,
                 _POLL_SECONDS,
-                omit_deferred=True,
             )
             if not updates:
                 self._is_blocked = False
@@ -178,12 +175,9 @@ class Aggregator:
         request = create_publication(
             base.version + 1 if base else 0,
             updates[-1].update_number if updates else 0,
-            [part.weights for part in slices],
-            [part.state for part in slices],
+            slices,
         )
-        self._newest_version = await get_store_caller(self._router).call_ledger(
-            request, RECEIPT_TIMEOUT_SECONDS
-        )
+        self._newest_version = await self._router.call_leader(request, RECEIPT_TIMEOUT_SECONDS)
         if self._newest_version != request.model:
             self._become_standby()
             return
@@ -203,6 +197,7 @@ class Aggregator:
             start_time + self._settings.min_publication_interval_seconds - now,
             min(write_seconds / _PUBLICATION_COST_FRACTION - write_seconds, MAX_WAIT_SECONDS),
         )
+        update_bytes = self._model_byte_count  # A smaller encoding must not make versions staler.
         if weight := last_updates[-1].weight:
             update_count = max(
                 _ROUND_FRACTION_PER_VERSION / weight.nominal_share,
@@ -213,11 +208,10 @@ class Aggregator:
         last_number = last_updates[-1].update_number + min(math.ceil(update_count), self._version_capacity)
         self._expect_progress(wait_seconds)
         request = ListUpdates(last_number - 1, 1, min(wait_seconds, MAX_WAIT_SECONDS), ends_on_demand=True)
-        caller = get_store_caller(self._router)
         try:
-            await caller.call_ledger(request, request.wait_seconds + _RETRY_SECONDS)
+            await self._router.call_leader(request, request.wait_seconds + _RETRY_SECONDS)
         except OutcomeUnknownError:  # Find the new leader without a long poll, which would wait again.
-            await caller.call_ledger(GetModelVersion())
+            await self._router.call_leader(GetModelVersion())
 
     def _expect_progress(self, seconds: float) -> None:
         self._progress_deadline = (

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 from bodega.aggregation import outer_step
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.quantization import Deltas, QuantizedRange
 from bodega.protocol.tensors import Tensors
 from bodega.protocol.weights import UpdateWeight
 
@@ -37,7 +38,7 @@ _REMAINDER_PREFIX = "bodega.remainder."
 
 
 class SliceUpdate(NamedTuple):
-    tensors: Tensors  # Empty if the update is lost.
+    tensors: Deltas  # Empty if the update is lost.
     buffer_names: Collection[str]  # These tensors hold values instead of deltas.
 
 
@@ -75,7 +76,7 @@ class UpdateAccumulator:
             self.add_update(update.tensors, weight, update.buffer_names)
 
     def add_update(
-        self, tensors: Tensors, weight: UpdateWeight | None, buffer_names: Collection[str] = ()
+        self, tensors: Deltas, weight: UpdateWeight | None, buffer_names: Collection[str] = ()
     ) -> None:
         """`weight` is None in a `sum` run."""
         with np.errstate(over="ignore", under="ignore", invalid="ignore"):
@@ -106,10 +107,10 @@ class UpdateAccumulator:
             model |= {name: tensor.compute_values(state) for name, tensor in self._integers.items()}
         return model, state
 
-    def _add_deltas(self, tensors: Tensors, factor: float | None, buffer_names: Collection[str]) -> None:
+    def _add_deltas(self, tensors: Deltas, factor: float | None, buffer_names: Collection[str]) -> None:
         for name, delta in tensors.items():
             if name in self._integers:
-                self._integers[name].add_delta(delta, factor)
+                self._integers[name].add_delta(np.asarray(delta), factor)
             elif name not in buffer_names:
                 self._floats[name].add_delta(delta, factor)
 
@@ -136,13 +137,13 @@ class _FloatTensor:
         )
         self._add_lookahead(state, sign=-1)
 
-    def add_delta(self, delta: Array, factor: float | None) -> None:
+    def add_delta(self, delta: Array | QuantizedRange, factor: float | None) -> None:
         if self._total is None:
             is_wide = factor is None and self._dtype.itemsize == 4  # A sum of F32 values is rounded once.
             self._total = np.zeros(delta.size, np.float64 if is_wide else self._weights.dtype)
         _add_product(self._total, delta, factor)
 
-    def mix_values(self, values: Array, fraction: float) -> None:
+    def mix_values(self, values: Array | QuantizedRange, fraction: float) -> None:
         """The result lies between the two values, so a variance stays positive."""
         self._weights *= 1 - fraction
         _add_product(self._weights, values, fraction)
@@ -229,7 +230,11 @@ def _iter_blocks(values: Array) -> Iterator[slice]:
     return (slice(start, start + _BLOCK_ELEMENTS) for start in range(0, values.size, _BLOCK_ELEMENTS))
 
 
-def _add_product(total: Array, values: Array, factor: float | None) -> None:
+def _add_product(total: Array, values: Array | QuantizedRange, factor: float | None) -> None:
+    if isinstance(values, QuantizedRange):
+        for block, products in values.iter_products(1.0 if factor is None else factor):
+            total[block] += products
+        return
     if factor is None:
         np.add(total, values, out=total, dtype=total.dtype)
         return

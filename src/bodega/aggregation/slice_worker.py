@@ -9,17 +9,20 @@ from typing import NamedTuple
 from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
 from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
 from bodega.protocol.blob_sizes import compute_batch_size, estimate_update_bytes
-from bodega.protocol.blobs import UploadedBlob, format_model_blob_name
+from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
 from bodega.protocol.buffers import BlobData
+from bodega.protocol.encodings import find_rounded_names
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.quantization import Deltas, QuantizedRange
 from bodega.protocol.slices import ModelLayout
 from bodega.protocol.tensors import TensorBuffer, Tensors, read_buffer_names, view_file, view_tensors
 from bodega.runtime.tasks import cancel_futures
-from bodega.transport.blobs import compute_digest, upload_blob
+from bodega.transport.blobs import compute_digest
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 from bodega.transport.tensors import TensorReader
+from bodega.transport.uploads import upload_blob
 
 SLICES_PER_WORKER = 2  # At a time, so that one is folded while the other waits for the stores.
 
@@ -41,6 +44,7 @@ class SliceWorker:
         self._reader = TensorReader(context.router)
         self._initial_model_path = context.node_directory / INITIAL_MODEL_FILE_NAME
         self._aggregation = context.config.manifest.aggregation
+        self._rounded_names = find_rounded_names(self.layout.schema, context.config.manifest)
         update_byte_count = estimate_update_bytes(context.config.model_schema)
         self._batch_size = compute_batch_size(update_byte_count) if len(self.layout.slices) == 1 else 1
         self._slots = asyncio.Semaphore(SLICES_PER_WORKER)
@@ -57,13 +61,21 @@ class SliceWorker:
                 await self._add_updates(accumulator, request.updates, index)
                 model, state = await asyncio.to_thread(accumulator.compute_version)
             version = 0 if base is None else base.version + 1
-            weights_blob = await self._upload_blob(version, self.layout.encode_slice(index, model))
-            state_blob = await self._upload_blob(version, view_file(state)) if state else None
+            rounded_blob = None
+            weights_blob = await self._upload_blob(
+                version, BlobKind.MODEL, self.layout.encode_slice(index, model)
+            )
+            state_blob = await self._upload_blob(version, BlobKind.STATE, view_file(state)) if state else None
+            if self._rounded_names:
+                data = await asyncio.to_thread(
+                    self.layout.encode_rounded_slice, index, model, self._rounded_names
+                )
+                rounded_blob = await self._upload_blob(version, BlobKind.ROUNDED, data)
         byte_count = weights_blob.byte_count + (state_blob.byte_count if state_blob else 0)
         if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= _MAX_CACHE_BYTES:
             digests = (weights_blob.digest, state_blob.digest if state_blob else None)
             self._cache[index] = _CachedSlice(digests, byte_count, model, state)
-        return FoldedSlice(weights_blob, state_blob)
+        return FoldedSlice(weights_blob, state_blob, rounded_blob)
 
     async def _read_base(self, base: ModelVersion, index: int) -> tuple[Tensors, Tensors]:
         """Return the slice's weights and state."""
@@ -116,19 +128,25 @@ class SliceWorker:
         ]
 
     def _view_update(self, data: TensorBuffer) -> SliceUpdate:
-        tensors = {name: tensor.reshape(-1) for name, tensor in view_tensors(data).items()}
+        arrays = view_tensors(data)
+        tensors: Deltas = {
+            name: QuantizedRange(arrays[name], 0, stop)
+            if arrays[name].dtype.names
+            else arrays[name].reshape(-1)
+            for name, _, stop in self.layout.slices[0]
+        }
         return SliceUpdate(tensors, read_buffer_names(data) if self._aggregation == Aggregation.MEAN else ())
 
     async def _read_update(self, update: AcceptedUpdate, index: int) -> SliceUpdate:
         if update.is_lost:
             return SliceUpdate({}, ())
         header = await self._reader.read_header(update.location)
-        tensors = await self._reader.read_ranges(update.location, self.layout.slices[index])
+        tensors = await self._reader.read_deltas(update.location, self.layout.slices[index])
         return SliceUpdate(tensors, header.buffer_names)
 
-    async def _upload_blob(self, version: int, data: BlobData) -> UploadedBlob:
+    async def _upload_blob(self, version: int, kind: BlobKind, data: BlobData) -> UploadedBlob:
         digest = await compute_digest(data)
-        return await upload_blob(self._router, format_model_blob_name(version, digest), data, digest)
+        return await upload_blob(self._router, format_model_blob_name(version, digest, kind), data, digest)
 
     def _map_initial_model(self) -> Tensors:
         """The mapping ends with the last view, so its pages do not add up over the slices."""

@@ -9,7 +9,7 @@ from bodega.cli.options import PATH, print_progress
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import MachinesFile
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation, Normalization, TagScheme, WorkUnit
+from bodega.protocol.manifest import Aggregation, Encoding, Normalization, TagScheme, WorkUnit
 from bodega.runtime.config_file import read_config_file
 
 
@@ -88,6 +88,18 @@ from bodega.runtime.config_file import read_config_file
     type=click.Choice([unit.value for unit in WorkUnit]),
     help="What `mean` weights updates by. Fixed for the run.  [default: tokens]",
 )
+@click.option(
+    "--upload-encoding",
+    type=click.Choice([encoding.value for encoding in Encoding]),
+    help="Of the large tensors of members' updates.  "
+    "[default: int4 for mean with a model over 1 MiB, else exact]",
+)
+@click.option(
+    "--download-encoding",
+    type=click.Choice([Encoding.EXACT.value, Encoding.BF16.value]),
+    help="Of the large F32 tensors that tasks start from. Exports are always exact.  "
+    "[default: bf16 for mean with a model over 1 MiB, else exact]",
+)
 def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) -> None:
     """Write a cluster's configuration and keys into an empty directory."""
     arguments = {name: value for name, value in arguments.items() if value is not None}
@@ -103,7 +115,8 @@ def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) 
     print_progress(
         f"Created {cluster.path}: {len(plan.topology.processes)} processes, {plan.manifest.shard_count} "
         f"shards, {plan.manifest.tags.scheme} tags, {plan.manifest.tags.normalization} normalization, "
-        f"{plan.manifest.aggregation} aggregation."
+        f"{plan.manifest.aggregation} aggregation, {plan.manifest.upload_encoding} uploads, "
+        f"{plan.manifest.download_encoding} downloads."
     )
     if "tag_manifest_path" in arguments:
         print_progress("The key's operator must run `bodega key install` on each key service node.")

@@ -44,11 +44,16 @@ class Model:
 
 
 async def fetch_model(
-    router: Router, directory: Path | None, min_update_number: int = 0, cached_model: Model | None = None
+    router: Router,
+    directory: Path | None,
+    min_update_number: int = 0,
+    cached_model: Model | None = None,
+    is_exact: bool = False,
 ) -> Model:
     """Return the newest version, after waiting up to MAX_WAIT_SECONDS for one with `min_update_number`.
 
-    Outages are retried for ever. A large model is written to an unlinked file in `directory`.
+    Outages are retried for ever. A large model is written to an unlinked file in `directory`. Without
+    `is_exact`, the values are rounded as the run's `download_encoding` says.
     """
     missing_version = None
     retry_seconds = _MIN_RETRY_SECONDS
@@ -66,18 +71,20 @@ async def fetch_model(
             await asyncio.sleep(retry_seconds)
             retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
         try:
-            return await _download_version(router, newest, directory)
+            return await _download_version(router, newest, directory, is_exact)
         except NotFoundError:  # Collected after a newer version was published.
             missing_version, request = newest.version, GetModelVersion()
 
 
-async def _download_version(router: Router, version: ModelVersion, directory: Path | None) -> Model:
+async def _download_version(
+    router: Router, version: ModelVersion, directory: Path | None, is_exact: bool
+) -> Model:
     if sum(part.byte_count for part in version.slices) <= MAX_COPIED_BYTES:
-        return Model(version, await download_model(router, version))
+        return Model(version, await download_model(router, version, is_exact))
     try:
         with contextlib.ExitStack() as cleanup:
             file = cleanup.enter_context(tempfile.TemporaryFile(dir=directory))
-            await download_model_file(router, version, file.fileno())
+            await download_model_file(router, version, file.fileno(), is_exact)
             model = Model(version, memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)), file)
             cleanup.pop_all()
     except OSError as error:

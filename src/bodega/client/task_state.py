@@ -269,7 +269,7 @@ class TaskState:
             return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
         model = self.model or engine.models.model
         model = model or await engine.call_service(engine.models.fetch_newest_model())
-        update = await asyncio.to_thread(encode_change, change, model, self.manifest.aggregation)
+        update = await asyncio.to_thread(encode_change, change, model, self.manifest)
         self._is_encoded = True
         engine.changed.notify_waiters()
         offsets = {shard: entries["offset"] for shard, entries in split_by_shard(trained, engine.shard_count)}

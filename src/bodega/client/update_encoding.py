@@ -4,12 +4,14 @@ import secrets
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
+import numpy as np
 import numpy.typing as npt
 
 from bodega.client.model_copy import MAX_COPIED_BYTES, Model
 from bodega.protocol.buffers import BlobData
+from bodega.protocol.encodings import encode_delta
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
     find_buffer_names,
@@ -29,7 +31,7 @@ class WeightChange(NamedTuple):
     may_change: bool  # The trainer goes on, and may reuse the arrays, before the verdict.
 
 
-def encode_change(change: WeightChange, model: Model, aggregation: Aggregation) -> BlobData:
+def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> BlobData:
     """Raise InputError unless the delta matches `model`. A large update may share the delta's memory."""
     delta, salt = change.delta, secrets.token_bytes(_SALT_BYTES)
     update = view_update(delta, salt)
@@ -38,9 +40,18 @@ def encode_change(change: WeightChange, model: Model, aggregation: Aggregation) 
     if isinstance(names, str) or set(names) - model.schema.keys():
         raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
     names = [name for name in names if model.schema[name].dtype in FLOAT_DTYPE_NAMES]
-    if names and aggregation == Aggregation.MEAN:
+    if names and manifest.aggregation == Aggregation.MEAN:
         # A mix of valid values, such as variances, is valid. A mix of changes to older values may not be.
         base = view_tensors(model.data)
         values = {name: base[name] + delta[name].astype(base[name].dtype) for name in names}
-        update = view_update({**delta, **values}, salt, names)
+        delta = {**delta, **values}
+        update = view_update(delta, salt, names)
+    if manifest.upload_encoding != Encoding.EXACT:  # Once, so that every retry sends the same bytes.
+        random = np.random.default_rng(int.from_bytes(salt))
+        encoded = {
+            name: encode_delta(delta[name], spec, manifest.upload_encoding, random)
+            for name, spec in model.schema.items()
+            if name not in names
+        }
+        update = view_update({**delta, **encoded}, salt, names)
     return bytes(update) if change.may_change or len(update) <= MAX_COPIED_BYTES else update

@@ -5,7 +5,6 @@ A server repairs damage as soon as it reads it, so the audit also reports what w
 
 import asyncio
 import contextlib
-import hashlib
 from collections import Counter
 from collections.abc import Iterable
 
@@ -18,6 +17,7 @@ from bodega.cluster.status import poll_cluster
 from bodega.node import layout
 from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
+from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import BodegaError, NotFoundError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
     GetLedgerSummary,
@@ -254,14 +254,14 @@ class _Audit:
                 )
 
     async def _compute_blob_digest(self, store: str, blob_name: str, digest: bytes) -> bytes:
-        hasher = hashlib.sha256()
+        hasher = BlobHasher(digest)
         offset = 0
         while True:
             chunk = await self._router.call_process(store, ReadChunk(blob_name, digest, offset))
-            hasher.update(chunk.data)
+            hasher.add_bytes(chunk.data)
             offset += len(chunk.data)
             if offset >= chunk.byte_count or not chunk.data:
-                return hasher.digest()
+                return hasher.compute_digest()
 
     async def _check_done_counts(self, summary: LedgerSummary) -> None:
         updates = iter_accepted_updates(self._router, 0, summary.accepted_update_count)

@@ -32,11 +32,13 @@ from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file,
 from bodega.node import layout
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
+from bodega.protocol.encodings import choose_encodings
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.manifest import (
     Aggregation,
+    Encoding,
     Normalization,
     RunManifest,
     TagManifest,
@@ -71,6 +73,8 @@ class ClusterOptions:
     model_path: Path | None = None  # Default: the fake trainer's model.
     aggregation: Aggregation | None = None  # Default: mean with `model_path`, else sum.
     work_unit: WorkUnit | None = None  # Default: tokens for mean.
+    upload_encoding: Encoding | None = None  # Default: int4 for `mean` with a model over 1 MiB, else exact.
+    download_encoding: Encoding | None = None  # Default: bf16 in that case.
     settings: dict[str, dict[str, Any]] = dataclasses.field(default_factory=dict)
     machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
     tag_key_path: Path | None = None  # Reuse an earlier run's key.
@@ -106,6 +110,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     if options.work_unit and aggregation != Aggregation.MEAN:
         raise InputError(f"--work-unit has no effect with --aggregation {aggregation}")
     default_unit = WorkUnit.TOKENS if aggregation == Aggregation.MEAN else WorkUnit.RECORDS
+    upload_encoding, download_encoding = choose_encodings(
+        model_schema, aggregation, options.upload_encoding, options.download_encoding
+    )
     manifest = RunManifest(
         secrets.token_hex(8),
         len(topology.replicas) - 1,
@@ -114,6 +121,8 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         options.lease_seconds,
         options.progress_timeout_seconds,
         model_metadata=model_metadata,
+        upload_encoding=upload_encoding,
+        download_encoding=download_encoding,
         work_unit=WorkUnit(options.work_unit or default_unit),
     )
     plan = ClusterPlan(

@@ -189,7 +189,7 @@ class BodegaStrategy(Strategy):
             async with asyncio.timeout(self._model_timeout_seconds):
                 model = None
                 while model is None or model.last_update_number < min_update_number:
-                    model = await fetch_model(router, None, min_update_number, model)
+                    model = await fetch_model(router, None, min_update_number, model, is_exact=True)
                 return model.create_arrays()
         except TimeoutError:
             raise OutcomeUnknownError(

@@ -10,6 +10,7 @@ from bodega.protocol.request import NODES, Count, Request
 class FoldedSlice(msgspec.Struct):
     weights: UploadedBlob
     state: UploadedBlob | None
+    rounded: UploadedBlob | None
 
 
 class FoldSlice(Request[FoldedSlice]):

@@ -3,7 +3,8 @@
 import math
 from collections.abc import Mapping
 
-from bodega.protocol.manifest import Aggregation, TensorSpec
+from bodega.protocol.encodings import describe_upload
+from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
 from bodega.protocol.tensors import count_tensor_bytes
 
@@ -12,12 +13,15 @@ _MAX_METADATA_BYTES = 4096
 _MAX_BATCHED_UPDATE_BYTES = 2**18
 
 
-def estimate_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
+def estimate_update_bytes(schema: Mapping[str, TensorSpec], encoding: Encoding = Encoding.EXACT) -> int:
+    schema = {name: describe_upload(spec, encoding) for name, spec in schema.items()}
     return count_tensor_bytes(schema) + _HEADER_BYTES_PER_TENSOR * (len(schema) + 1) + sum(map(len, schema))
 
 
-def estimate_version_bytes(schema: Mapping[str, TensorSpec], aggregation: Aggregation) -> int:
-    return estimate_update_bytes(schema) + _count_state_bytes(schema, aggregation)
+def estimate_version_bytes(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> int:
+    encodings = {Encoding.EXACT, manifest.download_encoding}
+    weight_byte_count = sum(estimate_update_bytes(schema, encoding) for encoding in encodings)
+    return weight_byte_count + _count_state_bytes(schema, manifest.aggregation)
 
 
 def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:

@@ -12,7 +12,7 @@ SHA256_BYTES = 32  # The length of the digests that releases before 0.3.0 wrote.
 RETAINED_COPY_COUNT = 2  # That the stores restore of a superseded model version in the history.
 
 _match_blob_name = re.compile(
-    r"(update|model|rounded|state)\.(0|[1-9][0-9]{0,14})\.([A-Za-z0-9_-]{1,64})"
+    r"(update|model|rounded|state)\.(0|[1-9][0-9]{0,14})\.([A-Za-z0-9_-]{1,66})"
 ).fullmatch
 
 

@@ -23,7 +23,7 @@ _RETIRED_SETTINGS = {
     "feed_interval_seconds feed_wait_seconds max_feed_polls_per_second position_commit_seconds "
     "min_wake_count wake_interval_seconds",
     "store": "max_late_key_count max_reads_per_member max_superseded_model_bytes min_model_retention_seconds "
-    "partial_sync_bytes repair_concurrency repair_stall_seconds",
+    "max_buffered_bytes partial_sync_bytes repair_concurrency repair_stall_seconds",
 }
 
 SettingsT = TypeVar("SettingsT", bound=msgspec.Struct)

@@ -18,7 +18,6 @@ from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import ErrorBody
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.outliers import Limit, LimitKind, NormLimits, Outlier
 from bodega.protocol.request import (
     EVERYONE,
@@ -28,7 +27,6 @@ from bodega.protocol.request import (
     Count,
     Digest,
     GroupRequest,
-    Request,
     ResponseT,
     UpdateId,
     WaitSeconds,
@@ -155,21 +153,8 @@ class AcceptUpdate(LedgerRequest[Verdict]):
     work: Count = 0  # The tokens that were trained, or 0 if unknown. Ignored unless that is the run's unit.
 
 
-class Submission(msgspec.Struct):
-    verdict: Verdict | None
-    blob_receipts: list[BlobReceipt]  # Without a verdict, for an AcceptUpdate of the member's own.
-
-
-class SubmitUpdate(Request[Submission]):
-    """To a store: UploadChunk of a single-chunk update, then `acceptance` with its receipts."""
-
-    roles = MEMBERS
-    acceptance: AcceptUpdate
-    data: Annotated[bytes, msgspec.Meta(max_length=MAX_BLOB_CHUNK_BYTES)]
-
-
 class AcceptMemberUpdate(LedgerRequest[Verdict]):
-    """From the store that got a member's SubmitUpdate."""
+    """From the store that got `acceptance` with a member's UploadChunk."""
 
     roles = NODES
     member_number: Count
@@ -208,7 +193,6 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     after_update_number: Count
     max_count: Count = 4096
     wait_seconds: WaitSeconds = 0.0
-    omit_deferred: bool = False  # No effect.
     ends_on_demand: bool = False  # Stop waiting once a GetModelVersion waits for an unpublished update.
 
 

@@ -9,6 +9,7 @@ MODEL_METADATA_PREFIX = "bodega."
 # JSON: a pattern of the names of tensors that members do not exchange -> their hash.
 FROZEN_TENSORS_KEY = "bodega.frozen_tensors"
 TRAINABLE_COUNT_KEY = "bodega.trainable_count"  # Of the parameters with requires_grad, in decimal.
+BUFFER_NAMES_KEY = "bodega.buffer_names"  # A JSON list. Tasks download these tensors exactly.
 ADAPTER_CONFIG_KEY = "bodega.adapter_config"  # PEFT's adapter_config.json.
 ADAPTER_LAYOUT_KEY = "bodega.adapter_layout"  # An encoded AdapterLayout.
 

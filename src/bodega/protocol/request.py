@@ -13,7 +13,7 @@ ResponseT = TypeVar("ResponseT")
 Count: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
 WaitSeconds: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
 UpdateId: TypeAlias = Annotated[str, msgspec.Meta(pattern=UPDATE_ID_PATTERN)]
-Digest: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Digest: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=32, max_length=33)]  # See digests.py.
 
 MEMBERS = frozenset({Role.MEMBER})
 NODES = frozenset({Role.NODE})

@@ -1,12 +1,13 @@
 """Divides a model into fixed slices. The concatenation of a version's slices is its safetensors file."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from bodega.protocol.buffers import BufferList
+from bodega.protocol.encodings import encode_rounded_slice
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.tensors import (
@@ -64,6 +65,10 @@ class ModelLayout:
                 )
             parts.append(view_bytes(values[name]))
         return BufferList(parts)
+
+    def encode_rounded_slice(self, index: int, values: Tensors, rounded_names: Collection[str]) -> BufferList:
+        tensors = {part.name: values[part.name] for part in self.slices[index]}
+        return encode_rounded_slice(b"" if index else self._header, tensors, rounded_names)
 
     def view_slice(self, index: int, data: TensorBuffer) -> Tensors:
         """Return flat arrays that share memory with the blob of a slice."""

@@ -1,7 +1,7 @@
 """Models and updates as safetensors bytes.
 
 The safetensors library copies every tensor, or needs a whole file. So the header is written and parsed
-here, and tensors and bytes are views of each other.
+here, and tensors and bytes are views of each other. An update may also have the dtypes of quantization.py.
 """
 
 import collections
@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from bodega.protocol.buffers import BlobData, BufferList, wrap_buffer
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.quantization import BLOCK_DTYPES, compute_block_norm, count_blocks
 
 Tensors: TypeAlias = dict[str, NDArray[Any]]
 TensorBuffer: TypeAlias = bytes | bytearray | memoryview | mmap.mmap
@@ -34,6 +35,7 @@ DTYPE_NAMES: Mapping[str, str] = {
 FLOAT_DTYPE_NAMES = ("F64", "F32", "F16", "BF16")
 
 _SAFETENSORS_DTYPE_NAMES = {numpy_name: name for name, numpy_name in DTYPE_NAMES.items()}
+_BLOCK_DTYPE_NAMES = {dtype: name for name, dtype in BLOCK_DTYPES.items()}
 _METADATA_KEY = "__metadata__"
 _LENGTH_BYTES = 8
 MAX_HEADER_BYTES = 16 * 2**20
@@ -67,6 +69,8 @@ _decode_header_entry = msgspec.json.Decoder(HeaderEntry).decode
 
 @functools.cache
 def get_dtype(name: str) -> np.dtype[Any]:
+    if name in BLOCK_DTYPES:
+        return BLOCK_DTYPES[name]
     if name == "BF16":
         importlib.import_module("ml_dtypes")  # Registers bfloat16. It takes 0.5 s, so only on demand.
     return np.dtype(DTYPE_NAMES[name])
@@ -74,7 +78,7 @@ def get_dtype(name: str) -> np.dtype[Any]:
 
 def sort_tensor_names(schema: Mapping[str, TensorSpec]) -> list[str]:
     """Return the order in a file. Wide types come first, which aligns every tensor."""
-    return sorted(schema, key=lambda name: (-get_dtype(schema[name].dtype).itemsize, name))
+    return sorted(schema, key=lambda name: (-get_dtype(schema[name].dtype).alignment, name))
 
 
 def encode_header(schema: Mapping[str, TensorSpec], metadata: dict[str, str] | None = None) -> bytes:
@@ -107,7 +111,10 @@ def describe_tensors(tensors: Mapping[str, NDArray[Any]]) -> dict[str, TensorSpe
             raise InputError(f"{name!r} is not a valid tensor name")
         if not isinstance(tensor, np.ndarray | np.generic):
             raise InputError(f"tensor {name!r} has type {type(tensor).__name__}, expected numpy.ndarray")
-        if (dtype_name := _SAFETENSORS_DTYPE_NAMES.get(tensor.dtype.name)) is None:
+        if (
+            dtype_name := _SAFETENSORS_DTYPE_NAMES.get(tensor.dtype.name)
+            or _BLOCK_DTYPE_NAMES.get(tensor.dtype)
+        ) is None:
             raise InputError(
                 f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(DTYPE_NAMES.values())}"
             )
@@ -203,7 +210,7 @@ def parse_header(prefix: TensorBuffer, byte_count: int) -> Header:
     offset = 0
     entries = dict(sorted(entries.items(), key=lambda item: item[1].data_offsets))
     for name, entry in entries.items():
-        if entry.dtype not in DTYPE_NAMES:
+        if entry.dtype not in DTYPE_NAMES and entry.dtype not in BLOCK_DTYPES:
             raise InputError(
                 f"tensor {name[:200]!r} has dtype {entry.dtype[:20]}, "
                 f"expected one of {', '.join(DTYPE_NAMES)}"
@@ -266,29 +273,37 @@ class UpdateValidator:
             raise InputError(
                 f"the update marks {min(unknown_names)[:200]!r} as a buffer, but has no such tensor"
             )
-        _check_entries(self._schema, entries)
-        self._unread_entries.extend(item for item in entries.items() if item[1].dtype in FLOAT_DTYPE_NAMES)
+        _check_entries(self._schema, entries, self._buffer_names)
+        self._unread_entries.extend(
+            item for item in entries.items() if self._schema[item[0]].dtype in FLOAT_DTYPE_NAMES
+        )
         return True
 
     def _add_values(self, name: str, values: NDArray[Any]) -> None:
-        # A finite sum of squares proves that every value is finite. einsum, unlike dot, starts no threads.
-        if values.itemsize == 2:
-            values = values.astype(np.float32)
-        with np.errstate(all="ignore"):
-            square_sum = float(np.einsum("i,i->", values, values))
-            if _MIN_F32_SQUARE_SUM <= square_sum < math.inf:
-                norm = math.sqrt(square_sum)
-            else:
-                scale = max(float(values.max(initial=0)), -float(values.min(initial=0)))
-                if not math.isfinite(scale):
-                    raise InputError(
-                        f"tensor {name!r} of the update has a value that is not finite (NaN or infinity)"
-                    )
-                norm = scale and scale * math.sqrt(np.square(values.astype(np.float64) / scale).sum())
+        norm = compute_block_norm(values) if values.dtype.names else _compute_norm(values)
+        if math.isnan(norm):
+            raise InputError(
+                f"tensor {name!r} of the update has a value that is not finite (NaN or infinity)"
+            )
         if name in self._buffer_names:
             self.buffer_norm = math.hypot(self.buffer_norm, norm)
         else:
             self.norm = math.hypot(self.norm, norm)
+
+
+def _compute_norm(values: NDArray[Any]) -> float:
+    """Return NaN if a value is not finite."""
+    # A finite sum of squares proves that every value is finite. einsum, unlike dot, starts no threads.
+    if values.itemsize == 2:
+        values = values.astype(np.float32)
+    with np.errstate(all="ignore"):
+        square_sum = float(np.einsum("i,i->", values, values))
+        if _MIN_F32_SQUARE_SUM <= square_sum < math.inf:
+            return math.sqrt(square_sum)
+        scale = max(float(values.max(initial=0)), -float(values.min(initial=0)))
+        if not math.isfinite(scale):
+            return math.nan
+        return scale and scale * math.sqrt(np.square(values.astype(np.float64) / scale).sum())
 
 
 def validate_update(schema: Mapping[str, TensorSpec], data: BlobData) -> tuple[float, float]:
@@ -300,7 +315,9 @@ def validate_update(schema: Mapping[str, TensorSpec], data: BlobData) -> tuple[f
     return validator.norm, validator.buffer_norm
 
 
-def _check_entries(schema: Mapping[str, TensorSpec], entries: Mapping[str, HeaderEntry]) -> None:
+def _check_entries(
+    schema: Mapping[str, TensorSpec], entries: Mapping[str, HeaderEntry], buffer_names: frozenset[str]
+) -> None:
     if entries.keys() != schema.keys():
         raise InputError(
             f"the update's tensor names differ from the model's: missing {_list_extra_names(schema, entries)}"
@@ -308,6 +325,12 @@ def _check_entries(schema: Mapping[str, TensorSpec], entries: Mapping[str, Heade
         )
     for name, entry in entries.items():
         spec = schema[name]
+        if entry.dtype in BLOCK_DTYPES:
+            if spec.dtype not in FLOAT_DTYPE_NAMES or name in buffer_names:
+                raise InputError(
+                    f"tensor {name!r} has dtype {entry.dtype}, which only the delta of a float may have"
+                )
+            spec = TensorSpec(entry.dtype, [count_blocks(math.prod(spec.shape))])
         if entry.shape != spec.shape:
             raise InputError(
                 f"tensor {name!r} of the update has shape {tuple(entry.shape)}, "

@@ -71,13 +71,14 @@ class Admission:
             raise AccessDeniedError(f"session {session_id} does not belong to member {peer.name!r}")
 
     def admit_blob(self, info: BlobInfo) -> None:
-        """Raise unless the store can start on this blob now."""
+        """Raise unless the store can start on this blob now, or sign again for one that it has."""
         if self._name not in self._router.topology.active_stores:
             raise RequestRefusedError(f"{self._name} takes no new blobs")
         self._check_ledger_contact()
-        if info.session_id is not None and info.key not in self._storage.index.blobs:
-            self._check_quotas(info)
-        self._storage.check_space(info, self.get_min_free_bytes(info))
+        if info.key not in self._storage.index.blobs:
+            if info.session_id is not None:
+                self._check_quotas(info)
+            self._storage.check_space(info, self.get_min_free_bytes(info))
 
     def _check_ledger_contact(self) -> None:
         """The leader may be unable to confirm this store's receipts, so another store serves sooner."""

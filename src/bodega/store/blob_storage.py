@@ -1,15 +1,15 @@
 """A store's local blobs: durable writes, verified reads, space reclamation and the scrub."""
 
 import asyncio
-import hashlib
 import logging
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
 import msgspec
 
 from bodega.protocol.blob_sizes import compute_max_update_bytes
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.manifest import TensorSpec
@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 _COMPACTION_LIVE_FRACTION = 0.25
 _LOAD_RETRY_SECONDS = 1.0
-_MAX_UNSENT_CHUNKS = 8
+_MAX_UNSENT_CHUNKS = 64
 _MAX_RECENT_BYTES = 32 * 2**20
 
 
@@ -49,6 +49,9 @@ class BlobStorage:
         self._recent_blobs: dict[BlobKey, bytes] = {}
         self._older_blobs: dict[BlobKey, bytes] = {}
         self._recent_byte_count = 0
+        self._unsynced_blobs: dict[BlobKey, bytes] = {}  # In the log's queue. They are replicated meanwhile.
+        # The newest chunks that wait for replication, by upload and offset. Older ones are read again.
+        self._unsent_chunks: dict[tuple[PartialUpload, int], bytes] = {}
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
     async def load_files(self) -> None:
@@ -66,19 +69,38 @@ class BlobStorage:
                 self.index.add_blob(blob)
         self._measure_free_space()
 
-    async def write_chunk(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> int:
-        """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable."""
-        try:
-            if info.byte_count > MAX_BLOB_CHUNK_BYTES:
-                return await self._write_large_chunk(info, offset, data, min_free_bytes)
-            await self.start_small_write(info, data, min_free_bytes)
-        except OSError as error:
-            raise create_write_error(info, error) from error
-        return info.byte_count
+    def write_chunk(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> Awaitable[int]:
+        """Return the next offset to write. It is `info.byte_count` once the blob is validated and durable.
 
-    def start_small_write(self, info: BlobInfo, data: bytes, min_free_bytes: int) -> asyncio.Future[None]:
-        """Validate a single-chunk blob now. The future resolves once it is durable, or fails with OSError."""
-        check_digest(info, hashlib.sha256(data).digest())
+        A single-chunk blob is validated before this returns, and `read_written_chunk` has it from then on.
+        """
+
+        async def finish_write(write: Awaitable[int | None]) -> int:
+            try:
+                next_offset = await write
+            except OSError as error:
+                message = f"the update store cannot write {info.name}: {error.strerror}"
+                raise RequestRefusedError(message, retry_after_seconds=1.0) from error.with_traceback(None)
+            finally:
+                self._unsynced_blobs.pop(info.key, None)
+            return info.byte_count if next_offset is None else next_offset
+
+        if info.byte_count <= MAX_BLOB_CHUNK_BYTES:
+            return finish_write(self._append_to_log(info, data, min_free_bytes))
+        if not offset and not self.has_started(info):
+            self._start_upload(info, min_free_bytes)
+        return finish_write(self._append_to_file(info, offset, data))
+
+    def has_started(self, info: BlobInfo) -> bool:
+        key = info.key
+        return (
+            key in self._unsynced_blobs
+            or key in self.index.blobs
+            or (key, info.byte_count) in self.partial_uploads
+        )
+
+    def _append_to_log(self, info: BlobInfo, data: bytes, min_free_bytes: int) -> asyncio.Future[None]:
+        check_digest(info, hash_blob(data, info.digest))
         if validator := self._create_validator(info):
             validator.check_bytes(data)
             self._check_header_size(info)
@@ -87,6 +109,7 @@ class BlobStorage:
         if self._recent_byte_count < _MAX_RECENT_BYTES:
             self._recent_blobs[info.key] = data
             self._recent_byte_count += len(data)
+        self._unsynced_blobs[info.key] = data
         return self.log.append_blob(info, data)
 
     def get_next_offset(self, info: BlobInfo) -> int:
@@ -113,12 +136,12 @@ class BlobStorage:
 
     async def read_written_chunk(self, info: BlobInfo, offset: int) -> bytes:
         """Read from a blob that may still be partial. Raise LookupError if the chunk is not there."""
-        data = None
+        data = self._unsynced_blobs.get(info.key)
         if offset < self.get_next_offset(info) and (
             upload := self.partial_uploads.get((info.key, info.byte_count))
         ):
             upload.is_replicated = True
-            data = upload.unsent_chunks.pop(offset, None) or await asyncio.to_thread(
+            data = self._unsent_chunks.pop((upload, offset), None) or await asyncio.to_thread(
                 blob_format.read_chunk, upload.describe_blob(), offset
             )
             if data is None:  # The file was renamed meanwhile, or is damaged.
@@ -126,7 +149,7 @@ class BlobStorage:
                     if info.key not in self.index.blobs:
                         await self._discard_upload(upload)
         if data is None and (blob := self.index.blobs.get(info.key)):
-            data = await self.read_chunk(blob, offset) if offset < info.byte_count else b""
+            data = await self.read_chunk(blob, offset)
         if data is None:
             raise LookupError(f"the local copy of {info.name} is gone")
         return data
@@ -242,17 +265,18 @@ class BlobStorage:
                 )
             )
 
-    async def _write_large_chunk(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> int:
+    def _start_upload(self, info: BlobInfo, min_free_bytes: int) -> None:
+        self._reserve_space(info, min_free_bytes)
+        path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
+        upload = PartialUpload(info, path, self._disk, self._create_validator(info))
+        self.partial_uploads[info.key, info.byte_count] = upload
+        self.index.member_byte_counts[info.member_number] += info.byte_count
+
+    async def _append_to_file(self, info: BlobInfo, offset: int, data: bytes) -> int:
         upload_key = (info.key, info.byte_count)
         upload = self.partial_uploads.get(upload_key)
         if upload is None:
-            if offset or info.key in self.index.blobs:
-                return self.get_next_offset(info)
-            self._reserve_space(info, min_free_bytes)
-            path = self._directory / self.index.allocate_file_name(PARTIAL_SUFFIX)
-            upload = PartialUpload(info, path, self._disk, self._create_validator(info))
-            self.partial_uploads[upload_key] = upload
-            self.index.member_byte_counts[info.member_number] += info.byte_count
+            return self.get_next_offset(info)
         loop = asyncio.get_running_loop()
         async with upload.lock:
             if self.partial_uploads.get(upload_key) is not upload:
@@ -261,8 +285,10 @@ class BlobStorage:
                 if offset == upload.next_offset:
                     await loop.run_in_executor(None, upload.append_chunk, data)
                     self._check_header_size(info)
-                    if upload.is_replicated and len(upload.unsent_chunks) < _MAX_UNSENT_CHUNKS:
-                        upload.unsent_chunks[offset] = data
+                    if upload.is_replicated and upload.next_offset < info.byte_count:
+                        self._unsent_chunks[upload, offset] = data
+                        if len(self._unsent_chunks) > _MAX_UNSENT_CHUNKS:
+                            del self._unsent_chunks[next(iter(self._unsent_chunks))]
                 upload.last_activity_time = loop.time()
                 if upload.next_offset == info.byte_count:
                     blob = await loop.run_in_executor(None, upload.finish_file)
@@ -358,8 +384,3 @@ class BlobStorage:
                 files[path] = blob_format.scan_records(path, self._count_damaged_record)
         self._disk.sync_directory(self._directory)
         return files
-
-
-def create_write_error(info: BlobInfo, error: OSError) -> RequestRefusedError:
-    message = f"the update store cannot write {info.name}: {error.strerror}"
-    return RequestRefusedError(message, retry_after_seconds=1.0)

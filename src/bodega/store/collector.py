@@ -21,7 +21,6 @@ from bodega.store.partial_upload import PartialUpload
 from bodega.store.settings import StoreSettings
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, list_updates
 from bodega.transport.router import Router
-from bodega.transport.store_calls import get_store_caller
 
 logger = logging.getLogger(__name__)
 
@@ -94,7 +93,7 @@ class Collector:
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *self.session_owners]))
         download_names, self.download_names = sorted(self.download_names), set()
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
-        retention = await get_store_caller(self._router).call_ledger(
+        retention = await self._router.call_leader(
             GetBlobRetention(
                 session_ids,
                 self._listed_session_id,

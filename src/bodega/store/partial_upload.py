@@ -1,12 +1,12 @@
 """A blob of several chunks on its way to a file of its own."""
 
 import asyncio
-import hashlib
 import os
 from pathlib import Path
 
 import msgspec
 
+from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.tensors import UpdateValidator
@@ -28,7 +28,7 @@ _SYNC_BYTES = 32 * 2**20  # Bounds the dirty pages of one upload.
 
 def check_digest(info: BlobInfo, digest: bytes) -> None:
     if digest != info.digest:
-        raise InputError(f"blob {info.name} has SHA-256 digest {digest.hex()}, expected {info.digest.hex()}")
+        raise InputError(f"blob {info.name} has digest {digest.hex()}, expected {info.digest.hex()}")
 
 
 class PartialUpload:
@@ -42,12 +42,10 @@ class PartialUpload:
         self.changed = ChangeSignal()  # After a chunk, and when the upload ends.
         self.last_activity_time = asyncio.get_running_loop().time()
         self.is_replicated = False  # From this store to another.
-        # By offset, a few chunks that the replica has not been sent yet. Only the event loop uses it.
-        self.unsent_chunks: dict[int, bytes] = {}
         self._disk = disk
         self._validator = validator  # None for a model.
         self._synced_offset = 0
-        self._hasher = hashlib.sha256()
+        self._hasher = BlobHasher(info.digest)
         self._checksums = bytearray()
         chunk_count = -(-info.byte_count // MAX_BLOB_CHUNK_BYTES)
         self._data_offset = len(encode_record_prefix(info, bytes(chunk_count * CHECKSUM_BYTES)))
@@ -63,7 +61,7 @@ class PartialUpload:
                 self._synced_offset = self.next_offset
         finally:
             os.close(descriptor)
-        self._hasher.update(data)
+        self._hasher.add_bytes(data)
         self._checksums += compute_checksum(data)
         self.next_offset += len(data)
 
@@ -74,7 +72,7 @@ class PartialUpload:
     def finish_file(self) -> StoredBlob:
         """Make the complete blob durable under its final name."""
         info = self.info
-        check_digest(info, self._hasher.digest())
+        check_digest(info, self._hasher.compute_digest())
         if self._validator is not None:
             info = msgspec.structs.replace(info, norms=(self._validator.norm, self._validator.buffer_norm))
         checksums = bytes(self._checksums)

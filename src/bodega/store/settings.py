@@ -9,7 +9,6 @@ class StoreSettings(msgspec.Struct, frozen=True):
     # New updates are refused while this much is accepted but not yet aggregated.
     max_pending_update_count: int = 200_000
     max_pending_bytes: int = 0  # 0 for 16 GiB, or 32 updates if that is more.
-    max_buffered_bytes: int = 256 * 2**20  # No upload starts while chunks of this size wait for the disk.
     segment_bytes: int = 16 * 2**20
     commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
     partial_timeout_seconds: float = 300.0

@@ -3,7 +3,6 @@
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates
 from bodega.transport.router import Router
-from bodega.transport.store_calls import get_store_caller
 
 LIST_PAGE_UPDATES = 4096
 
@@ -13,15 +12,12 @@ async def list_updates(
     after_update_number: int,
     max_count: int,
     wait_seconds: float = 0.0,
-    omit_deferred: bool = False,
 ) -> list[AcceptedUpdate]:
     """Return up to `max_count` consecutive updates, waiting up to `wait_seconds` for the first."""
     updates: list[AcceptedUpdate] = []
     while (page_size := min(LIST_PAGE_UPDATES, max_count - len(updates))) > 0:
         last_number = after_update_number + len(updates)
-        page = await get_store_caller(router).call_ledger(
-            ListUpdates(last_number, page_size, 0.0 if updates else wait_seconds, omit_deferred)
-        )
+        page = await router.call_leader(ListUpdates(last_number, page_size, 0.0 if updates else wait_seconds))
         for expected_number, update in enumerate(page, last_number + 1):
             if update.update_number != expected_number:
                 raise InvariantError(f"the ledger listed {update.update_number=}, expected {expected_number}")

@@ -1,28 +1,20 @@
-"""Uploads a blob to one store, which replicates it, and downloads from whichever store has it.
-
-Both go in chunks, and continue at the next chunk after a failure. A chunk is repeated only after its
-call has failed, because a second copy in flight would halve a slow link.
-"""
+"""Downloads a blob in chunks from whichever store has it, and continues at another after a failure."""
 
 import asyncio
 import collections
 import contextlib
-import hashlib
 import io
-import logging
-import zlib
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
-from typing import Any, NamedTuple
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from bodega.protocol.blobs import BlobLocation, UploadedBlob
-from bodega.protocol.buffers import BlobData, BufferList, wrap_buffer
+from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.buffers import BlobData
+from bodega.protocol.digests import BlobHasher, hash_blob
 from bodega.protocol.errors import (
     CorruptionError,
-    InputError,
     NotFoundError,
-    RequestRefusedError,
     RetryableError,
 )
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
@@ -31,43 +23,29 @@ from bodega.protocol.store_messages import (
     BlobKey,
     ReadBlobs,
     ReadChunk,
-    UploadChunk,
-    UploadProgress,
 )
 from bodega.protocol.tensors import TensorBuffer
-from bodega.protocol.topology import BLOB_REPLICA_COUNT, ProcessRole, Topology
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures, run_blocking
+from bodega.transport.chunk_window import ChunkWindow
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
-from bodega.transport.store_calls import ChunkWindow, get_store_caller
-
-logger = logging.getLogger(__name__)
 
 # Stores repair only the blobs that the ledger names, so a receipt can outlive every copy. A caller
 # uploads again, which confirms or restores the copies, if the ledger has not answered within this time.
 RECEIPT_TIMEOUT_SECONDS = 10.0
-_MAX_STORES_PER_ROUND = 4
-_MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.5
-_WARNING_INTERVAL_SECONDS = 20.0
 
 
 async def compute_digest(data: BlobData) -> bytes:
-    def hash_parts() -> bytes:
-        hasher = hashlib.sha256()
-        for part in wrap_buffer(data).iter_parts():
-            hasher.update(part)
-        return hasher.digest()
-
-    return hash_parts() if len(data) <= MAX_BLOB_CHUNK_BYTES else await asyncio.to_thread(hash_parts)
+    return hash_blob(data) if len(data) <= MAX_BLOB_CHUNK_BYTES else await asyncio.to_thread(hash_blob, data)
 
 
-async def upload_blob(
-    router: Router, blob_name: str, data: BlobData, digest: bytes | None = None
-) -> UploadedBlob:
-    """Return once the ledger's quorum of stores holds it. Outages and refusals are retried for ever."""
-    if not len(data):
-        raise InputError(f"blob {blob_name} is empty")
-    return await _Upload(router, blob_name, digest or await compute_digest(data), wrap_buffer(data)).run()
+def rank_by_distance(router: Router, stores: Iterable[str]) -> list[str]:
+    """Put first the stores on the machine of a member's gateway, whose bytes cross no further network."""
+    node = router.gateways.current.process.node if isinstance(router, MemberRouter) else None
+    processes = router.topology.processes
+    return sorted(stores, key=lambda store: store not in processes or processes[store].node != node)
 
 
 async def download_blob(
@@ -80,112 +58,6 @@ async def download_blob(
     return buffer.getvalue()
 
 
-async def send_chunks(
-    byte_count: int,
-    progress: UploadProgress,
-    start_chunk: Callable[[int], Awaitable[asyncio.Future[UploadProgress]]],
-    on_progress: Callable[[UploadProgress], None],
-    window: ChunkWindow | None = None,
-) -> UploadProgress:
-    """Continue an upload to one store until it has receipts. The chunk at `byte_count` is empty."""
-    calls: collections.deque[tuple[int, asyncio.Future[UploadProgress]]] = collections.deque()
-    window = window or ChunkWindow()
-    offset = 0
-    try:
-        while not progress.receipts:
-            offset = max(offset, progress.next_offset)
-            while not calls or (offset < byte_count and len(calls) < window.chunk_count):
-                window.track_call(call := await start_chunk(offset))
-                offset = min(offset + MAX_BLOB_CHUNK_BYTES, byte_count)
-                calls.append((offset, call))
-            expected_offset, call = calls.popleft()
-            progress = await call
-            if progress.next_offset < expected_offset:
-                raise RequestRefusedError(
-                    f"the store is at offset {progress.next_offset}, expected {expected_offset}"
-                )
-            on_progress(progress)
-        return progress
-    finally:
-        cancel_futures(call for _, call in calls)
-
-
-def rank_upload_stores(topology: Topology, blob_name: str, byte_count: int) -> list[str]:
-    """Large blobs spread over all stores. Small ones gather on a third of them, to share their fsyncs."""
-    if not (stores := topology.active_stores):
-        raise InputError("the cluster has no update store")
-    if byte_count > MAX_BLOB_CHUNK_BYTES:
-        return topology.rank_stores(blob_name)
-    start = zlib.crc32(blob_name.encode()) % len(stores) // BLOB_REPLICA_COUNT * BLOB_REPLICA_COUNT
-    return stores[start:] + stores[:start]
-
-
-class _Upload:
-    def __init__(self, router: Router, blob_name: str, digest: bytes, data: BufferList) -> None:
-        self._router = router
-        self._caller = get_store_caller(router)
-        self._blob_name = blob_name
-        self._digest = digest
-        self._data = data
-        self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
-        self._may_restart = True  # At a store that has no part of the blob.
-
-    async def run(self) -> UploadedBlob:
-        loop, router = asyncio.get_running_loop(), self._router
-        warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
-        backoff_seconds = _MIN_BACKOFF_SECONDS
-        failed_stores: list[str] = []
-        while True:
-            store = await self._choose_store(failed_stores)
-            try:
-                if progress := await self._send_blob(store):
-                    return UploadedBlob(self._digest, len(self._data), progress.receipts)
-                failed_stores.clear()
-            except RetryableError as error:
-                error.with_traceback(None)  # It would form a cycle that retains the blob.
-                failed_stores.append(store)
-                if len(failed_stores) < min(_MAX_STORES_PER_ROUND, len(router.topology.active_stores)):
-                    continue
-                failed_stores.clear()
-                router.last_error = error
-                router.schedule_topology_refresh()
-                if loop.time() > warning_time:
-                    warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
-                    logger.warning("still uploading %s: %s", self._blob_name, error)
-                delay_seconds = error.retry_after_seconds or backoff_seconds
-                await asyncio.sleep(delay_seconds * router.runtime.random.uniform(1.0, 1.5))
-                backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
-
-    async def _choose_store(self, failed_stores: list[str]) -> str:
-        if receipt_stores := [store for store in self._partial_upload_stores if store not in failed_stores]:
-            return receipt_stores[0]
-        stores = rank_upload_stores(self._router.topology, self._blob_name, len(self._data))
-        return await self._caller.choose_store(
-            [store for store in stores if store not in failed_stores] or stores
-        )
-
-    async def _send_blob(self, store: str) -> UploadProgress | None:
-        """Return None if the partial stores should be asked once more."""
-        byte_count = len(self._data)
-
-        async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
-            data: Any = self._data.read_range(offset, MAX_BLOB_CHUNK_BYTES)
-            request = UploadChunk(self._blob_name, self._digest, byte_count, offset, data)
-            return self._caller.start_call(store, request)
-
-        def record_progress(progress: UploadProgress) -> None:
-            self._partial_upload_stores = list(filter(None, (store, progress.replica)))
-            self._may_restart = False
-
-        progress = await (await start_chunk(byte_count if byte_count > MAX_BLOB_CHUNK_BYTES else 0))
-        if not progress.next_offset and not self._may_restart:
-            self._may_restart = True  # The stores may have failed only because this side was offline.
-            return None
-        return await send_chunks(
-            byte_count, progress, start_chunk, record_progress, self._caller.upload_window
-        )
-
-
 class ByteRange(NamedTuple):
     location: BlobLocation
     start: int
@@ -195,7 +67,6 @@ class ByteRange(NamedTuple):
 class BlobReader:
     def __init__(self, router: Router, excluded_store: str | None = None) -> None:
         self._router = router
-        self._caller = get_store_caller(router)
         self._excluded_store = excluded_store
         self._window = ChunkWindow()
 
@@ -228,16 +99,16 @@ class BlobReader:
         topology = self._router.topology
         counts = collections.Counter(store for location in locations for store in location.receipt_stores)
         stores = [store for store, _ in counts.most_common()] + topology.get_process_names(ProcessRole.STORE)
-        for store in self._caller.sort_stores(dict.fromkeys(stores)):
+        for store in self._rank_stores(dict.fromkeys(stores)):
             locations = [location for location in locations if location.key not in blobs]
             keys = [location.key for location in locations if store in (location.receipt_stores or (store,))]
             if not keys or store == self._excluded_store:
                 continue
             with contextlib.suppress(RetryableError):
                 for key, data in zip(
-                    keys, await self._caller.start_call(store, ReadBlobs(keys)), strict=True
+                    keys, await self._router.call_process(store, ReadBlobs(keys)), strict=True
                 ):
-                    if data is not None and hashlib.sha256(data).digest() == key[1]:
+                    if data is not None and hash_blob(data, key[1]) == key[1]:
                         blobs[key] = data
         return blobs
 
@@ -280,11 +151,10 @@ class BlobReader:
         while True:
             topology = self._router.topology
             absent_stores = {self._excluded_store}
-            for store in self._iter_sources(
-                byte_range.location, sources + random.sample(receipt_stores, len(receipt_stores))
-            ):
+            stores = rank_by_distance(self._router, random.sample(receipt_stores, len(receipt_stores)))
+            for store in self._iter_sources(byte_range.location, sources + stores):
                 try:
-                    chunk = await self._caller.start_call(store, request)
+                    chunk = await self._router.call_process(store, request)
                 except NotFoundError:
                     absent_stores.add(store)
                 except RetryableError:
@@ -300,17 +170,21 @@ class BlobReader:
             else:
                 await asyncio.sleep(_MAX_BACKOFF_SECONDS * random.uniform(0.2, 1.0))
 
+    def _rank_stores(self, stores: Iterable[str]) -> list[str]:
+        processes = self._router.topology.processes
+        return self._router.health.rank_peers(store for store in stores if store in processes)
+
     def _iter_sources(self, location: BlobLocation, likely_stores: list[str]) -> Iterator[str]:
         """Yield all stores: after a topology change, a blob may be outside those that should hold it."""
         topology = self._router.topology
         asked_stores = {self._excluded_store}
-        for store in self._caller.sort_stores(likely_stores):
-            if store not in asked_stores and not self._caller.has_failed(store):
+        for store in self._rank_stores(likely_stores):
+            if store not in asked_stores and not self._router.health.is_suspect(store):
                 asked_stores.add(store)
                 yield store
         stores = topology.get_blob_stores(location.name, location.receipt_stores)
         stores = [*likely_stores, *stores, *topology.get_process_names(ProcessRole.STORE)]
-        for store in self._caller.sort_stores(dict.fromkeys(stores)):
+        for store in self._rank_stores(dict.fromkeys(stores)):
             if store not in asked_stores:
                 yield store
 
@@ -321,11 +195,11 @@ async def copy_verified_blob(
     write_chunk: Callable[[int, BlobChunk], object],
 ) -> None:
     """Take one whole blob from `chunks`, and verify its digest."""
-    hasher = hashlib.sha256()
+    hasher = BlobHasher(location.digest)
     offset = 0
 
     def consume_chunk(chunk: BlobChunk) -> None:
-        hasher.update(chunk.data)
+        hasher.add_bytes(chunk.data)
         write_chunk(offset, chunk)
 
     async for chunk in chunks:
@@ -336,7 +210,7 @@ async def copy_verified_blob(
         offset += len(chunk.data)
         if offset >= chunk.byte_count:
             break
-    if hasher.digest() != location.digest:
+    if hasher.compute_digest() != location.digest:
         raise CorruptionError(f"the downloaded blob {location.name} does not match its digest")
 
 

@@ -46,6 +46,7 @@ _MAX_CONNECTIONS_PER_MEMBER = 1024
 _MAX_REQUEST_BYTES_PER_MEMBER = 64 * 2**20  # Of requests that are being handled.
 _CALL_OVERHEAD_BYTES = 2048  # Counted with each of those requests, which bounds the number of small ones.
 _MAX_UNREAD_BYTES_PER_MEMBER = 64 * 2**20  # Of replies in the write buffers of its connections.
+_NODE_CREDIT_BYTES = 64 * 2**20
 _REFUSAL_RETRY_SECONDS = 0.05
 
 _decode_peer = msgspec.msgpack.Decoder(Peer).decode
@@ -70,6 +71,9 @@ class RpcServer:
     ) -> None:
         self.network = network
         self.credits = credits or CreditPool()
+        # For other servers. A member's upload waits for another store, so a shared pool could deadlock.
+        self.node_credits = CreditPool()
+        self.node_credits.buffer.capacity = self.node_credits.bulk_queue.capacity = _NODE_CREDIT_BYTES
         # For members' requests that are not bulk. Without a queue, the handler starts at once.
         self.choose_queue: Callable[[Peer, Request[Any]], CallQueue | None] = lambda peer, request: None
         self.report = HealthReport()
@@ -103,7 +107,7 @@ class RpcServer:
             listener.close()
             for connection in list(self.connections):
                 connection.abort_connection()
-                self.credits.cancel_connection(connection)
+                connection.credits.cancel_connection(connection)
             await cancel_tasks(self.tasks)
 
     def revoke_members(self, member_numbers: Collection[int]) -> None:
@@ -136,6 +140,7 @@ class ServerConnection(FramedConnection):
         super().__init__(limits.MAX_FRAME_BYTES)
         self._server = server
         self._usage = _MemberUsage()
+        self.credits = server.credits
         self.call_count = 0
         self._has_sent_frame = True
         self._may_idle = False
@@ -144,6 +149,8 @@ class ServerConnection(FramedConnection):
         super().connection_made(transport)
         self.peer = self._server.network.get_peer(transport)
         self._server.connections[self] = None
+        if self.peer.role == Role.NODE:
+            self.credits = self._server.node_credits
         if self.peer.role in (Role.MEMBER, Role.APPLICANT):
             self._usage = self._server.member_usage.setdefault(self.peer.member_number, self._usage)
         else:
@@ -162,7 +169,7 @@ class ServerConnection(FramedConnection):
         if self in self._server.connections:
             del self._server.connections[self]
             self._usage.connection_count -= 1
-            self._server.credits.cancel_connection(self)
+            self.credits.cancel_connection(self)
 
     def pause_writing(self) -> None:
         """A peer that does not read its responses gets no more requests read."""
@@ -192,7 +199,7 @@ class ServerConnection(FramedConnection):
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         self._has_sent_frame = True
         if kind == FrameKind.CANCEL:
-            (self._server.forwarder or self._server.credits).cancel_call(self, call_id)
+            (self._server.forwarder or self.credits).cancel_call(self, call_id)
             return
         self.call_count += 1
         self._usage.request_byte_count += len(body) + _CALL_OVERHEAD_BYTES
@@ -271,10 +278,10 @@ class ServerConnection(FramedConnection):
                     f"frame of {request.byte_count} bytes exceeds the limit of {limits.MAX_FRAME_BYTES}"
                 )
             call.byte_count = request.byte_count
-            server.credits.request_credit(call)
+            self.credits.request_credit(call)
         else:
             call.start_handler = start_handler
-            server.credits.add_request(call, queue)
+            self.credits.add_request(call, queue)
 
     def _authorize_member(self, member: Peer) -> Peer:
         # A gateway sees tags. With members' quotas at a key service, it could also test guessed texts.
@@ -328,4 +335,4 @@ class ServerConnection(FramedConnection):
         finally:
             self.finish_call(byte_count, frame)
             if call is not None:
-                self._server.credits.finish_request(call)
+                self.credits.finish_request(call)

@@ -2,13 +2,17 @@
 
 import collections
 import contextlib
-import hashlib
+import itertools
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from bodega.protocol.blobs import BlobLocation, UploadedBlob
-from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion
+from bodega.protocol.aggregator_messages import FoldedSlice
+from bodega.protocol.blobs import BlobLocation
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.encodings import decode_rounded_slice
+from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion, RoundedSlice
+from bodega.protocol.quantization import BLOCK_DTYPES, BLOCK_ELEMENTS, Deltas, QuantizedRange, count_blocks
 from bodega.protocol.slices import ModelLayout, TensorRange
 from bodega.protocol.store_messages import BlobChunk, BlobKey
 from bodega.protocol.tensors import Header, HeaderEntry, Tensors, get_dtype, parse_header, read_header_length
@@ -21,47 +25,63 @@ _MAX_CACHED_HEADERS = 8192
 
 
 def create_publication(
-    version: int,
-    last_update_number: int,
-    weight_uploads: Sequence[UploadedBlob],
-    state_uploads: Sequence[UploadedBlob | None],
+    version: int, last_update_number: int, parts: Sequence[FoldedSlice]
 ) -> PublishModelVersion:
-    """Both sequences have one item for each slice."""
     slices = tuple(
         ModelSlice(
-            weights.digest, weights.byte_count, weights.receipt_stores, state.digest, state.receipt_stores
+            part.weights.digest,
+            part.weights.byte_count,
+            part.weights.receipt_stores,
+            part.state.digest if part.state else None,
+            part.state.receipt_stores if part.state else (),
+            RoundedSlice(part.rounded.digest, part.rounded.byte_count, part.rounded.receipt_stores)
+            if part.rounded
+            else None,
         )
-        if state
-        else ModelSlice(weights.digest, weights.byte_count, weights.receipt_stores)
-        for weights, state in zip(weight_uploads, state_uploads, strict=True)
+        for part in parts
     )
-    digests = b"".join(upload.digest for upload in weight_uploads)
-    digest = hashlib.sha256(digests).digest() if len(slices) > 1 else digests
-    receipts = [upload.receipts for upload in (*weight_uploads, *state_uploads) if upload]
+    digests = b"".join(part.digest for part in slices)
+    digest = hash_blob(digests) if len(slices) > 1 else digests
+    uploads = (
+        [part.weights for part in parts],
+        [part.state for part in parts],
+        [part.rounded for part in parts],
+    )
+    receipts = [upload.receipts for upload in itertools.chain(*uploads) if upload]
     return PublishModelVersion(ModelVersion(version, digest, last_update_number, slices=slices), receipts)
 
 
-async def download_model(router: Router, version: ModelVersion) -> memoryview:
-    """Return the safetensors file. Raise NotFoundError if the stores have deleted the version."""
+async def download_model(router: Router, version: ModelVersion, is_exact: bool = True) -> memoryview:
+    """Return the safetensors file. Raise NotFoundError if the stores have deleted the version.
+
+    Without `is_exact`, its values are rounded as the run's `download_encoding` says.
+    """
     buffer = np.empty(0, np.uint8)
 
-    def write_bytes(offset: int, data: bytes, byte_count: int) -> None:
+    def write_bytes(offset: int, data: bytes | memoryview, byte_count: int) -> None:
         nonlocal buffer
         if not offset:
             buffer = np.empty(byte_count, np.uint8)
         buffer[offset : offset + len(data)] = np.frombuffer(data, np.uint8)
 
-    await _copy_model(router, version, write_bytes)
+    await _copy_model(router, version, is_exact, write_bytes)
     return buffer.data
 
 
-async def download_model_file(router: Router, version: ModelVersion, descriptor: int) -> None:
+async def download_model_file(
+    router: Router, version: ModelVersion, descriptor: int, is_exact: bool = True
+) -> None:
     """Like `download_model`, into an empty file, which is not synced."""
-    await _copy_model(router, version, lambda offset, data, _: Disk().write_at(descriptor, data, offset))
+    await _copy_model(
+        router, version, is_exact, lambda offset, data, _: Disk().write_at(descriptor, data, offset)
+    )
 
 
 async def _copy_model(
-    router: Router, version: ModelVersion, write_bytes: Callable[[int, bytes, int], None]
+    router: Router,
+    version: ModelVersion,
+    is_exact: bool,
+    write_bytes: Callable[[int, bytes | memoryview, int], None],
 ) -> None:
     """`write_bytes` gets the offset in the file, the bytes and the size of the file."""
     reader = BlobReader(router)
@@ -69,17 +89,31 @@ async def _copy_model(
     if not version.slices:  # Format 1 does not record the size.
         await reader.copy_blob(locations[0], lambda at, chunk: write_bytes(at, chunk.data, chunk.byte_count))
         return
-    ranges = [ByteRange(at, 0, part.byte_count) for at, part in zip(locations, version.slices, strict=True)]
     byte_count = sum(part.byte_count for part in version.slices)
-    slice_offset = 0
+    rounded_slices = [] if is_exact else [part.rounded for part in version.slices if part.rounded]
+    byte_counts = [part.byte_count for part in rounded_slices] or [part.byte_count for part in version.slices]
+    locations = version.rounded_locations if rounded_slices else locations
+    rounded_data = np.empty(max(byte_counts) if rounded_slices else 0, np.uint8).data
+    file_offset = 0
+
+    def append_bytes(data: bytes | memoryview) -> None:
+        nonlocal file_offset
+        write_bytes(file_offset, data, byte_count)
+        file_offset += len(data)
 
     def write_chunk(offset: int, chunk: BlobChunk) -> None:
-        write_bytes(slice_offset + offset, chunk.data, byte_count)
+        if not rounded_slices:
+            append_bytes(chunk.data)
+            return
+        rounded_data[offset : offset + len(chunk.data)] = chunk.data
+        if offset + len(chunk.data) == chunk.byte_count:
+            for piece in decode_rounded_slice(rounded_data[: chunk.byte_count]):
+                append_bytes(piece)
 
+    ranges = [ByteRange(location, 0, stop) for location, stop in zip(locations, byte_counts, strict=True)]
     async with contextlib.aclosing(reader.iter_chunks(ranges)) as chunks:
-        for location, _, slice_byte_count in ranges:
+        for location in locations:
             await copy_verified_blob(chunks, location, write_chunk)
-            slice_offset += slice_byte_count
 
 
 class TensorReader:
@@ -94,6 +128,20 @@ class TensorReader:
         if len(version.slices) <= 1:  # Format 1 stored every model as one blob, with any header.
             return await self.read_ranges(version.weight_locations[0], layout.slices[index])
         return layout.view_slice(index, await self.blob_reader.read_blob(version.weight_locations[index]))
+
+    async def read_deltas(self, location: BlobLocation, ranges: Sequence[TensorRange]) -> Deltas:
+        """Like `read_ranges` for an update. Of a quantized tensor it reads whole blocks."""
+        entries = (await self.read_header(location)).entries
+        quantized_ranges = [part for part in ranges if entries[part.name].dtype in BLOCK_DTYPES]
+        stored_ranges = {part.name: part for part in ranges} | {
+            name: TensorRange(name, start // BLOCK_ELEMENTS, count_blocks(stop))
+            for name, start, stop in quantized_ranges
+        }
+        tensors = await self.read_ranges(location, list(stored_ranges.values()))
+        return tensors | {
+            name: QuantizedRange(tensors[name], start % BLOCK_ELEMENTS, stop - start)
+            for name, start, stop in quantized_ranges
+        }
 
     async def read_ranges(self, location: BlobLocation, ranges: Sequence[TensorRange]) -> Tensors:
         """Return a flat, writable array for each range of a safetensors blob, in the blob's dtype."""

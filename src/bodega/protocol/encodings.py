@@ -1,0 +1,108 @@
+"""Which tensors a run's encodings apply to, and the rounded copy of a model slice that tasks download.
+
+A rounded slice is a sequence of segments. Each is a uint32, then bytes. The uint32 is twice their number,
+plus 1 if they are BF16 values that stand for F32 ones. Decoding gives a slice of the model's own layout.
+"""
+
+import math
+import struct
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from bodega.protocol.buffers import BufferList
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.quantization import count_blocks, quantize_values
+from bodega.protocol.tensors import count_tensor_bytes, find_buffer_names, get_dtype, view_bytes
+
+MIN_ENCODED_ELEMENTS = 4096  # Biases and normalization layers are sensitive, and have few of the bytes.
+
+_MAX_EXACT_MODEL_BYTES = 2**20  # The default encodings of a smaller model are exact.
+_DTYPE_NAMES = {Encoding.BF16: "BF16", Encoding.INT8: "Q8", Encoding.INT4: "Q4"}
+_SEGMENT_HEADER = struct.Struct("<I")
+_MAX_BF16 = float.fromhex("0x1.fep127")
+_DECODED_PIECE_ELEMENTS = 2**17
+
+
+def choose_encodings(
+    schema: Mapping[str, TensorSpec], aggregation: Aggregation, upload: str | None, download: str | None
+) -> tuple[Encoding, Encoding]:
+    """Fill in the defaults of a new run (journal/update-encodings.md), and check the operator's choice."""
+    is_encoded = aggregation == Aggregation.MEAN and count_tensor_bytes(schema) > _MAX_EXACT_MODEL_BYTES
+    upload = upload or (Encoding.INT4 if is_encoded else Encoding.EXACT)
+    download = download or (Encoding.BF16 if is_encoded else Encoding.EXACT)
+    if upload not in tuple(Encoding):
+        raise InputError(f"--upload-encoding is {upload!r}, expected one of {', '.join(Encoding)}")
+    if download not in (Encoding.EXACT, Encoding.BF16):
+        raise InputError(f"--download-encoding is {download}, expected exact or bf16")
+    if aggregation == Aggregation.SUM and {upload, download} != {Encoding.EXACT}:
+        raise InputError(
+            "--aggregation sum is exact, so --upload-encoding and --download-encoding must be exact"
+        )
+    return Encoding(upload), Encoding(download)
+
+
+def describe_upload(spec: TensorSpec, encoding: Encoding) -> TensorSpec:
+    """Return the dtype and shape with which the delta of a tensor is uploaded, unless it is a buffer."""
+    dtype_names = ("F32",) if encoding == Encoding.BF16 else ("F32", "F16", "BF16")
+    element_count = math.prod(spec.shape)
+    if encoding == Encoding.EXACT or spec.dtype not in dtype_names or element_count < MIN_ENCODED_ELEMENTS:
+        return spec
+    shape = spec.shape if encoding == Encoding.BF16 else [count_blocks(element_count)]
+    return TensorSpec(_DTYPE_NAMES[encoding], shape)
+
+
+def encode_delta(
+    delta: NDArray[Any], spec: TensorSpec, encoding: Encoding, random: np.random.Generator
+) -> NDArray[Any]:
+    if (dtype_name := describe_upload(spec, encoding).dtype) == spec.dtype:
+        return delta
+    return _round_to_bf16(delta) if dtype_name == "BF16" else quantize_values(delta, dtype_name, random)
+
+
+def find_rounded_names(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> frozenset[str]:
+    """Return the tensors that tasks download as BF16."""
+    buffer_names = msgspec.json.decode(manifest.model_metadata.get(BUFFER_NAMES_KEY, "[]"), type=set[str])
+    names = (
+        name for name, spec in schema.items() if describe_upload(spec, manifest.download_encoding) != spec
+    )
+    return frozenset(names) - buffer_names - find_buffer_names(schema)
+
+
+def encode_rounded_slice(
+    header: bytes, tensors: Mapping[str, NDArray[Any]], rounded_names: Collection[str]
+) -> BufferList:
+    """`tensors` are in the order of the slice."""
+    parts: list[bytes | memoryview] = [_SEGMENT_HEADER.pack(2 * len(header)), header]
+    for name, values in tensors.items():
+        data = view_bytes(_round_to_bf16(values) if name in rounded_names else values)
+        parts += (_SEGMENT_HEADER.pack(2 * len(data) + (name in rounded_names)), data)
+    return BufferList(parts)
+
+
+def decode_rounded_slice(data: memoryview) -> Iterator[memoryview]:
+    """Yield the bytes of the slice in pieces."""
+    while data:
+        byte_count, is_rounded = divmod(_SEGMENT_HEADER.unpack_from(data)[0], 2)
+        segment, data = data[_SEGMENT_HEADER.size :][:byte_count], data[_SEGMENT_HEADER.size + byte_count :]
+        if not is_rounded:
+            yield segment
+            continue
+        values = np.frombuffer(segment, "<u2")
+        for start in range(0, len(values), _DECODED_PIECE_ELEMENTS):
+            piece = values[start : start + _DECODED_PIECE_ELEMENTS].astype("<u4")
+            piece <<= 16
+            yield view_bytes(piece)
+
+
+def _round_to_bf16(values: NDArray[Any]) -> NDArray[Any]:
+    """The largest finite values would round to infinity."""
+    if values.dtype == get_dtype("BF16"):
+        return values
+    rounded: NDArray[Any] = values.clip(-_MAX_BF16, _MAX_BF16).astype(get_dtype("BF16"))
+    return rounded

@@ -1,0 +1,106 @@
+"""Block quantization of floating-point deltas (journal/update-encodings.md).
+
+A block stands for BLOCK_ELEMENTS consecutive values of a flattened tensor: an F32 scale, then one signed
+code per value. A value is its code times the scale. In a Q4 block, byte i holds the code of value i in its
+low half and that of value i + 64 in its high half. A tensor's last block is padded with zeros.
+
+Every function works on pieces that fit in the L2 cache.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+BLOCK_ELEMENTS = 128
+BLOCK_DTYPES: Mapping[str, np.dtype[Any]] = {
+    "Q8": np.dtype([("scale", "<f4"), ("codes", "i1", BLOCK_ELEMENTS)], align=True),
+    "Q4": np.dtype([("scale", "<f4"), ("codes", "i1", BLOCK_ELEMENTS // 2)], align=True),
+}
+
+_MAX_CODES = {"Q8": 127, "Q4": 7}
+_HALF_BLOCK = BLOCK_ELEMENTS // 2
+_PIECE_BLOCKS = 1024
+_PIECE_ELEMENTS = _PIECE_BLOCKS * BLOCK_ELEMENTS
+_MIN_SCALE = np.finfo(np.float32).tiny
+
+
+class QuantizedRange(NamedTuple):
+    """`size` consecutive values, of which the first is value `start` of the first block."""
+
+    blocks: NDArray[Any]
+    start: int
+    size: int
+
+    def iter_products(self, factor: float) -> Iterator[tuple[slice, NDArray[np.float32]]]:
+        """Yield the values times `factor` in pieces, each with its indexes in the range."""
+        for index in range(0, len(self.blocks), _PIECE_BLOCKS):
+            piece = self.blocks[index : index + _PIECE_BLOCKS]
+            values = _unpack_codes(piece).astype(np.float32)
+            values *= (piece["scale"] * np.float32(factor))[:, None]
+            offset = index * BLOCK_ELEMENTS - self.start
+            start, stop = max(offset, 0), min(offset + values.size, self.size)
+            yield slice(start, stop), values.reshape(-1)[start - offset : stop - offset]
+
+
+Deltas: TypeAlias = Mapping[str, NDArray[Any] | QuantizedRange]  # Flat, by tensor name.
+
+
+def count_blocks(element_count: int) -> int:
+    return -(-element_count // BLOCK_ELEMENTS)
+
+
+def quantize_values(values: NDArray[Any], dtype_name: str, random: np.random.Generator) -> NDArray[Any]:
+    """Round each of the finite `values` up or down at random, so that its expected error is zero."""
+    values, max_code = values.reshape(-1), _MAX_CODES[dtype_name]
+    blocks = np.empty(count_blocks(values.size), BLOCK_DTYPES[dtype_name])
+    # A random window of one table per piece. A new number per value would triple the cost.
+    noise_count = min(_PIECE_ELEMENTS, blocks.size * BLOCK_ELEMENTS)
+    noise = random.random(2 * noise_count, np.float32)
+    for start in range(0, values.size, _PIECE_ELEMENTS):
+        piece = values[start : start + _PIECE_ELEMENTS].astype(np.float32, copy=False)
+        if padding_count := -piece.size % BLOCK_ELEMENTS:
+            piece = np.pad(piece, (0, padding_count))
+        rows = piece.reshape(-1, BLOCK_ELEMENTS)
+        # Magnitudes order like their bit patterns, and NumPy reduces integers faster.
+        magnitudes = (rows.view(np.int32) & 0x7FFFFFFF).max(axis=1).view(np.float32)
+        # Rounding down keeps `max_code` times the scale finite.
+        scales = np.nextafter(magnitudes / np.float32(max_code), np.float32(0))
+        positions = rows / np.maximum(scales, _MIN_SCALE)[:, None]
+        noise_start = random.integers(noise_count)
+        positions += noise[noise_start : noise_start + piece.size].reshape(rows.shape)
+        np.floor(positions, out=positions)
+        codes = positions.clip(-max_code, max_code, out=positions).astype(np.int8)
+        if dtype_name == "Q4":
+            codes = codes[:, :_HALF_BLOCK] & 15 | codes[:, _HALF_BLOCK:] * np.int8(16)
+        output = blocks[start // BLOCK_ELEMENTS :][: len(rows)]
+        output["scale"], output["codes"] = scales, codes
+    return blocks
+
+
+def dequantize_blocks(blocks: NDArray[Any], element_count: int) -> NDArray[np.float32]:
+    values = np.empty(element_count, np.float32)
+    for indexes, piece in QuantizedRange(blocks, 0, element_count).iter_products(1.0):
+        values[indexes] = piece
+    return values
+
+
+def compute_block_norm(blocks: NDArray[Any]) -> float:
+    """Return the L2 norm of the values. It is NaN if a scale is not finite."""
+    square_sum = 0.0
+    for index in range(0, len(blocks), _PIECE_BLOCKS):
+        piece = blocks[index : index + _PIECE_BLOCKS]
+        codes = _unpack_codes(piece).astype(np.float32)
+        scales = piece["scale"].astype(np.float64)
+        square_sum += float(np.einsum("i,i,i->", np.einsum("ij,ij->i", codes, codes), scales, scales))
+    return math.sqrt(square_sum) if math.isfinite(square_sum) else math.nan
+
+
+def _unpack_codes(blocks: NDArray[Any]) -> NDArray[np.int8]:
+    codes: NDArray[np.int8] = blocks["codes"]
+    if codes.shape[1] == BLOCK_ELEMENTS:
+        return codes
+    codes = np.ascontiguousarray(codes)
+    return np.concatenate([codes * np.int8(16) >> 4, codes >> 4], axis=1)

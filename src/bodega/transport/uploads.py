@@ -1,0 +1,213 @@
+"""Uploads a blob to one store, which replicates it.
+
+After a failure the upload continues at the next chunk: at the same store, or at the one with the second copy.
+A chunk is repeated only after its call has failed, because a second copy in flight would halve a slow link.
+"""
+
+import asyncio
+import collections
+import logging
+import weakref
+import zlib
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from bodega.protocol.blobs import UploadedBlob
+from bodega.protocol.buffers import BlobData, wrap_buffer
+from bodega.protocol.errors import InputError, OutcomeUnknownError, RequestRefusedError, RetryableError
+from bodega.protocol.ledger_messages import AcceptUpdate
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
+from bodega.protocol.topology import BLOB_REPLICA_COUNT
+from bodega.protocol.upload_messages import MAX_SUSPECT_COUNT, UploadChunk, UploadProgress
+from bodega.runtime.tasks import cancel_futures
+from bodega.transport.blobs import compute_digest, rank_by_distance
+from bodega.transport.chunk_window import ChunkWindow
+from bodega.transport.retry import compute_backoff
+from bodega.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+BULK_ROUND_TRIP_COUNT = 2  # One for the credit.
+_MAX_STORES_PER_ROUND = 4
+_WARNING_INTERVAL_SECONDS = 20.0
+
+# The uploads of a process share one, since growing it from a single chunk takes six round trips.
+_windows: weakref.WeakKeyDictionary[Router, ChunkWindow] = weakref.WeakKeyDictionary()
+
+
+async def upload_blob(
+    router: Router, blob_name: str, data: BlobData, digest: bytes | None = None
+) -> UploadedBlob:
+    """Return once the ledger's quorum of stores holds it. Outages and refusals are retried for ever."""
+    digest = digest or await compute_digest(data)
+    progress = await Upload(router, blob_name, digest, data).run()
+    return UploadedBlob(digest, len(data), progress.receipts)
+
+
+async def send_chunks(
+    byte_count: int,
+    progress: UploadProgress,
+    start_chunk: Callable[[int], Awaitable[asyncio.Future[UploadProgress]]],
+    on_progress: Callable[[UploadProgress], None],
+    window: ChunkWindow,
+) -> UploadProgress:
+    """Continue an upload to one store until it is finished. The chunk at `byte_count` is empty.
+
+    The last chunk waits for the replies to the others: it may need no credit, and would then overtake them.
+    """
+    calls: collections.deque[tuple[int, asyncio.Future[UploadProgress]]] = collections.deque()
+    offset = 0
+    try:
+        while not progress.is_finished:
+            offset = max(offset, progress.next_offset)
+            while not calls or (
+                offset + MAX_BLOB_CHUNK_BYTES < byte_count and len(calls) < window.chunk_count
+            ):
+                call = await start_chunk(offset)
+                offset = min(offset + MAX_BLOB_CHUNK_BYTES, byte_count)
+                calls.append((offset, call))
+            expected_offset, call = calls.popleft()
+            progress = await call
+            if progress.next_offset < expected_offset:
+                raise RequestRefusedError(
+                    f"the store is at offset {progress.next_offset}, expected {expected_offset}"
+                )
+            if not progress.is_finished:
+                on_progress(progress)
+        return progress
+    finally:
+        cancel_futures(call for _, call in calls)
+
+
+def choose_first_offset(byte_count: int, is_retry: bool) -> int:
+    """Return 0 to send a blob at once, or `byte_count` to ask first how much of it the store has."""
+    is_sent_at_once = byte_count <= MAX_BLOB_CHUNK_BYTES and not (
+        is_retry and byte_count > MAX_UNCREDITED_BYTES
+    )
+    return 0 if is_sent_at_once else byte_count
+
+
+class Upload:
+    """With `acceptance`, the store that completes the blob also asks the ledger for the verdict."""
+
+    def __init__(
+        self,
+        router: Router,
+        blob_name: str,
+        digest: bytes,
+        data: BlobData,
+        acceptance: AcceptUpdate | None = None,
+        slack_seconds: float = 0.0,
+    ) -> None:
+        if not len(data):
+            raise InputError(f"blob {blob_name} is empty")
+        self.unknown_verdict_count = 0  # Of the attempts that may have reached the ledger.
+        self._checked_verdict_count = 0
+        self._router = router
+        self._blob_name = blob_name
+        self._digest = digest
+        self._data = wrap_buffer(data)
+        self._acceptance = acceptance
+        self._slack_seconds = slack_seconds  # Of the first call.
+        self._window = _windows.get(router) or _windows.setdefault(router, ChunkWindow())
+        self._is_retry = False
+        self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
+        self._may_restart = True  # At a store that has no part of the blob.
+
+    async def run(self) -> UploadProgress:
+        """Return the receipts or the verdict. It may be called again, which confirms or restores the copies.
+
+        Return neither before sending again an update that may have been accepted, aggregated and deleted.
+        """
+        loop, router = asyncio.get_running_loop(), self._router
+        warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
+        failure_count = 0
+        failed_stores: list[str] = []
+        while True:
+            store = self._choose_store(failed_stores)
+            try:
+                if progress := await self._send_blob(store):
+                    return progress
+                failed_stores.clear()
+            except RetryableError as error:
+                error.with_traceback(None)  # It would form a cycle that retains the blob.
+                failure_count += 1
+                failed_stores.append(store)
+                if len(failed_stores) < min(_MAX_STORES_PER_ROUND, len(router.topology.active_stores)):
+                    continue
+                failed_stores.clear()
+                router.last_error = error
+                router.schedule_topology_refresh()
+                if loop.time() > warning_time:
+                    warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
+                    logger.warning("still uploading %s: %s", self._blob_name, error)
+                await asyncio.sleep(compute_backoff(router.runtime.random, error, failure_count))
+
+    def _choose_store(self, failed_stores: list[str]) -> str:
+        """A large blob prefers the nearest node. Small ones share the fsyncs of a third of the stores."""
+        router = self._router
+        if not (stores := router.topology.active_stores):
+            raise InputError("the cluster has no update store")
+        if len(self._data) > MAX_BLOB_CHUNK_BYTES:
+            stores = rank_by_distance(router, router.topology.rank_stores(self._blob_name))
+        else:
+            index = zlib.crc32(self._blob_name.encode()) % len(stores)
+            start = index // BLOB_REPLICA_COUNT * BLOB_REPLICA_COUNT
+            stores = stores[start:] + stores[:start]
+        # A failed call is no reason to leave a partial upload: this side may have been offline.
+        stores = router.health.rank_peers(self._partial_upload_stores) + router.health.rank_peers(stores)
+        return next((store for store in stores if store not in failed_stores), stores[0])
+
+    async def _send_blob(self, store: str) -> UploadProgress | None:
+        """Return None if the partial stores should be asked once more."""
+
+        async def start_chunk(offset: int) -> asyncio.Future[UploadProgress]:
+            call = self._start_call(store, offset)
+            self._window.track_call(call, BULK_ROUND_TRIP_COUNT)
+            return call
+
+        def record_progress(progress: UploadProgress) -> None:
+            self._partial_upload_stores = list(filter(None, (store, progress.replica)))
+            self._may_restart = False
+
+        offset = choose_first_offset(len(self._data), self._is_retry)
+        self._is_retry = True
+        progress = await self._start_call(store, offset)
+        if not progress.next_offset:
+            if self._checked_verdict_count < self.unknown_verdict_count:
+                self._checked_verdict_count = self.unknown_verdict_count
+                return progress
+            if not self._may_restart:
+                self._may_restart = True  # The stores may have failed only because this side was offline.
+                return None
+        return await send_chunks(len(self._data), progress, start_chunk, record_progress, self._window)
+
+    def _start_call(self, store: str, offset: int) -> asyncio.Future[UploadProgress]:
+        byte_count, observe_call = len(self._data), self._router.runtime.observe_call
+        data: Any = self._data.read_range(offset, MAX_BLOB_CHUNK_BYTES)
+        acceptance = self._acceptance if offset + len(data) == byte_count else None
+        # To a recorded history, this is an attempt of `acceptance`.
+        report_outcome = observe_call(acceptance) if observe_call and acceptance else lambda _: None
+        suspects = tuple(filter(self._router.health.is_suspect, self._router.topology.active_stores))
+        request = UploadChunk(
+            self._blob_name, self._digest, byte_count, offset, data, acceptance, suspects[:MAX_SUSPECT_COUNT]
+        )
+        call = self._router.start_call(
+            store, request, CALL_TIMEOUT_SECONDS, slack_seconds=self._slack_seconds
+        )
+        self._slack_seconds = 0.0
+
+        def record_attempt(_: object) -> None:
+            if call.cancelled():
+                return
+            outcome: object = call.exception() or call.result().verdict
+            if outcome is None and not call.result().receipts:
+                outcome = RequestRefusedError(f"{store} has no two copies yet")
+            elif outcome is None:
+                outcome = OutcomeUnknownError(f"{store} gave no verdict")
+            self.unknown_verdict_count += isinstance(outcome, OutcomeUnknownError)
+            report_outcome(outcome)
+
+        if acceptance is not None:
+            call.add_done_callback(record_attempt)
+        return call

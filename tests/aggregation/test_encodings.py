@@ -1,0 +1,99 @@
+"""Quantized uploads and rounded downloads."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from bodega.protocol import slices
+from bodega.protocol.encodings import choose_encodings, encode_delta
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Aggregation, Encoding, TensorSpec
+from bodega.protocol.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
+from bodega.protocol.tensors import decode_tensors, encode_update, get_dtype, validate_update
+from bodega.transport.tensors import download_model
+from bodega.transport.uploads import upload_blob
+from tests.store.store_cluster import run_scenario
+
+both_dtypes = pytest.mark.parametrize(("dtype_name", "max_code"), [("Q4", 7), ("Q8", 127)])
+
+
+@both_dtypes
+def test_rounding_is_unbiased_and_within_one_step(dtype_name, max_code):
+    random = np.random.default_rng(0)
+    values = random.standard_t(3, 3 * BLOCK_ELEMENTS).astype(np.float32)
+    steps = np.abs(values).reshape(3, -1).max(axis=1).repeat(BLOCK_ELEMENTS) / max_code
+    samples = [
+        dequantize_blocks(quantize_values(values, dtype_name, random), values.size) for _ in range(400)
+    ]
+    errors = (np.array(samples) - values) / steps
+    assert np.abs(errors).max() <= 1.001
+    assert np.abs(errors.mean(axis=0)).max() < 0.11  # Rounding to nearest would give 0.5.
+
+
+@both_dtypes
+@pytest.mark.parametrize("value", [0.0, 1e-45, -1e-30, np.finfo(np.float32).max, np.finfo(np.float32).min])
+def test_extreme_values_and_a_partial_block(dtype_name, max_code, value):
+    values = np.full(BLOCK_ELEMENTS + 5, value, np.float32)
+    blocks = quantize_values(values, dtype_name, np.random.default_rng(0))
+    decoded = dequantize_blocks(blocks, values.size).astype(float)
+    np.testing.assert_allclose(decoded, values, rtol=1e-6, atol=1e-40)
+    norm, _ = validate_update({"a": TensorSpec("F32", [values.size])}, encode_update({"a": blocks}, b""))
+    assert norm == pytest.approx(np.linalg.norm(decoded), rel=1e-6, abs=0)
+
+
+def test_invalid_blocks_are_refused():
+    blocks = quantize_values(np.ones(300, np.float32), "Q4", np.random.default_rng(0))
+    for spec, buffer_names, message in [
+        (TensorSpec("F32", [400]), (), "has shape"),
+        (TensorSpec("I32", [300]), (), "only the delta of a float"),
+        (TensorSpec("Q4", [3]), (), "only the delta of a float"),
+        (TensorSpec("F32", [300]), ["a"], "only the delta of a float"),
+    ]:
+        with pytest.raises(InputError, match=message):
+            validate_update({"a": spec}, encode_update({"a": blocks}, b"", buffer_names))
+    for scale in (np.inf, np.nan):
+        blocks["scale"][1] = scale
+        with pytest.raises(InputError, match="not finite"):
+            validate_update({"a": TensorSpec("F32", [300])}, encode_update({"a": blocks}, b""))
+
+
+def test_only_large_mean_runs_are_encoded_by_default():
+    small, large = ({"a": TensorSpec("F32", [count])} for count in (2**18, 2**18 + 1))
+    assert choose_encodings(large, Aggregation.MEAN, None, None) == ("int4", "bf16")
+    assert choose_encodings(large, Aggregation.MEAN, "exact", None) == ("exact", "bf16")
+    assert choose_encodings(small, Aggregation.MEAN, None, None) == ("exact", "exact")
+    assert choose_encodings(large, Aggregation.SUM, None, None) == ("exact", "exact")
+    with pytest.raises(InputError, match="sum is exact"):
+        choose_encodings(large, Aggregation.SUM, "int8", None)
+    with pytest.raises(InputError, match="expected exact or bf16"):
+        choose_encodings(large, Aggregation.MEAN, None, "int8")
+
+
+@pytest.mark.parametrize(
+    ("encoding", "element_count"), [("int4", 5001), ("int4", 400_001), ("int8", 400_001), ("bf16", 400_001)]
+)
+def test_model_is_the_sum_of_the_decoded_updates(tmp_path, monkeypatch, encoding, element_count):
+    monkeypatch.setattr(slices, "MIN_SLICE_BYTES", 600_040)  # Slices then begin inside blocks.
+
+    async def scenario(cluster):
+        manifest = msgspec.structs.replace(cluster.config.manifest, download_encoding=Encoding.BF16)
+        cluster.config = msgspec.structs.replace(cluster.config, manifest=manifest)
+        expected = cluster.initial_weights.astype(float)
+        for update_id in "abc":
+            delta = 1000 * cluster.random.standard_normal(element_count, np.float32)
+            delta = encode_delta(delta, cluster.config.model_schema["weights"], encoding, cluster.random)
+            expected += dequantize_blocks(delta, element_count) if delta.dtype.names else delta.astype(float)
+            data = encode_update({"weights": delta}, b"")
+            assert len(data) < 2.1 * element_count
+            blob = await upload_blob(cluster.member, f"update.1.{update_id}", data)
+            cluster.ledger.accept_update(update_id, blob.digest)
+        cluster.start_aggregator()
+        weights = await cluster.fetch_final_weights()
+        np.testing.assert_allclose(weights, expected, rtol=1e-7)
+        rounded = decode_tensors(await download_model(cluster.member, cluster.ledger.model, is_exact=False))
+        assert rounded["weights"].dtype == np.float32
+        np.testing.assert_array_equal(
+            rounded["weights"], weights.astype(get_dtype("BF16")).astype(np.float32)
+        )
+
+    run_scenario(tmp_path, scenario, element_count, store_count=1, dtype=np.float32)
