@@ -8,6 +8,7 @@ once the database has saved a manifest that names it; any other is a leftover.
 import asyncio
 import contextlib
 import math
+import zlib
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Generic, TypeVar
@@ -28,7 +29,7 @@ from bodega.runtime.tasks import run_blocking
 _FILE_PATTERN = "*history-*"  # Temporary files too.
 _UNVERIFIED_FILE_NAME = "unverified"  # In a snapshot, until its receiver has read every file.
 _BLOCK_ROW_COUNT = 32
-_STEP_BLOCK_COUNT = 8  # On the event loop: about a millisecond.
+_STEP_BLOCK_COUNT = 4  # On the event loop: about a millisecond.
 _VERIFIED_BLOCK_COUNT = 256  # Per call into a worker thread.
 _MAX_SEGMENT_MODEL_COUNT = 4096  # A version of a large model takes tens of kilobytes.
 
@@ -135,11 +136,7 @@ class Segments:
                 BlockFile(self._directory / _format_file_name(table, segment_index))
             ) as file:
                 payloads = file.read_blocks(range(start // _BLOCK_ROW_COUNT, _count_blocks(range(stop))))
-            values = [
-                value
-                for payload in payloads
-                for value in msgspec.msgpack.decode(payload, type=list[msgspec.Raw])
-            ]
+            values = [value for payload in payloads for value in _decode_block(payload)]
             for value in values[start % _BLOCK_ROW_COUNT :][: stop - start]:
                 rows.append(msgspec.msgpack.decode(value, type=table.row_type))
         return rows
@@ -165,9 +162,7 @@ class Segments:
             rows = read_rows(table, step_numbers)
             row_digest = add_row_digests(row_digest, rows)
             starts = range(0, len(rows), _BLOCK_ROW_COUNT)
-            batches.append(
-                [msgspec.msgpack.encode(rows[start : start + _BLOCK_ROW_COUNT]) for start in starts]
-            )
+            batches.append([_encode_block(rows[start : start + _BLOCK_ROW_COUNT]) for start in starts])
             for row in rows:
                 if isinstance(row, UpdateEntry):
                     key_hashes.append(key_runs.hash_key(row.update.session_id, row.update.update_id))
@@ -200,6 +195,14 @@ class Segments:
         ) as steps:
             while await run_blocking(next, steps, False):
                 pass
+
+
+def _encode_block(rows: list[RowT]) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(rows), level=1)
+
+
+def _decode_block(payload: bytes) -> list[msgspec.Raw]:
+    return msgspec.msgpack.decode(zlib.decompress(payload), type=list[msgspec.Raw])
 
 
 def _format_file_name(table: Table[Any], segment_index: int) -> str:
