@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
-from model_rules import compute_expected_models, find_model_errors
+from model_rules import compute_expected_models, find_model_errors, find_weight_errors
 from scan_for_leaks import HASH_NAMES
 from workload import TENSOR_LENGTH, compute_delta, format_text, sample_record_ids
 
@@ -110,6 +110,8 @@ class Checker:
 
     def _check_models(self) -> None:
         history, versions = self.history, self.history.run.ledger["versions"]
+        for error, update_id in find_weight_errors(history):
+            self._require(False, f"Mean: {error}", update_id)
         expected_models = compute_expected_models(history)
         for error in find_model_errors(history.run.model, expected_models[-1], is_final=True):
             self._require(False, f"P1: the final model {error}")

@@ -75,6 +75,10 @@ def change_share(history: History) -> None:
     next(iter(history.accepted.values()))["weight"]["share"] /= 2
 
 
+def set_last_factor(name: str, value: float, history: History) -> None:
+    next(reversed(history.accepted.values()))["weight"][name] = value
+
+
 def change_model(name: str, history: History) -> None:
     history.run.model[name] += 2
 
@@ -133,6 +137,10 @@ MUTATIONS = {
     "P6: two unexpired sessions hold a tag": grant_twice,
 }
 MEAN_MUTATIONS = {
+    "Mean: a share is out of bounds": partial(set_last_factor, "share", 0.0),
+    "Mean: an accepted update is scaled down": partial(set_last_factor, "clip_factor", 0.5),
+    "Mean: a round is not the sum of its shares": partial(set_last_factor, "round_progress", 0.0),
+    "Mean: a look-ahead passes the first round": partial(set_last_factor, "lookahead_factor", 100.0),
     "P1: a loaded model differs in weights": change_share,
     "P1: the final model has a buffer outside the members' values": partial(change_model, BUFFER_NAME),
     "P1: the final model is far from the optimum": partial(change_model, WEIGHTS_NAME),

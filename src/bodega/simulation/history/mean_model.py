@@ -1,49 +1,90 @@
-"""Checks the model of a `mean` run against the weights that the ledger recorded.
+"""Checks a `mean` run, with none of the ledger's or the aggregator's code.
 
-The expected model is computed one update at a time, with none of the aggregator's code and no versions.
+The recorded shares and look-ahead factors must be within bounds that follow from the accepted updates.
+Rounds and momentum are derived from the shares, and the expected model one update at a time.
 """
 
 import itertools
-from collections.abc import Sequence
-from typing import Any
+import math
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.aggregation.outer_step import get_momentum
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.simulation.history.report import CheckReport, Promise
+
+_TOLERANCE = 1e-9
+
+
+class _RoundPosition(NamedTuple):
+    round_index: int
+    progress: float
+    ends_round: bool
 
 
 def check_weights(
     report: CheckReport, updates: Sequence[AcceptedUpdate], versions: Sequence[ModelVersion]
 ) -> None:
-    """No share may exceed the nominal one, or four times the update's part of the records since its base."""
-    record_counts = [0, *itertools.accumulate(update.record_count for update in updates)]
-    for update in updates:
-        base_count = record_counts[versions[update.base_version].last_update_number]
-        stale_count = record_counts[update.update_number - 1] - base_count
-        weight = update.weight
-        max_share = min(
-            update.record_count / (update.record_count + stale_count / 4),
-            weight.nominal_share if weight else 0,
-        ) * (1 + 1e-12)
-        is_valid = weight is not None and 0 < weight.share <= max_share and 0 < weight.clip_factor <= 1
-        report.require(Promise.P1, is_valid, f"update {update.update_id} has {weight}, and {max_share=}")
+    works = list(_iter_works(updates))
+    total_works = [0, *itertools.accumulate(works)]
+    for update, work, position in zip(updates, works, _iter_round_positions(updates), strict=True):
+        if (weight := update.weight) is None:
+            report.require(Promise.P1, False, f"update {update.update_id} has no weight")
+            continue
+        base_number = versions[update.base_version].last_update_number
+        stale_work = total_works[update.update_number - 1] - total_works[base_number]
+        # At most four times the update's part of the work since its base version.
+        max_share = min(work / (work + stale_work / 4), weight.nominal_share)
+        # The look-ahead never passes the end of the first round.
+        max_lookahead = 0.0 if position.round_index else max(0.0, 1 - position.progress)
+        is_valid = (
+            0 < weight.share <= max_share * (1 + _TOLERANCE)
+            and weight.nominal_share <= 1
+            and weight.clip_factor == weight.buffer_clip_factor == 1
+            and 0 <= weight.lookahead_factor * position.progress <= max_lookahead * (1 + _TOLERANCE)
+            and (weight.round_index, weight.round_progress) == position[:2]
+        )
+        description = (
+            f"update {update.update_id} has {weight}, but {max_share=}, {max_lookahead=} and {position}"
+        )
+        report.require(Promise.P1, is_valid, description)
 
 
 def is_mean_of_deltas(
     values: npt.NDArray[Any], updates: Sequence[AcceptedUpdate], deltas: Sequence[npt.NDArray[Any]]
 ) -> bool:
-    """Whether the F64 `values`, which started at zero, contain each delta once with its update's weight."""
+    """Whether the F64 `values`, which started at zero, contain each delta once with its update's share."""
     weights = round_sum = momentum = lookahead = np.zeros(values.shape)
-    for update, delta in zip(updates, deltas, strict=True):
+    for update, delta, position in zip(updates, deltas, _iter_round_positions(updates), strict=True):
         if (weight := update.weight) is None:
             return False
-        beta, step = get_momentum(weight), weight.share * weight.clip_factor * delta
+        has_momentum = position.round_index and weight.nominal_share <= 0.4
+        beta = min(0.7, round(1 - math.sqrt(weight.nominal_share), 1)) if has_momentum else 0.0
+        step = weight.share * delta
         weights = weights + (1 + beta) * step + beta * weight.share * momentum
         round_sum = round_sum + step
         lookahead = weight.lookahead_factor * round_sum
-        if weight.ends_round:
+        if position.ends_round:
             round_sum, momentum = np.zeros(values.shape), beta * (round_sum + momentum)
     return bool(np.allclose(values, weights + lookahead, rtol=1e-10))
+
+
+def _iter_works(updates: Sequence[AcceptedUpdate]) -> Iterator[int]:
+    """An update that states no work has the mean work per record of the earlier ones that do."""
+    stated_work = stated_record_count = 0
+    for update in updates:
+        stated_work += update.work
+        stated_record_count += update.record_count if update.work else 0
+        work_per_record = stated_work / stated_record_count if stated_work else 1
+        yield update.work or math.ceil(update.record_count * work_per_record)
+
+
+def _iter_round_positions(updates: Sequence[AcceptedUpdate]) -> Iterator[_RoundPosition]:
+    round_index, progress = 0, 0.0
+    for update in updates:
+        progress += update.weight.share if update.weight else 0.0
+        yield (position := _RoundPosition(round_index, progress, progress > 1 - 1e-6))
+        if position.ends_round:
+            round_index, progress = round_index + 1, 0.0

@@ -1,0 +1,49 @@
+"""The `mean` rule stays within its bounds, and the checks find a rule that does not."""
+
+import pytest
+
+from bodega.aggregation import outer_step
+from bodega.ledger import weighting
+from tests.aggregation.mean_schedules import check_schedule
+
+
+def list_violations(seeds):
+    return [f"{seed=}: {text}" for seed in seeds for text in check_schedule(seed)[0].describe_violations()]
+
+
+def test_every_schedule_keeps_the_bounds_and_ends_near_the_fixed_point():
+    assert list_violations(range(150)) == []
+
+
+@pytest.mark.parametrize(
+    ("field", "value", "round_index"),
+    [
+        ("lookahead_factor", 100.0, 0),
+        ("lookahead_factor", 0.01, 1),
+        ("share", 0.0, 2),
+        ("nominal_share", 1.5, 2),
+        ("clip_factor", 0.5, 2),
+        ("round_index", 0, 1),
+    ],
+)
+def test_checker_finds_a_wrong_factor(monkeypatch, field, value, round_index):
+    add_update = weighting.Weighting.add_update
+
+    def add_with_wrong_factor(*arguments):
+        weight = add_update(*arguments)
+        if weight.round_index == round_index:
+            setattr(weight, field, value)
+        return weight
+
+    monkeypatch.setattr(weighting.Weighting, "add_update", add_with_wrong_factor)
+    assert any("max_share" in text for text in list_violations([1]))
+
+
+def test_checker_finds_a_wrong_momentum(monkeypatch):
+    monkeypatch.setattr(outer_step, "MAX_MOMENTUM", 0.1)
+    assert any("weighted mean" in text for text in list_violations(range(3)))
+
+
+def test_checker_finds_shares_that_are_consistent_but_too_small(monkeypatch):
+    monkeypatch.setattr(weighting.Weighting, "_estimate_work", lambda *_: 1e12)
+    assert any("ends at" in text for text in list_violations([1]))
