@@ -82,16 +82,19 @@ def main(framework, credentials_path, records_path, directory):
                 TaskDataset(next(client.iter_tasks(8)), split_row=split_badly)
         with pytest.raises(bodega.InputError, match="unexpected"):
             load_weights(next(client.iter_tasks(8)), model if client.client else torch.nn.Linear(1, 1))
+        token_counts = []
         # A task of one record has fewer windows than ranks, or an odd number of them.
         for max_records in itertools.chain([1] * 8, itertools.repeat(13)):
             if (task := next(client.iter_tasks(max_records), None)) is None:
                 break
+            if client.client:
+                task.local_task.add_trained_tokens = token_counts.append
             if parallel_model:
                 assert train_steps(task, parallel_model, parallel_model).accepted
             else:
                 assert train_task(task, model, args, split_row=split_row).accepted
         if client.client:
-            print(f"sessions: {client.client.get_statistics().session_count}.")
+            print(f"sessions: {client.client.get_statistics().session_count}, tokens: {sum(token_counts)}.")
     torch.distributed.destroy_process_group()
 
 

@@ -23,5 +23,5 @@ def test_each_window_is_trained_once(counting_cluster, counting_run, tmp_path, f
     command += [counting_cluster.cluster.path.parent / "member.toml", records_path, tmp_path]
     output = subprocess.check_output(command, cwd=REPOSITORY_PATH, text=True)
     assert output.count("the ranks have different weights") == 2
-    assert "sessions: 1." in output
+    assert f"sessions: 1, tokens: {2 * RECORD_COUNT}." in output  # A window has one token.
     assert counting_run.fetch_counts() == [1 + index % 3 for index in range(RECORD_COUNT)]

@@ -325,3 +325,29 @@ def test_buffers_of_modules_without_parameters_are_exchanged_or_frozen(start_new
         path, loaded = client.download_model(tmp_path / "trained.safetensors").path, create_model()
     loaded.load_state_dict(safetensors.torch.load_file(path), strict=False)
     torch.testing.assert_close(loaded.eval()(torch.ones(1, 1)), model.eval()(torch.ones(1, 1)))
+
+
+@pytest.mark.parametrize(
+    ("create_item", "options", "tokens_per_record"),
+    [
+        (lambda ids: ids, {}, 5),
+        (lambda ids: (ids, 0), {}, 5),
+        (lambda ids: {"input_ids": ids, "attention_mask": ids < 3}, {}, 3),
+        (lambda ids: {"input_ids": ids, "labels": ids.masked_fill(ids > 1, -100)}, {}, 2),
+        (lambda ids: ids, {"count_tokens": torch.count_nonzero}, 4),
+        (lambda ids: ids.float(), {}, None),
+    ],
+)
+def test_only_the_tokens_of_applied_steps_are_stated(counting_run, create_item, options, tokens_per_record):
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        task, optimizer = next(client.iter_tasks(14)), torch.optim.SGD(model.parameters())
+        task.add_trained_tokens = (counts := []).append
+        dataset = TaskDataset(task, lambda row: create_item(torch.arange(5)))
+        for index, _ in enumerate(
+            iter_steps(dataset, optimizer, batch_size=2, accumulation_steps=2, **options)
+        ):
+            compute_gradients(model, [0, 0])
+            if index != 1:
+                optimizer.step()
+    assert counts == [count * tokens_per_record for count in (4, 4, 2) if tokens_per_record]

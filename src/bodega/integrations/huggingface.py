@@ -14,6 +14,7 @@ from bodega.client.task_state import SubmitResult
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.step_tracker import check_learning_rate
 from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset
+from bodega.integrations.token_counts import TokenCounter, count_batch_tokens, sum_token_counts
 from bodega.integrations.weights import load_weights, submit_weights
 from bodega.protocol.errors import InputError
 
@@ -32,6 +33,7 @@ def train_task(
     transform: Callable[[Any], Mapping[str, Any]] | None = None,
     *,
     split_row: RowSplitter | None = None,
+    count_tokens: TokenCounter = count_batch_tokens,
     **trainer_options: Any,
 ) -> SubmitResult:
     """Load the task's weights into `model`, train one epoch over the task's records, and submit the change.
@@ -39,6 +41,7 @@ def train_task(
     `transform` turns a record's fields into model inputs. `split_row` turns them into a list of windows
     instead, as in TaskDataset. `trainer_options`, such as `data_collator` and `callbacks`, are passed to a
     new Trainer, so the optimizer and its schedule restart with each task.
+    `count_tokens` is that of `iter_steps`.
     """
     _validate_options(args, as_distributed_task(task).ranks.count, trainer_options)
     load_weights(task, model)
@@ -48,7 +51,7 @@ def train_task(
         # Trainer seeds every generator, so each task would repeat the same order and dropout masks.
         args.seed = dataset.derive_seed(args.seed)
         args.data_seed = None if args.data_seed is None else dataset.derive_seed(args.data_seed)
-        trainer = _TaskTrainer(dataset, model=model, args=args, **trainer_options)
+        trainer = _TaskTrainer(dataset, count_tokens, model=model, args=args, **trainer_options)
         trainer.train_one_epoch()
         # With mixed precision, each Trainer would add another wrapper around `model.forward`.
         trainer.accelerator.unwrap_model(model, keep_fp32_wrapper=False)
@@ -82,10 +85,11 @@ class _TaskTrainer(Trainer):
     train_dataset: Any
     _signature_columns: Any
 
-    def __init__(self, dataset: TaskDataset, **options: Any) -> None:
+    def __init__(self, dataset: TaskDataset, count_tokens: TokenCounter, **options: Any) -> None:
         super().__init__(train_dataset=_IndexedDataset(dataset, range(len(dataset))), **options)
         self.data_collator = _IndexedCollator(self.data_collator)
         self._dataset = dataset
+        self._count_tokens = count_tokens
         self._step_callback = _StepCallback(dataset, self._get_loss_scale)
         self.add_callback(self._step_callback)
 
@@ -112,7 +116,7 @@ class _TaskTrainer(Trainer):
 
     def _train_indexes(self, indexes: Sequence[int]) -> None:
         self.train_dataset = _IndexedDataset(self._dataset, indexes)
-        self._step_callback.accumulated_indexes = []
+        self._step_callback.clear_batches()
         with self._dataset.ignore_padding(len(indexes), self.model.parameters()):
             self.train()
 
@@ -147,7 +151,7 @@ class _TaskTrainer(Trainer):
         return scheduler
 
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
-        self._step_callback.add_indexes(inputs.pop(_INDEX_KEY).tolist())
+        self._step_callback.add_batch(inputs.pop(_INDEX_KEY).tolist(), self._count_tokens(inputs))
         return super().training_step(model, inputs, *args, **kwargs)
 
     def _get_loss_scale(self) -> float:
@@ -164,12 +168,17 @@ class _StepCallback(TrainerCallback):
         self._dataset = dataset
         self._get_loss_scale = get_loss_scale
         self._loss_scale = get_loss_scale()
-        self.accumulated_indexes: list[int] = []
+        self.clear_batches()
         self.can_start_step: Callable[[], bool] = lambda: dataset.can_start_step
 
-    def add_indexes(self, indexes: list[int]) -> None:
-        self.accumulated_indexes += indexes
-        self._dataset.check_untrained(self.accumulated_indexes)
+    def clear_batches(self) -> None:
+        self._indexes: list[int] = []
+        self._token_counts: list[int | None] = []
+
+    def add_batch(self, indexes: list[int], token_count: int | None) -> None:
+        self._indexes += indexes
+        self._token_counts.append(token_count)
+        self._dataset.check_untrained(self._indexes)
 
     def on_pre_optimizer_step(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
@@ -182,8 +191,8 @@ class _StepCallback(TrainerCallback):
         # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.
         previous_scale, self._loss_scale = self._loss_scale, self._get_loss_scale()
         if self._loss_scale >= previous_scale:
-            self._dataset.mark_trained(self.accumulated_indexes)
-        self.accumulated_indexes = []
+            self._dataset.mark_trained(self._indexes, sum_token_counts(self._token_counts))
+        self.clear_batches()
         if not self.can_start_step():
             control.should_training_stop = True
 

@@ -1,6 +1,7 @@
 """Chooses the tensors that the members of a run exchange, and writes the run's initial model."""
 
 import fnmatch
+import json
 import os
 from collections.abc import Collection
 
@@ -11,6 +12,7 @@ from bodega.integrations.adapters import describe_adapter, has_adapter
 from bodega.integrations.fingerprint import create_fingerprint
 from bodega.integrations.model_tensors import NamedTensors, is_buffer, list_tensors, unwrap_model
 from bodega.protocol.errors import InputError
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
 
 _FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 _INTEGER_DTYPES = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8)
@@ -38,6 +40,8 @@ def save_initial_model(
         _check_adapter_is_complete(trainable_names - names, buffer_names - names)
     else:
         names, metadata = trainable_names | buffer_names, {}
+    if exchanged_buffer_names := sorted(name for name in names if is_buffer(tensors[name])):
+        metadata[BUFFER_NAMES_KEY] = json.dumps(exchanged_buffer_names)
     copies = {
         name: tensors[name].detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
         for name in names

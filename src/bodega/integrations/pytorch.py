@@ -12,6 +12,7 @@ from bodega.integrations.distributed import DistributedClient
 from bodega.integrations.initial_model import save_initial_model
 from bodega.integrations.step_tracker import StepTracker
 from bodega.integrations.task_dataset import TaskDataset
+from bodega.integrations.token_counts import TokenCounter, count_batch_tokens, sum_token_counts
 from bodega.integrations.weights import load_weights, submit_weights
 from bodega.protocol.errors import InputError
 
@@ -35,6 +36,7 @@ def iter_steps(
     accumulation_steps: int = 1,
     drop_last: bool = False,
     collate_fn: Callable[[list[Any]], Any] = default_collate,
+    count_tokens: TokenCounter = count_batch_tokens,
     **loader_options: Any,
 ) -> Iterator[list[Any]]:
     """Yield the batches of each optimizer step as a list, with the gradients cleared.
@@ -44,6 +46,8 @@ def iter_steps(
     be new, because momentum would carry one task's records into the next update. `loader_options` are
     passed to DataLoader. `drop_last` is ignored if it would drop every record. The last steps have the
     remaining windows of partly trained records, even after the task is stopped.
+
+    `count_tokens` returns the number of tokens in a batch, or None. A `mean` run weights the update by them.
     """
     check_positive_integer("batch_size", batch_size)
     check_positive_integer("accumulation_steps", accumulation_steps)
@@ -64,7 +68,8 @@ def iter_steps(
         with dataset.ignore_padding(len(indexes), tracker.list_parameters()):
             while (step := list(itertools.islice(indexed_batches, accumulation_steps))) and can_start_step():
                 step_indexes = [index for batch_indexes, _ in step for index in batch_indexes]
-                with tracker.track_step(step_indexes, len(step)):
+                token_count = sum_token_counts([count_tokens(batch) for _, batch in step])
+                with tracker.track_step(step_indexes, len(step), token_count):
                     yield [batch for _, batch in step]
 
     def plan_batches(indexes: Sequence[int], drop_last: bool) -> dict[str, Any]:

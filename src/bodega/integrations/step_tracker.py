@@ -30,9 +30,10 @@ class _Step:
 
     remainder = -1  # To Accelerate: no batch is padded.
 
-    def __init__(self, indexes: list[int], batch_count: int) -> None:
+    def __init__(self, indexes: list[int], batch_count: int, token_count: int | None) -> None:
         self.indexes = indexes
         self.batch_count = batch_count
+        self.token_count = token_count
         self.has_run = False
         self.has_cleared_gradients = False
         self.backward_counts = collections.Counter[int]()  # By parameter id, since its gradient was cleared.
@@ -66,11 +67,11 @@ class StepTracker:
         return [parameter for group in groups for parameter in group["params"] if parameter.requires_grad]
 
     @contextlib.contextmanager
-    def track_step(self, indexes: list[int], batch_count: int) -> Iterator[None]:
+    def track_step(self, indexes: list[int], batch_count: int, token_count: int | None) -> Iterator[None]:
         """Clear the gradients, and allow one optimizer step, which trains the items at `indexes`."""
         self._dataset.check_untrained(indexes)
         self._optimizer.zero_grad()
-        self._step = step = _Step(indexes, batch_count)
+        self._step = step = _Step(indexes, batch_count, token_count)
         with contextlib.ExitStack() as hooks:
             hooks.callback(setattr, step, "has_run", True)
             if self._accelerate_state is not None:
@@ -109,7 +110,7 @@ class StepTracker:
         if self._step is not None and not self._step.has_run:
             self._step.has_run = True
             if not is_step_skipped(optimizer):
-                self._dataset.mark_trained(self._step.indexes)
+                self._dataset.mark_trained(self._step.indexes, self._step.token_count)
 
 
 def _detect_clearing(step: _Step, parameter: torch.Tensor, _: torch.Tensor) -> None:

@@ -11,6 +11,7 @@ from torch.utils.data import Dataset
 
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.token_counts import sum_token_counts
 from bodega.protocol.errors import InputError
 
 RowSplitter: TypeAlias = Callable[[dict[str, Any]], Iterable[Any]]
@@ -77,10 +78,17 @@ class TaskDataset(Dataset[Any]):
                 "train one epoch, and sample without replacement"
             )
 
-    def mark_trained(self, indexes: Sequence[int]) -> None:
-        """State that an optimizer step has applied the gradients of these items, on each rank its own."""
+    def mark_trained(self, indexes: Sequence[int], token_count: int | None = None) -> None:
+        """State that an optimizer step has applied the gradients of these items, on each rank its own.
+
+        See `Task.add_trained_tokens` for `token_count`.
+        """
         task_indexes = set()
-        for index in set().union(*self.ranks.gather_values([int(index) for index in indexes])):
+        steps = self.ranks.gather_values(([int(index) for index in indexes], token_count))
+        # A rank without an item of its own repeats another's, with zero gradients.
+        token_counts = {tuple(step_indexes): count for step_indexes, count in steps}
+        total_count = sum_token_counts(list(token_counts.values()))
+        for index in set().union(*token_counts):
             self.trained_item_count += not self._is_trained[index]
             self._is_trained[index] = True
             self._untrained_indexes[self._task_indexes[index]].discard(index)
@@ -91,6 +99,8 @@ class TaskDataset(Dataset[Any]):
         def mark_records(task: Task) -> None:
             task.mark_trained(task_indexes - started)
             task.mark_partly_trained(started)
+            if total_count is not None:
+                task.add_trained_tokens(total_count)
 
         self._task.call_task(mark_records)
 
