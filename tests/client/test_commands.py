@@ -1,5 +1,6 @@
 """`bodega train`, `overlap` and `lookup`."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -7,12 +8,16 @@ import signal
 import subprocess
 import sys
 import types
+from unittest import mock
 
 import psutil
 import pytest
 
-from bodega import InputError
-from bodega.client.fake_training import check_fake_model
+from bodega import AsyncClient, ClientSettings, InputError
+from bodega.cli import train
+from bodega.client.fake_training import check_fake_model, run_fake_training
+from bodega.client.outage_monitor import OutageMonitor
+from bodega.client.session import Session
 from tests.client.real_processes import expect_trained_once, list_sessions, wait_for_renewal_process
 from tests.cluster.commands import BODEGA_COMMAND, run_command, wait_until
 
@@ -75,6 +80,33 @@ def test_ctrl_c_submits_finished_work_and_a_restart_resumes_from_the_cache(clust
         summary = run_json_command("train", "--credentials", credentials, data)
     names = ["record_count", "distinct_record_count", "trained_record_count", "cached_record_count"]
     assert [summary[name] for name in names] == [301, 300, 268, 301]
+
+
+@pytest.mark.parametrize("is_verdict_lost", [False, True])
+def test_summary_after_sigterm_accounts_for_the_update_in_flight(create_member, monkeypatch, is_verdict_lost):
+    credentials, data = create_member("a", range(40))
+    settings = ClientSettings(close_timeout_seconds=0.1 if is_verdict_lost else 60)
+    client, submit_update = AsyncClient(credentials, [data], settings=settings), Session.submit
+    has_given_up = asyncio.Event()
+
+    async def delay_verdict(*arguments, **options):
+        verdict = await submit_update(*arguments, **options)
+        signal.raise_signal(signal.SIGTERM)
+        await (asyncio.Event() if is_verdict_lost else has_given_up).wait()
+        return verdict
+
+    async def train_until_cancelled():
+        try:
+            await run_fake_training(client)
+        finally:
+            asyncio.get_running_loop().call_later(0.05, has_given_up.set)
+
+    monkeypatch.setattr(Session, "submit", delay_verdict)
+    monkeypatch.setattr(train, "_STOP_OUTAGE_SECONDS", 1)
+    monkeypatch.setattr(OutageMonitor, "outage", mock.PropertyMock(return_value="no reply"), raising=False)
+    summary = asyncio.run(train._run_client(client, train_until_cancelled))
+    counts = summary["trained_record_count"], summary["unconfirmed_update_count"]
+    assert counts == ((0, 1) if is_verdict_lost else (40, 0))
 
 
 def test_stopped_client_loses_its_lease_to_a_concurrent_run_with_the_same_credentials(cluster, create_member):

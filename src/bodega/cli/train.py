@@ -104,6 +104,8 @@ def train_records(
 
         summary = asyncio.run(_run_client(client, train))
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
+    if unconfirmed_count := summary["unconfirmed_update_count"]:
+        click.echo(f"{unconfirmed_count} more updates got no verdict, and may have been accepted.", err=True)
     if not summary["is_complete"]:
         click.echo("Stopped before every record was done; run the command again to resume.", err=True)
         sys.exit(1)
@@ -198,16 +200,21 @@ async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, An
     try:
         async with client:
             await _wait_for_training(client, asyncio.create_task(train()))
-            statistics = client.get_statistics()
-            distinct_count = await client.count_distinct_records() if statistics.is_complete else None
+            is_complete = client.get_statistics().is_complete
+            distinct_count = await client.count_distinct_records() if is_complete else None
     finally:
         progress.cancel()
         await asyncio.wait([progress])
-    return {"distinct_record_count": distinct_count} | msgspec.structs.asdict(statistics)
+    # Closing waits for pending verdicts, so the statistics are final only now.
+    return {"distinct_record_count": distinct_count} | msgspec.structs.asdict(client.get_statistics())
 
 
 def _format_summary(summary: dict[str, Any]) -> str:
-    distinct = f" ({summary['distinct_record_count']:,} distinct)" if summary["is_complete"] else ""
+    distinct = (
+        f" ({summary['distinct_record_count']:,} distinct)"
+        if summary["distinct_record_count"] is not None
+        else ""
+    )
     invalid_count, declined_count = summary["invalid_record_count"], summary["declined_record_count"]
     return (
         f"{summary['record_count']:,} records{distinct}: trained {summary['trained_record_count']:,} in "

@@ -26,6 +26,7 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     discarded_record_count: int = 0  # Trained for an update that was rejected or abandoned.
     accepted_update_count: int = 0
     rejected_update_count: int = 0
+    unconfirmed_update_count: int = 0  # The client closed before their verdicts, so they may be accepted.
     session_count: int = 0
     outage: str | None = None  # Why the service, or part of it, is not answering.
 

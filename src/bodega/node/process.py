@@ -23,7 +23,7 @@ from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.identity import Role
 from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
-from bodega.transport.tls import TlsNetwork, create_network_runtime
+from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime
 
 logger = logging.getLogger("bodega.node.process")
 
@@ -37,7 +37,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
         try:
             new_config = read_process_config(node_directory, process_name)
             server.rpc_server.revoke_members(new_config.revoked_members)
-            network.load_identity(new_config.tls)
+            network.load_identity(bind_to_run(new_config))
         except BodegaError as error:
             logger.error("cannot reload the configuration in %s: %s", node_directory, error)
         else:
@@ -46,7 +46,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_config)
     asyncio.get_running_loop().set_default_executor(LoopExecutor(_MAX_THREAD_COUNT))
     config = read_process_config(node_directory, process_name)
-    network = TlsNetwork(config.tls, Role.NODE)
+    network = TlsNetwork(bind_to_run(config), Role.NODE)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
     if server.registry:
         # Otherwise the first claim would wait for them, with the event loop blocked.

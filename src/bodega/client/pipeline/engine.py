@@ -34,6 +34,7 @@ from bodega.protocol.tags import TagArray, decode_tags
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger
 from bodega.transport.member_router import MemberRouter
+from bodega.transport.tls import bind_to_run
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +66,7 @@ class Engine:
         # The tagger checks every batch against this tag, and the ledger checks it against the run's. So a
         # client whose tags are all cached needs no key service.
         self._test_tag = credentials.manifest.tags.test_tag
-        self._renewal_identity = credentials.tls if use_renewal_process else None
+        self._renewal_identity = bind_to_run(credentials) if use_renewal_process else None
 
         shard_count = credentials.manifest.shard_count
         owner = (self.manifest.run_id, credentials.name)
@@ -106,6 +107,7 @@ class Engine:
         self.rejected_update_count = 0
         self._trained_record_count = 0
         self._accepted_update_count = 0
+        self._unconfirmed_update_count = 0
         self._session_count = 0
 
     @property
@@ -227,7 +229,9 @@ class Engine:
 
         def finish_submission(task: asyncio.Task[ResultT]) -> None:
             self._submissions.remove(task)
-            if not task.cancelled():
+            if task.cancelled():
+                self._unconfirmed_update_count += 1
+            else:
                 task.exception()  # Marks it as retrieved: the caller may have stopped waiting.
             self.changed.notify_waiters()
 
@@ -269,6 +273,7 @@ class Engine:
             discarded_record_count=self.discarded_record_count,
             accepted_update_count=self._accepted_update_count,
             rejected_update_count=self.rejected_update_count,
+            unconfirmed_update_count=self._unconfirmed_update_count,
             session_count=self._session_count,
             outage=self._outage_monitor.outage,
         )
