@@ -5,6 +5,7 @@ import pytest
 
 from bodega.index.page_cache import ResidencySampler
 from bodega.protocol.shard_messages import ClaimTags
+from bodega.protocol.tags import decode_tags
 from tests.client.simulated import create_texts, simulate
 
 # One filter line per run, so most lookups of new tags are filter errors.
@@ -27,7 +28,8 @@ async def test_unread_records_are_trained_once(harness, unique_first):
         await harness.train_all(client, max_records=200, batch_size=200)
     claims = harness.list_requests(client, ClaimTags)
     first_tags, later_tags = (
-        b"".join(c.tags for c in claims if c.skip_disk_reads == flag) for flag in (True, False)
+        {tag.tobytes() for c in claims if c.skip_disk_reads == flag for tag in decode_tags(c.tags)}
+        for flag in (True, False)
     )
-    assert first_tags[-16:] in later_tags
+    assert len(first_tags & later_tags) > 500
     await harness.check_model(texts)
