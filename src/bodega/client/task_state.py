@@ -86,7 +86,9 @@ class TaskState:
     async def wait_for_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch, or None at the end of the task."""
         if self.model is not None:
-            self._engine.models.report_task_progress(self.records.handed_count / self._max_records)
+            # A trainer that marks its own records may read all of them before its first step.
+            count = self.records.handed_count if auto_mark else self.records.trained_count
+            self._engine.models.report_task_progress(count / self._max_records)
         if await self._wait_until_trainable() and self.records.buffered_count < batch_size:
             await self._take_records(batch_size)
             await self._read_records(batch_size)

@@ -1,6 +1,8 @@
 """Moves weights between a PyTorch model and the cluster."""
 
 from collections.abc import Collection, Mapping
+from concurrent.futures import Future
+from typing import Literal, TypeAlias, overload
 
 import torch
 
@@ -20,6 +22,8 @@ from bodega.integrations.model_tensors import (
 )
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
+
+Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None
 
 
 def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
@@ -45,8 +49,16 @@ def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
             task.ranks.broadcast_tensor(tensors[name])
 
 
-def submit_weights(task: AnyTask, model: torch.nn.Module) -> SubmitResult:
-    """Submit the change of `model` since `load_weights`."""
+@overload
+def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: Literal[True] = True) -> SubmitResult: ...
+@overload
+def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool) -> Submission: ...
+def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) -> Submission:
+    """Submit the change of `model` since `load_weights`.
+
+    With `wait=False` the upload overlaps the next task, and the result is the future of
+    `Task.submit_in_background`, or None on ranks other than 0.
+    """
     task = as_distributed_task(task)
     if task.ranks.count > 1:
         parameters = {name: tensor for name, tensor in list_tensors(model).items() if tensor.requires_grad}
@@ -56,7 +68,10 @@ def submit_weights(task: AnyTask, model: torch.nn.Module) -> SubmitResult:
                 "others' records; train through DistributedDataParallel"
             )
 
-    def submit_delta(task: Task) -> SubmitResult:
+    future = None
+
+    def submit_delta(task: Task) -> SubmitResult | None:
+        nonlocal future
         if task.model_version is None:
             raise InputError(f"load_weights was not called before task {task.update_id} was trained")
         check_frozen_buffers(model)
@@ -72,9 +87,12 @@ def submit_weights(task: AnyTask, model: torch.nn.Module) -> SubmitResult:
                 f"the weights changed during task {task.update_id}, but no record is marked as trained; "
                 "use iter_steps to its end, or call TaskDataset.mark_trained after each optimizer step"
             )
-        return task.submit(delta, buffer_names=buffer_names)
+        if wait:
+            return task.submit(delta, buffer_names=buffer_names)
+        future = task.submit_in_background(delta, buffer_names=buffer_names)
+        return None
 
-    return task.call_task(submit_delta)
+    return task.call_task(submit_delta) or future
 
 
 def _list_tensors_as_named(model: torch.nn.Module, run_names: Collection[str]) -> NamedTensors:
