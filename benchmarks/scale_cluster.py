@@ -204,7 +204,12 @@ async def run_steady(testbed, arguments):
     first_worker = arguments.machine_index * arguments.workers
     testbed.skip_members(bounds[first_worker])
     configs = [
-        LoadConfig(options, testbed.create_members(bounds[index + 1] - bounds[index]), bounds[index])
+        LoadConfig(
+            options,
+            testbed.create_members(bounds[index + 1] - bounds[index]),
+            bounds[index],
+            arguments.padding_bytes,
+        )
         for index in range(first_worker, first_worker + arguments.workers)
     ]
     phases, is_first_machine = [], arguments.machine_index == 0
@@ -226,6 +231,10 @@ async def run_steady(testbed, arguments):
                 totals = await run_phase(workers, end_time - time.time(), claim_rate or None)
             latencies = np.concatenate([result.claim_latencies for result in totals.results])
             due_times = np.concatenate([result.claim_start_times for result in totals.results])
+            other_waits = np.reshape(
+                [wait for result in totals.results for wait in result.other_waits], (-1, 2)
+            )
+            other_waits[:, 0] += time.time() - time.monotonic() - start_time
             phases.append(
                 {
                     "elapsed_seconds": time.time() - start_time,
@@ -234,6 +243,7 @@ async def run_steady(testbed, arguments):
                     .astype(int)
                     .tolist(),
                     "latency_ms": (1e3 * latencies).round(1).tolist(),
+                    "other_waits": other_waits.round(3).tolist(),
                     "load_cores": totals.sum_field("cpu_seconds") / totals.elapsed_seconds / len(workers),
                     "counts": {
                         name: totals.sum_field(f"{name}_count")
@@ -261,9 +271,12 @@ async def run_steady(testbed, arguments):
     arguments.output.write_text(json.dumps(figures))
 
 
-def print_latencies(start_seconds, latencies_ms, trained_counts=()):
+def print_latencies(start_seconds, latencies_ms, trained_counts=(), other_waits=()):
     rates = np.diff([0, *trained_counts]) / WINDOW_SECONDS
     windows = (start_seconds // WINDOW_SECONDS).astype(int)
+    other_maxima = collections.defaultdict(float)
+    for start, seconds in other_waits:
+        other_maxima[start // WINDOW_SECONDS] = max(other_maxima[start // WINDOW_SECONDS], seconds)
     for window in np.unique(windows):
         samples = latencies_ms[windows == window]
         p50, p99, maximum = np.percentile(samples, [50, 99, 100])
@@ -271,6 +284,7 @@ def print_latencies(start_seconds, latencies_ms, trained_counts=()):
             f"{window * WINDOW_SECONDS:4} s: {len(samples) / WINDOW_SECONDS:6.0f} claims/s, "
             f"p50 {p50:.0f}, p99 {p99:.0f}, max {maximum:.0f} ms",
             f"{rates[window]:.0f} trained/s" if 0 <= window < len(rates) else "",
+            f"longest update {1000 * other_maxima[window]:.0f} ms" if window in other_maxima else "",
         )
 
 
@@ -294,8 +308,10 @@ def summarize_results(paths):
             samples = latencies[(start_time <= due_times) & (due_times < end_time)]
             if len(samples):
                 figures[f"{name}_p50_p99_max_ms"] = np.percentile(samples, [50, 99, 100]).round(1).tolist()
-        if latencies.max(initial=0) > 1000 * MIN_STALL_SECONDS:
-            print_latencies(due_times - phases[0]["start_time"], latencies)
+        other_waits = [wait for phase in phases for wait in phase["other_waits"]]
+        figures["update_max_seconds"] = max((seconds for _, seconds in other_waits), default=0)
+        if max(latencies.max(initial=0) / 1000, figures["update_max_seconds"]) > MIN_STALL_SECONDS:
+            print_latencies(due_times - phases[0]["start_time"], latencies, other_waits=other_waits)
         figures["max_load_cores"] = round(max(phase["load_cores"] for phase in phases), 2)
         for phase in phases:
             figures |= phase["observations"]
@@ -460,6 +476,7 @@ def main():
     for command in (crowd_load, preload):
         command.add_argument("--registered", type=int, default=0, help="registered tags, done ones included")
     steady.add_argument("--update-size", type=int, default=10_000)
+    steady.add_argument("--padding-bytes", type=int, default=0, help="for a model from `create_padded_model`")
     steady.add_argument("--duration", type=float, default=25.0, help="seconds per phase")
     steady.add_argument(
         "--rates", type=float, nargs="+", default=[0], help="million records/s per phase; 0 is a closed loop"

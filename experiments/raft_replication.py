@@ -9,6 +9,7 @@ Usage: python experiments/raft_replication.py DIRECTORY [--rate 1000] [--set hea
 
 import argparse
 import asyncio
+import contextlib
 import json
 import multiprocessing
 import os
@@ -76,6 +77,9 @@ class NullStateMachine:
 
     async def run_maintenance(self):
         await asyncio.Event().wait()
+
+    def prepare_leader(self):
+        return contextlib.nullcontext()
 
     async def run_leader(self, leadership):
         command = random.randbytes(self.options.command_bytes)

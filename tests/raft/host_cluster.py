@@ -92,6 +92,9 @@ class ListStateMachine:
     async def run_maintenance(self):
         await asyncio.Event().wait()
 
+    def prepare_leader(self):
+        return contextlib.nullcontext()
+
     async def run_leader(self, leadership):
         self.leadership = leadership
         try:

@@ -337,8 +337,8 @@ class Simulation:
                 voter_count = min(len(nodes), self.min_voter_count + choose([0, 0, 1, 2]))
                 self.set_desired_voters(self.random.sample(list(self.nodes), voter_count))
             case "other" if leader:
-                leader.is_low_on_space = True
-                self.schedule_event(3, setattr, leader, "is_low_on_space", False)
+                leader.is_degraded = True
+                self.schedule_event(3, setattr, leader, "is_degraded", False)
 
     def run_workload(self, seconds, fault_probability):
         for _ in range(int(seconds / 0.05)):

@@ -212,10 +212,10 @@ def test_restart_during_the_replacement_of_a_dead_voter_needs_no_override(tick_c
     assert set(simulation.get_leader().log.membership.voters) == set("abd")
 
 
-def test_sole_voter_that_is_low_on_space_still_adds_voters():
+def test_sole_voter_that_is_degraded_still_adds_voters():
     simulation = Simulation(0, voter_count=1, settings=RaftSettings())
     simulation.run_until(simulation.has_converged)
-    simulation.get_leader().is_low_on_space = True
+    simulation.get_leader().is_degraded = True
     simulation.set_desired_voters("bc")
     simulation.run_until(simulation.has_converged)
     assert simulation.get_leader().name == "b"

@@ -325,9 +325,9 @@ async def test_bad_input_is_refused(tmp_path):
         with pytest.raises(InputError, match="no format version"):
             cluster.hosts["a"].receive_payload(b"")
         with pytest.raises(FormatVersionError):
-            cluster.hosts["a"].receive_payload(b"\x93\x03\xa1b\x90")
+            cluster.hosts["a"].receive_payload(b"\x93\x04\xa1b\x90")
         with pytest.raises(InputError, match="malformed"):
-            cluster.hosts["a"].receive_payload(b"\x93\x02\xa1b")
+            cluster.hosts["a"].receive_payload(b"\x93\x03\xa1b")
         await cluster.check_convergence()
 
 
@@ -387,7 +387,7 @@ async def test_mark_that_proves_nothing_keeps_the_wait(tmp_path, fault):
 
 
 @run_async
-async def test_replica_that_is_low_on_space_leads_only_if_all_are(tmp_path):
+async def test_replica_that_is_degraded_leads_only_if_all_are(tmp_path):
     async with HostCluster(tmp_path) as cluster:
         await cluster.check_convergence()
         await cluster.wait_for_leader("a")

@@ -98,7 +98,7 @@ def test_replica_that_cannot_lead_neither_campaigns_nor_gets_a_transfer(obstacle
     assert (group["a"].leader.transfer_target, core.campaign) == (None, None)
 
 
-@pytest.mark.parametrize("flag", ["is_retiring", "is_low_on_space"])
+@pytest.mark.parametrize("flag", ["is_retiring", "is_degraded"])
 def test_idle_preferred_leader_hands_over_and_does_not_take_over_again(flag):
     group = start_led_group()
     for core in group.cores.values():

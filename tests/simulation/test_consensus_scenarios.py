@@ -93,7 +93,7 @@ def test_ledger_outage_causes_no_election_in_a_shard():
     check_scenario(run_faults)
 
 
-def test_server_that_is_low_on_space_does_not_take_leadership_back():
+def test_server_that_is_degraded_does_not_take_leadership_back():
     async def run_faults(cluster):
         await asyncio.sleep(5)
         servers = {cluster.find_leader(group) for group in (SHARD_GROUP, LEDGER_GROUP)}

@@ -87,8 +87,8 @@ def test_member_returns_to_its_first_gateway():
     check_scenario(run_faults)
 
 
-@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(4, 2), (1000, 3)])
-def test_reconnecting_member_has_at_most_two_handshakes_for_five_seconds(
+@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(4, 1), (1000, 2)])
+def test_slow_reconnection_causes_another_handshake_only_after_five_seconds(
     handshake_seconds, expected_dial_count
 ):
     async def run_faults(cluster):
@@ -98,7 +98,7 @@ def test_reconnecting_member_has_at_most_two_handshakes_for_five_seconds(
 
         async def connect_slowly(process, start_handshake):
             dials.append(start_handshake())
-            await asyncio.sleep(handshake_seconds if len(dials) <= 2 else 0)
+            await asyncio.sleep(handshake_seconds if len(dials) == 1 else 0)
             await connect(process, start_handshake)
 
         network.connect = connect_slowly
@@ -203,7 +203,7 @@ def test_takeover_is_noticed_although_the_gateway_cannot_reach_the_shard():
             leader = cluster.find_leader(SHARD_GROUP).name
             gateway.server.service._leaders.record_loss(leader)
             gateway.server.service._leaders.record_events = lambda name, events: None
-            gateway.server.service._notices.record_events = lambda shard, events: None
+            gateway.server.service._notices.record_events = lambda *_: None
         await cluster.wait_until(lambda: waiter.has_settled, cluster.shape.lease_seconds + 30)
         gateway.kill()
 

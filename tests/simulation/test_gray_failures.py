@@ -15,10 +15,13 @@ from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.simulation.deterministic.runner import run_scenario
 from tests.simulation.scripting import (
+    SHARD_GROUP,
     ScriptedMember,
     count_lost_leases,
+    create_texts,
     get_host,
     isolate_node,
+    start_client,
     start_servers,
 )
 from tests.simulation.test_gateway_scenarios import use_gateway
@@ -180,6 +183,26 @@ def test_session_opens_within_two_seconds_through_any_working_gateway(inject_fau
     check_scenario(scenario)
 
 
+def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect():
+    async def scenario(cluster):
+        async with Load(cluster) as load:
+            terms = list_terms(cluster)
+            cluster.network.conditions.member_delay_seconds = 0.8
+            for node in cluster.nodes:
+                cluster.servers[f"{node}-store"].disk.sync_seconds = 0.26
+            for server in cluster.servers.values():
+                server.endpoint.loop.callback_seconds = 0.002
+            for _ in range(16):
+                await asyncio.sleep(0.5)
+                assert list_defective_nodes(cluster) == []
+                assert [m.router.gateways.current.process.node for m in load.members] == cluster.nodes
+                assert not any(m.router.health.is_suspect(n) for m in load.members for n in cluster.servers)
+            assert list_terms(cluster) == terms
+            cluster.clear_faults()
+
+    check_scenario(scenario)
+
+
 def test_disk_that_is_slow_again_and_again_loses_its_leaderships_once():
     async def scenario(cluster):
         node = cluster.find_leader(LEDGER_GROUP).peer.name
@@ -196,6 +219,36 @@ def test_disk_that_is_slow_again_and_again_loses_its_leaderships_once():
         )
 
     check_scenario(scenario)
+
+
+def test_groups_return_to_their_preferred_leader_one_at_a_time_with_loaded_filters():
+    async def scenario(cluster):
+        await start_servers(cluster)
+        replicas = cluster.router.topology.replicas
+        server = cluster.servers[replicas[SHARD_GROUP][0]]
+        groups = [
+            group for group, voters in replicas.items() if voters[0] == server.name and group != LEDGER_GROUP
+        ]
+        client = start_client(
+            cluster, create_texts("record", 600), records_per_update=100, delay_seconds_per_record=0
+        )
+        await cluster.wait_until(lambda: client.has_settled)
+        server.kill()
+        await asyncio.sleep(2)
+        server.start()
+        return_times, filter_bytes = {}, {}
+        while len(return_times) < len(groups):
+            await asyncio.sleep(0.02)
+            for group in set(groups) - set(return_times):
+                if cluster.find_leader(group) is server:
+                    return_times[group] = cluster.scheduler.now
+                elif shard := get_host(server).get_state_machine(group):
+                    filter_bytes[group] = shard.get_metrics()["done_index_filter_bytes"]
+        first_time, second_time = sorted(return_times.values())
+        assert second_time - first_time > 0.2
+        assert all(filter_bytes[group] for group in groups)
+
+    assert run_scenario(scenario, SEED, ClusterShape(shard_count=6)).failures == []
 
 
 def test_failover_needs_no_handshake_and_the_steady_state_no_ping():

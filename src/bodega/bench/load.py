@@ -34,6 +34,7 @@ class LoadConfig(msgspec.Struct):
     options: BenchOptions
     members: list[Credentials]  # One session each.
     first_stream_number: int
+    padding_byte_count: int = 0  # Of the model's second tensor, if any. It only enlarges the updates.
 
 
 class LoadPhase(msgspec.Struct):
@@ -56,6 +57,11 @@ class PhaseResult(msgspec.Struct):
     claim_latencies: list[float] = []
     # The start time and the latency of each submission, and of each repeated claim of contested records.
     other_waits: list[tuple[float, float]] = []
+
+
+def create_padded_model(padding_byte_count: int) -> dict[str, Any]:
+    padding = {"padding": np.zeros(padding_byte_count // 8, np.int64)} if padding_byte_count else {}
+    return {**create_fake_model(), **padding}
 
 
 class _Grant(NamedTuple):
@@ -88,8 +94,9 @@ class _Schedule:
 
 class _LoadSession:
     def __init__(
-        self, options: BenchOptions, credentials: Credentials, stream_number: int, log: AnswerLog
+        self, config: LoadConfig, credentials: Credentials, stream_number: int, log: AnswerLog
     ) -> None:
+        options, self._padding_byte_count = config.options, config.padding_byte_count
         self.router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
         self.session = Session(self.router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
         self._options = options
@@ -216,7 +223,7 @@ class _LoadSession:
             shard: np.concatenate([grant.offsets for grant in grants if grant.shard == shard])
             for shard in {grant.shard for grant in grants}
         }
-        delta = create_fake_model()
+        delta = create_padded_model(self._padding_byte_count)
         delta[FAKE_TENSOR_NAME].view(np.uint64)[:2] = len(record_ids), record_ids.sum()
         update = encode_update(delta, self.router.runtime.random.randbytes(16))
         self._update_count += 1
@@ -245,7 +252,7 @@ class SteadyLoad:
         self._log = AnswerLog()
         self._generator = random.Random(f"{config.options.seed} {config.first_stream_number}")
         self._sessions = [
-            _LoadSession(config.options, credentials, stream_number, self._log)
+            _LoadSession(config, credentials, stream_number, self._log)
             for stream_number, credentials in enumerate(config.members, config.first_stream_number)
         ]
 

@@ -1,4 +1,4 @@
-"""What a gateway tells its members about health: what to avoid, and whether to leave the gateway itself.
+"""What a gateway tells its members about health: which stores to avoid, and whether to leave the gateway.
 
 A leader that has gone silent is either dead, or cut off from this gateway alone. Members should wait in the
 first case, because thousands of them would otherwise change gateways in every election, and move in the
@@ -30,15 +30,9 @@ class RouteReporter:
                 self._update_report()
                 await self._health.changed.wait_for_change()
 
-    def _list_leaderless_groups(self, min_seconds: float = 0.0) -> list[str]:
-        groups = self._router.topology.replicas
-        return [group for group in groups if self._leaders.measure_leaderless_seconds(group) > min_seconds]
-
     def _update_report(self) -> None:
         topology, health = self._router.topology, self._health
-        groups = self._list_leaderless_groups(CHECK_INTERVAL_SECONDS)  # A handover is shorter.
-        stores = filter(health.is_suspect, topology.get_process_names(ProcessRole.STORE))
-        health.report_suspects([*stores, *groups])
+        health.report_suspects(filter(health.is_suspect, topology.get_process_names(ProcessRole.STORE)))
         reaches_no_store = bool(topology.active_stores) and all(
             map(health.has_failed, topology.active_stores)
         )

@@ -141,6 +141,9 @@ class LedgerService:
         await self._database.check_structure()
         await self._database.compute_digest(self._state.live)
 
+    def prepare_leader(self) -> contextlib.AbstractAsyncContextManager[None]:
+        return contextlib.nullcontext()
+
     async def run_leader(self, leadership: Leadership) -> None:
         timeline = TimelineCommand(self._context.runtime.random.randrange(1, 2**53), COMMAND_FORMAT_VERSION)
         while True:

@@ -17,10 +17,10 @@ class Defect(enum.StrEnum):
 
 
 class HealthReport(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Also the body of a HEALTH frame, which a process sends on all its connections after each change."""
+    """Also the body of a HEALTH frame, which a process sends to its peers after each change."""
 
     defects: tuple[Defect, ...] = ()
-    suspects: tuple[str, ...] = ()  # From a gateway: the stores to avoid, and the groups without a leader.
+    suspects: tuple[str, ...] = ()  # From a gateway: the stores to avoid.
 
 
 class Ping(Request[HealthReport]):

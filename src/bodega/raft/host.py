@@ -16,6 +16,7 @@ import msgspec
 
 from bodega.protocol.errors import InputError, NotFoundError, check_format_version
 from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver.leadership_return import LeadershipReturn
 from bodega.raft.driver.replica import Replica
 from bodega.raft.driver.supervisor import ReplicaSupervisor
 from bodega.raft.interface import StateMachine, StateMachineOpener
@@ -28,7 +29,7 @@ from bodega.runtime.tasks import run_blocking, unwrap_exception_group, wait_unin
 
 logger = logging.getLogger(__name__)
 
-PAYLOAD_VERSION = 2
+PAYLOAD_VERSION = 3
 _MAX_TICKS_PER_WAKEUP = 3
 _SPACE_CHECK_TICKS = 10
 _HANDOVER_POLL_SECONDS = 0.01
@@ -60,6 +61,7 @@ class ReplicaHost:
         self._removals: dict[str, asyncio.Task[None]] = {}
         self._tasks: asyncio.TaskGroup | None = None
         self._is_retiring = False
+        self._leadership_return = LeadershipReturn(settings)
         self._is_flush_scheduled = False
         self._groups_to_flush: dict[str, None] = {}
         self._outboxes: dict[str, list[tuple[str, AnyMessage]]] = {}
@@ -101,8 +103,11 @@ class ReplicaHost:
         if self._is_degraded != (self._is_low_on_space or self.has_defect):
             self._is_degraded = not self._is_degraded
             for supervisor in self._supervisors.values():
-                supervisor.is_low_on_space = self._is_degraded
+                supervisor.is_degraded = self._is_degraded
                 supervisor.configure_core()
+        self._leadership_return.handle_tick(
+            tick_count, (s.replica for s in self._supervisors.values() if s.replica)
+        )
         for peer in list(self._heartbeats):
             self._send_messages(peer, [])
         heartbeats = self._heartbeats if tick_count % self._settings.heartbeat_ticks == 0 else None
@@ -131,7 +136,7 @@ class ReplicaHost:
             self._supervisors[group] = ReplicaSupervisor(context, voters)
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
-        supervisor.is_low_on_space = self._is_degraded
+        supervisor.is_degraded = self._is_degraded
         supervisor.configure_core()
         self._start_supervisors()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
@@ -60,6 +61,9 @@ class StateMachine(Protocol):
 
     async def run_maintenance(self) -> None:
         """Do background work, such as merges and scrubbing, until cancelled."""
+
+    def prepare_leader(self) -> AbstractAsyncContextManager[None]:
+        """Load the caches of a leader while still following. On exit, free them unless `run_leader` runs."""
 
     async def run_leader(self, leadership: Leadership) -> None:
         """Lead until cancelled. Starts once every entry of an earlier term has been applied.

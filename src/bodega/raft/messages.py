@@ -51,8 +51,9 @@ class WriteBatch(msgspec.Struct, array_like=True, gc=False):
 class Readiness(enum.IntEnum):
     RECOVERING = 0  # Its acknowledgements do not count.
     VOTING = 1  # It cannot lead now: its disk or state machine is behind, or it is shutting down.
-    LOW_ON_SPACE = 2  # It can lead, but should only if no other voter is ready.
-    READY = 3
+    DEGRADED = 2  # It can lead, but should only if no other voter is ready.
+    COLD = 3  # The preferred leader, until it has loaded its caches; see driver/leadership_return.py.
+    READY = 4
 
 
 # (term, commit index, readiness). A leader and its followers send each other one per heartbeat interval,

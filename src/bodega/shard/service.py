@@ -2,7 +2,9 @@
 
 import asyncio
 import collections
+import contextlib
 import hashlib
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -36,6 +38,7 @@ from bodega.shard.settings import ShardSettings
 from bodega.shard.state import decode_command
 from bodega.shard.storage import ShardStorage
 from bodega.shard.takeovers import TakeoverSamples
+from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.service import ServiceContext
 
 REQUEST_TYPES = (
@@ -48,6 +51,7 @@ REQUEST_TYPES = (
     CountTakeovers,
 )
 
+_WARM_UP_METRIC_NAMES = ("unloaded_filter_count", "pending_prefetch_bytes")
 _COUNTER_NAMES = (
     "claim_requests_total",
     "won_tags_total",
@@ -150,6 +154,20 @@ class ShardService:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._storage.done.run_maintenance())
                 tasks.create_task(self._storage.registrants.run_maintenance())
+
+    @contextlib.asynccontextmanager
+    async def prepare_leader(self) -> AsyncIterator[None]:
+        indexes = self._storage.done, self._storage.registrants
+        try:
+            for index in indexes:
+                await index.enable_lookups(includes_memtable=index is self._storage.registrants)
+            while any(index.get_metrics()[name] for index in indexes for name in _WARM_UP_METRIC_NAMES):
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            yield
+        finally:
+            if self._leader is None:
+                for index in indexes:
+                    index.disable_lookups()
 
     async def run_leader(self, leadership: Leadership) -> None:
         self._leader = ShardLeader(

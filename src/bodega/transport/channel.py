@@ -119,6 +119,7 @@ class Channel(FramedConnection):
         self.loop = asyncio.get_running_loop()
         self.process = process
         self.open_time = self.loop.time()
+        self.connect_time = math.inf
         self.is_closed = False
         self.is_accepted = False  # The peer's machine has accepted the connection; the handshake may go on.
         self.report = HealthReport()
@@ -223,6 +224,8 @@ class Channel(FramedConnection):
         was_closed, self.is_closed = self.is_closed, True
         self._connect_task.cancel()
         self.abort_connection()
+        if isinstance(error, InputError):  # `on_change` might fail the calls as retryable.
+            self.fail_calls(error)
         if not was_closed:
             self._on_change(self)
         self.fail_calls(error)
@@ -237,7 +240,7 @@ class Channel(FramedConnection):
         if self.is_closed:
             self.abort_connection()
             return
-        self.receive_time = self.loop.time()
+        self.connect_time = self.receive_time = self.loop.time()
         for frame in self._unsent_frames.values():
             self.write_frame(frame)
         for notification in self._unsent_notifications:

@@ -27,7 +27,10 @@ _SILENCE_SECONDS = 1.0  # A working gateway answers a call, or reports progress 
 _MAINTENANCE_DELAY_RANGE_SECONDS = (2.0, 15.0)
 # Bounds a member's connections while every gateway reports a defect or reaches no leader.
 _MAX_ASKED_GATEWAY_COUNT = 4
+_FIRST_HANDSHAKE_SECONDS = 0.6  # A paused gateway accepts connections, and a session must open within 2 s.
 _MAX_HANDSHAKE_COUNT = 2  # The loser of two becomes the standby, so neither is wasted.
+# A slow handshake shows that others queue for theirs. Further ones wait up to this multiple of its duration.
+_HANDSHAKE_BACKOFF_FACTOR = 8
 
 
 class GatewayLink:
@@ -91,7 +94,8 @@ class GatewayLinks:
         self._maintenance_timer: asyncio.TimerHandle | None = None
         self._needs_maintenance = True
         self._has_connected = False
-        self._sharing_end_time = -math.inf  # Until then, no connection is opened for bulk transfers.
+        self._handshake_backoff_factor = runtime.random.uniform(1, _HANDSHAKE_BACKOFF_FACTOR)
+        self._sharing_end_time: float | None = None  # Until then, no bulk connection is opened.
         self.update_topology(topology)
         self._first_link = next(iter(self.links), None)
 
@@ -120,16 +124,22 @@ class GatewayLinks:
         index %= min(len(self.links), _MAX_ASKED_GATEWAY_COUNT)
         return self._rank_other_links()[index - 1] if index else self.current
 
-    def get_channel(self, link: GatewayLink, is_bulk: bool) -> Channel:
+    def get_channel(self, link: GatewayLink, is_bulk: bool, is_large: bool = True) -> Channel:
+        """After a failure no call waits for a second handshake, and only large transfers cause one."""
         if self._needs_maintenance:
             self._schedule_maintenance()
-        if is_bulk and (True not in link.channels or link.channels[True].is_closed):
-            is_bulk = asyncio.get_running_loop().time() >= self._sharing_end_time
-        return link.get_channel(is_bulk)
+        bulk_channel = link.channels.get(True)
+        if not is_bulk or self._sharing_end_time is None or (bulk_channel and bulk_channel.transport):
+            return link.get_channel(is_bulk)
+        now = asyncio.get_running_loop().time()
+        if is_large and now >= self._sharing_end_time and not self._are_handshakes_queued(now):
+            link.get_channel(is_bulk=True)
+        return link.get_channel(is_bulk=False)
 
     def select_link(self, link: GatewayLink) -> None:
         if link in self.links[1:]:
             self.links = [link, *(other for other in self.links if other is not link)]
+            self._start_sharing()
             self._apply_report()
             self._schedule_maintenance()
 
@@ -215,7 +225,7 @@ class GatewayLinks:
             c for link in self.links for c in link.channels.values() if c.receive_time > -math.inf
         ]:
             self._has_connected = True
-            now = channels[0].loop.time()
+            now, self._sharing_end_time = channels[0].loop.time(), None
             if all(now - channel.slow_transfer_time > IDLE_TIMEOUT_SECONDS for channel in channels):
                 self._sharing_end_time = now + self._runtime.random.uniform(*_MAINTENANCE_DELAY_RANGE_SECONDS)
 
@@ -244,7 +254,6 @@ class GatewayLinks:
             if is_silent:
                 self._health.record_failure(old_link.name)
             self._search = None
-            self._start_sharing()
             self.select_link(link)
             self._abandon_link(old_link, "does not respond" if is_silent else "reports a defect")
 
@@ -280,8 +289,15 @@ class GatewayLinks:
     def _may_open_connection(self, now: float) -> bool:
         """When thousands reconnect their handshakes queue for seconds, and more would only delay all."""
         open_times = [link.channels[False].open_time for link in self.links if link.is_in_handshake]
-        recent_count = sum(now - open_time < CALL_TIMEOUT_SECONDS for open_time in open_times)
-        return not self._has_connected or recent_count < _MAX_HANDSHAKE_COUNT
+        timeout_seconds = CALL_TIMEOUT_SECONDS if self._has_connected else _FIRST_HANDSHAKE_SECONDS
+        recent_count = sum(now - open_time < timeout_seconds for open_time in open_times)
+        return recent_count < (1 if self.current.is_in_handshake else _MAX_HANDSHAKE_COUNT)
+
+    def _are_handshakes_queued(self, now: float) -> bool:
+        if (channel := self.current.channels.get(False)) is None or channel.is_closed:
+            return False
+        handshake_seconds = channel.connect_time - channel.open_time
+        return now < channel.connect_time + self._handshake_backoff_factor * handshake_seconds
 
     def _schedule_maintenance(self) -> None:
         self._needs_maintenance = False
@@ -295,6 +311,9 @@ class GatewayLinks:
         """Repeats until the first choice is in use and a standby is connected. Then no ping is sent."""
         now, self._maintenance_timer = asyncio.get_running_loop().time(), None
         self._has_connected |= self.current.is_connected
+        if self._are_handshakes_queued(now):
+            self._schedule_maintenance()
+            return
         for link in self.links[1:]:
             # TCP may back off for minutes after a partition. A handshake has its own timeout.
             if (
@@ -316,9 +335,9 @@ class GatewayLinks:
         if self.current.report.defects:
             self._start_search(is_silent=False)
             self._schedule_maintenance()
-        elif not self.current.report.suspects:  # Otherwise calls may be looking for a route through them.
-            for link in self.links[1:]:
-                if link not in (standby, first_link) and not any(c.has_calls for c in link.channels.values()):
+        else:
+            for link in self._rank_other_links()[_MAX_HANDSHAKE_COUNT:]:
+                if link is not first_link and not any(c.has_calls for c in link.channels.values()):
                     link.close(OutcomeUnknownError(f"the connection to {link.process.name} is not needed"))
 
     def _return_to_link(self, link: GatewayLink, ping: asyncio.Future[HealthReport]) -> None:

@@ -3,7 +3,7 @@
 A peer is suspect for one of three reasons:
 - It has failed: it is silent or refuses connections (peer_monitor.py), or a store has refused a call.
 - It reports a defect of its own, such as a slow disk (node/self_check.py).
-- This process is a member, and its gateway suspects the store, or knows no leader of the group.
+- This process is a member, and its gateway suspects the store.
 """
 
 import asyncio
@@ -33,8 +33,10 @@ class HealthTable:
         self._gateway_suspects: frozenset[str] = frozenset()
 
     def record_reply(self, name: str, latency_seconds: float) -> None:
-        # The cap keeps the first reply after a long pause from slowing the detection of the next failure.
-        self._latencies[name] = min(latency_seconds, self.get_ping_timeout(name))
+        is_outage = (
+            latency_seconds > _PING_TIMEOUT_RANGE_SECONDS[1]
+        )  # No timeout would have been long enough.
+        self._latencies[name] = 0.0 if is_outage else min(latency_seconds, self.get_ping_timeout(name))
         self._forget_failure(name)
 
     def record_failure(self, name: str) -> None:

@@ -14,6 +14,7 @@ from bodega.protocol.errors import (
     RetryableError,
     UnreachableError,
 )
+from bodega.protocol.limits import MAX_UNCREDITED_BYTES
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
@@ -102,7 +103,10 @@ class MemberRouter(Router):
             return self._refuse_call(process_name)
         if process.role in _DIRECT_ROLES:
             return super().start_call(process_name, request, timeout_seconds, slack_seconds=slack_seconds)
-        channel = self.gateways.get_channel(self.gateways.current, is_bulk=True)
+        is_large = (
+            len(getattr(request, "data", b"")) > MAX_UNCREDITED_BYTES or getattr(request, "offset", 0) > 0
+        )
+        channel = self.gateways.get_channel(self.gateways.current, is_bulk=True, is_large=is_large)
         prefix = encode_prefix(process_name)
         return self._start_attempt(channel, process, request, prefix, slack_seconds, timeout_seconds)
 

@@ -64,10 +64,10 @@ class PeerMonitor:
             finally:
                 cancel_futures([ping])
             if is_heard and not channel.is_closed:
-                health.record_reply(name, channel.receive_time - start_time)
+                health.record_reply(name, loop.time() - start_time if health.has_failed(name) else 0.0)
                 return
             if not health.has_failed(name):
-                logger.info("%s does not answer", name)
+                logger.debug("%s does not answer", name)
             health.record_failure(name)
             if channel.is_closed:
                 await asyncio.sleep(timeout_seconds)

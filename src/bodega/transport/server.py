@@ -116,10 +116,11 @@ class RpcServer:
             connection.close_if_revoked()
 
     def publish_report(self, report: HealthReport) -> None:
-        self.report = report
-        frame = bytes(encode_frame(FrameKind.HEALTH, CONNECTION_CALL_ID, report))
+        """Writing to thousands of members takes long, so idle ones get new suspects at their next call."""
+        has_new_defects, self.report = report.defects != self.report.defects, report
         for connection in self.connections:
-            connection.write_frame(frame)
+            if has_new_defects or connection.call_count:
+                connection.send_report()
 
     async def _answer_ping(self, peer: Peer, request: Ping) -> HealthReport:
         return self.report
@@ -144,6 +145,7 @@ class ServerConnection(FramedConnection):
         self.call_count = 0
         self._has_sent_frame = True
         self._may_idle = False
+        self._sent_report = HealthReport()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -160,8 +162,12 @@ class ServerConnection(FramedConnection):
             message = f"member has over {_MAX_CONNECTIONS_PER_MEMBER} connections to this process"
             self.fail_connection(RequestRefusedError(message, retry_after_seconds=1.0))
         self.close_if_revoked()
-        if self._server.report != HealthReport():
-            self.send_frame(FrameKind.HEALTH, CONNECTION_CALL_ID, self._server.report)
+        self.send_report()
+
+    def send_report(self) -> None:
+        if (report := self._server.report) != self._sent_report:
+            self.send_frame(FrameKind.HEALTH, CONNECTION_CALL_ID, report)
+        self._sent_report = report
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -201,6 +207,8 @@ class ServerConnection(FramedConnection):
         if kind == FrameKind.CANCEL:
             (self._server.forwarder or self.credits).cancel_call(self, call_id)
             return
+        if self._sent_report is not self._server.report:
+            self.send_report()
         self.call_count += 1
         self._usage.request_byte_count += len(body) + _CALL_OVERHEAD_BYTES
         try:

@@ -6,7 +6,9 @@ import functools
 import random
 import socket
 import ssl
+import sys
 import tempfile
+from asyncio.trsock import TransportSocket
 
 import aiohappyeyeballs
 import msgspec
@@ -14,7 +16,7 @@ import msgspec
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
 from bodega.protocol.identity import SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
-from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
@@ -60,13 +62,13 @@ class _RunCheck(asyncio.Protocol):
 
     def __init__(self, protocol_factory: ProtocolFactory) -> None:
         self.is_same_run = False
-        self._protocol_factory = protocol_factory
+        self._protocol = protocol_factory()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.is_same_run = transport.get_extra_info("ssl_object").selected_alpn_protocol() is not None
         if self.is_same_run:
-            transport.set_protocol(protocol := self._protocol_factory())
-            protocol.connection_made(transport)
+            transport.set_protocol(self._protocol)
+            self._protocol.connection_made(transport)
         else:
             transport.close()
 
@@ -113,6 +115,7 @@ class TlsNetwork:
         # An unreachable host fails the short first step. A busy one gets longer for the handshake.
         async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
             tcp_socket = await self._open_socket(*split_address(process.address))
+        _enable_keepalive(tcp_socket)
         server_name = _get_server_name(process, self._identity.node_name_suffix)
         if self._role == Role.MEMBER and self._identity.run_id and process.role == ProcessRole.GATEWAY:
             protocol_factory = functools.partial(_RunCheck, protocol_factory)
@@ -152,6 +155,8 @@ class TlsNetwork:
             with contextlib.ExitStack() as servers:
                 server = await create_server(*split_address(address))
                 servers.callback(server.close)
+                for listening_socket in server.sockets:  # Accepted sockets inherit the options.
+                    _enable_keepalive(listening_socket)
                 for listening_socket in (_ACCEPTS_PER_ITERATION - 1) * list(server.sockets):
                     servers.callback((await create_server(sock=listening_socket.dup())).close)
                 return servers.pop_all()
@@ -176,6 +181,13 @@ class TlsNetwork:
         if self._role in (Role.NODE, Role.GATEWAY):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
         return tcp_socket
+
+
+def _enable_keepalive(tcp_socket: socket.socket | TransportSocket) -> None:
+    """The kernel keeps an idle standby connection's NAT mapping, and ends it if the peer has vanished."""
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if sys.platform != "darwin":  # It names the option differently, and the server's probes suffice.
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, round(IDLE_TIMEOUT_SECONDS))
 
 
 def _get_server_name(process: ProcessInfo, node_name_suffix: str) -> str:

@@ -98,7 +98,10 @@ class RaftCore(ReplicaState):
             > self.settings.max_uncommitted_bytes
         ):
             return Readiness.VOTING
-        return Readiness.LOW_ON_SPACE if self.is_low_on_space else Readiness.READY
+        if self.is_degraded:
+            return Readiness.DEGRADED
+        is_cold = not self.is_prepared and self.desired_voters[:1] == (self.name,)
+        return Readiness.COLD if is_cold else Readiness.READY
 
     def _can_campaign(self) -> bool:
         return self.is_state_machine_open and not self.is_retiring and not self.is_disk_stalled
@@ -248,7 +251,7 @@ class RaftCore(ReplicaState):
 
     def _reset_timeout(self) -> None:
         successors = [voter for voter in self.desired_voters if voter != self.leader_name]
-        is_successor = self.name in successors and not self.is_low_on_space
+        is_successor = self.name in successors and not self.is_degraded
         rank = min(successors.index(self.name), 2) if is_successor else 3
         self._elapsed_ticks = 0
         self._timeout_ticks = self.settings.election_ticks + rank * _STAGGER_TICKS + self._random.randrange(2)
@@ -458,5 +461,5 @@ class RaftCore(ReplicaState):
         self._reset_timeout()
         if self._acknowledgement is not None:
             self._acknowledgement.is_due = True
-        if self.leader_name is None and self.desired_voters[:1] == (self.name,) and not self.is_low_on_space:
+        if self.leader_name is None and self.desired_voters[:1] == (self.name,) and not self.is_degraded:
             self._timeout_ticks = 0

@@ -180,9 +180,7 @@ class Leader:
             # Waiting for the local apply gives every accepted proposal its result first. It needs the
             # local disk, which may be the reason for the transfer.
             state = self._state
-            is_drained = (
-                state.applied_index == log.last_index or state.is_disk_stalled or state.is_low_on_space
-            )
+            is_drained = state.applied_index == log.last_index or state.is_disk_stalled or state.is_degraded
             if is_drained and self.followers[self.transfer_target].counted_index == log.last_index:
                 self._state.send_message(self.transfer_target, TimeoutNow(self.term))
                 self._is_timeout_sent = True
@@ -210,11 +208,11 @@ class Leader:
         for peer, progress in self.followers.items():
             progress.silent_ticks += 1
             if self._is_in_sync(progress, peer in self.deferred_peers):
-                is_ready = progress.readiness is Readiness.READY
+                is_ready = progress.readiness >= Readiness.COLD
             else:
                 is_idle = False
                 progress.is_heartbeat_due |= tick_count % settings.heartbeat_ticks == 0
-                is_ready = progress.readiness is Readiness.READY and self._is_caught_up(progress)
+                is_ready = progress.readiness >= Readiness.COLD and self._is_caught_up(progress)
             progress.ready_ticks = progress.ready_ticks + 1 if is_ready else 0
         self._recent_commit_indexes.append(max(self._state.commit_index, self.first_index))
         if not is_reconciled or not settings.max_deferral_ticks:
@@ -251,7 +249,7 @@ class Leader:
         state, membership = self._state, self._log.membership
         return (
             self.transfer_target is None
-            and not (state.is_retiring or state.is_low_on_space or state.is_disk_stalled)
+            and not (state.is_retiring or state.is_degraded or state.is_disk_stalled)
             and state.desired_voters[:1] == (state.name,)
             and set(state.desired_voters) == set(membership.voters)
             and not membership.learners
@@ -264,10 +262,7 @@ class Leader:
             self._transfer_ticks += 1
             self._is_timeout_sent = False
             target = self.followers[self.transfer_target]
-            if (
-                self._transfer_ticks > self._settings.election_ticks
-                or target.readiness < Readiness.LOW_ON_SPACE
-            ):
+            if self._transfer_ticks > self._settings.election_ticks or target.readiness < Readiness.DEGRADED:
                 target.ready_ticks = 0
                 self.transfer_target = None
         elif state.is_disk_stalled:
@@ -276,8 +271,8 @@ class Leader:
         else:
             if state.is_retiring:
                 self.start_transfer()
-            elif state.is_low_on_space:  # If every voter is, another leader would gain nothing.
-                ready_peers = (peer for peer, p in self.followers.items() if p.readiness is Readiness.READY)
+            elif state.is_degraded:  # If every voter is, another leader would gain nothing.
+                ready_peers = (peer for peer, p in self.followers.items() if p.readiness >= Readiness.COLD)
                 self.start_transfer(candidates=tuple(ready_peers))
             # One change at a time, and none before an entry of this term is committed: otherwise the
             # majorities of two concurrent changes may be disjoint (thesis, section 4.1, and its erratum).
@@ -301,7 +296,7 @@ class Leader:
 
     def has_successor(self) -> bool:
         return any(
-            self._is_active(peer) and progress.readiness >= Readiness.LOW_ON_SPACE
+            self._is_active(peer) and progress.readiness >= Readiness.DEGRADED
             for peer, progress in self.followers.items()
             if peer in self._log.membership.voters
         )
@@ -314,7 +309,7 @@ class Leader:
             for voter in self._log.membership.voters
             if (candidates is None or voter in candidates)
             and (progress := self.followers.get(voter)) is not None
-            and progress.readiness >= Readiness.LOW_ON_SPACE
+            and progress.readiness >= Readiness.DEGRADED
             and progress.counted_index >= minimum_index
             and self._is_caught_up(progress)
         }
@@ -348,7 +343,11 @@ class Leader:
             if name not in desired_voters:
                 self.start_transfer(candidates=desired_voters)
         preferred = self.followers.get(desired_voters[0])
-        if preferred is not None and preferred.ready_ticks >= self._settings.preferred_leader_ticks:
+        if (
+            preferred is not None
+            and preferred.readiness is Readiness.READY
+            and preferred.ready_ticks >= self._settings.preferred_leader_ticks
+        ):
             self.start_transfer(candidates=desired_voters[:1])
 
     def _remove_one_voter(self, candidates: list[str]) -> bool:

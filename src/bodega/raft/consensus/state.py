@@ -28,7 +28,8 @@ class ReplicaState:
         self.desired_voters: tuple[str, ...] = ()
         self.is_state_machine_open = False
         self.is_retiring = False
-        self.is_low_on_space = False
+        self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
+        self.is_prepared = True  # To take over as the preferred leader.
 
         self._write_ticks: int | None = None  # Age of the outstanding write.
         self._messages: list[tuple[str, AnyMessage]] = []

@@ -43,6 +43,8 @@ class StateMachineRunner:
         self._received_base = LogBase()
         self._leadership: TermLeadership | None = None
         self._leader_task: asyncio.Task[None] | None = None
+        self._preparation_task: asyncio.Task[None] | None = None
+        core.is_prepared = False
         self._applied_byte_count = 0
         # An index past which nothing is applied, and the event that reports reaching it.
         self._apply_barrier: tuple[int, asyncio.Event] | None = None
@@ -152,6 +154,27 @@ class StateMachineRunner:
             self._context.request_flush()
 
     # Leading
+
+    @property
+    def is_leading(self) -> bool:
+        return self._leadership is not None and self._leader_task is not None
+
+    @property
+    def is_preparing(self) -> bool:
+        return self._preparation_task is not None
+
+    def start_preparation(self) -> None:
+        self._preparation_task = self._start_task(self._prepare_leader())
+
+    def stop_preparation(self) -> None:
+        if self._preparation_task is not None:
+            self._preparation_task.cancel()
+        self._preparation_task, self._core.is_prepared = None, False
+
+    async def _prepare_leader(self) -> None:
+        async with self.state_machine.prepare_leader():
+            self._core.is_prepared = True
+            await asyncio.Event().wait()
 
     def _update_leadership(self) -> None:
         leader, context = self._core.leader, self._context

@@ -26,7 +26,7 @@ class ReplicaSupervisor:
         self.replica: Replica | None = None
         self.desired_voters = desired_voters
         self.is_retiring = False
-        self.is_low_on_space = False
+        self.is_degraded = False
         self._context = context
         self._log: Log | None = None
         self._error: str | None = None
@@ -71,7 +71,7 @@ class ReplicaSupervisor:
         if self.replica is not None:
             self.replica.core.desired_voters = self.desired_voters
             self.replica.core.is_retiring = self.is_retiring
-            self.replica.core.is_low_on_space = self.is_low_on_space
+            self.replica.core.is_degraded = self.is_degraded
 
     async def _handle_errors(self, errors: list[BaseException]) -> None:
         for error in errors:
