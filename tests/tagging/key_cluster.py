@@ -20,6 +20,7 @@ from bodega.tagging.keys import (
 )
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import issue_identity
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.service import ServiceContext
 from tests.transport.loopback import AUTHORITY, MEMBER, create_peer_runtime, describe_process, serve_handlers
@@ -35,6 +36,7 @@ class KeyCluster:
         )
         names = [f"key-{number + 1}" for number in range(process_count)]
         processes = {name: describe_process(name, ProcessRole.KEY_SERVICE) for name in names}
+        processes["gateway"] = describe_process("gateway", ProcessRole.GATEWAY)  # It never runs.
         self.topology = Topology(1, processes, {})
 
     def compute_expected_keys(self, texts):
@@ -62,14 +64,17 @@ class KeyCluster:
         service = self.create_service(name, **settings)
         task = asyncio.create_task(service.run())
         try:
-            async with serve_handlers(self.topology.processes[name], service.get_handlers()):
+            async with serve_handlers(
+                self.topology.processes[name], service.get_handlers(), Role.KEY_SERVICE
+            ) as server:
+                server.credits = service._context.credits
                 yield service
         finally:
             task.cancel()
             await asyncio.wait([task])
 
     def serve_handler(self, name, handler):
-        return serve_handlers(self.topology.processes[name], {EvaluateElements: handler})
+        return serve_handlers(self.topology.processes[name], {EvaluateElements: handler}, Role.KEY_SERVICE)
 
     def create_credentials(self):
         return Credentials(
@@ -83,7 +88,7 @@ class KeyCluster:
 
     @contextlib.asynccontextmanager
     async def open_router(self, peer=MEMBER):
-        router = Router(create_peer_runtime(peer), self.topology)
+        router = MemberRouter(create_peer_runtime(peer), self.topology)
         try:
             yield router
         finally:

@@ -1,6 +1,7 @@
 """The key service's start-up check, queues and quota."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import random
@@ -65,7 +66,6 @@ def test_bad_requests_are_refused_and_the_service_continues(tmp_path):
                     await router.call_process("key-1", EvaluateElements(elements), 60)
             products = await router.call_process("key-1", EvaluateElements(ELEMENT * 300), 60)
             assert products == ristretto255.evaluate_elements(cluster.tag_key, ELEMENT) * 300
-            assert service.get_metrics()["queued_elements"] == 0
             assert service.get_metrics()["invalid_requests_total"] == 2
 
     asyncio.run(run_scenario())
@@ -82,41 +82,36 @@ def test_only_members_get_evaluations(tmp_path, role):
     asyncio.run(run_scenario())
 
 
-def test_small_member_is_served_before_the_backlog_of_a_large_one(tmp_path):
+def test_overload_refuses_nothing_bounds_received_bytes_and_serves_a_first_request_first(tmp_path):
+    evaluated_counts, is_open = [], threading.Event()
+
+    def record_evaluation(tag_key, elements):
+        is_open.wait(60)
+        evaluated_counts.append(len(elements) // 32)
+        return elements
+
     async def run_scenario():
-        service = KeyCluster(tmp_path).create_service(slice_elements=8)
-        large_calls = [evaluate_elements(service, MEMBER, 200) for _ in range(5)]
-        small_call = evaluate_elements(service, OTHER_MEMBER, 16)
-        await wait_until(lambda: service.get_metrics()["queued_members"] == 2)
-        task = asyncio.create_task(service.run())
-        await small_call
-        assert not any(call.done() for call in large_calls)
-        assert [len(products) for products in await asyncio.gather(*large_calls)] == [200 * 32] * 5
-        task.cancel()
+        cluster = KeyCluster(tmp_path, process_count=1)
+        async with cluster.run_service() as service, contextlib.AsyncExitStack() as stack:
+            stack.callback(is_open.set)
+            service._evaluate_elements, credits = record_evaluation, service._context.credits
+            credits.buffer.capacity = 2**21
+            newcomer, *routers = [
+                await stack.enter_async_context(cluster.open_router(Peer(Role.MEMBER, str(number), number)))
+                for number in range(1, 7)
+            ]
+            request = EvaluateElements(ELEMENT * 8000)
+            calls = [router.start_call("key-1", request, 60, slack_seconds=10) for router in routers * 6]
+            await wait_until(lambda: credits.bulk_queue.queued_cost > 2**20)
+            calls.append(newcomer.start_call("key-1", EvaluateElements(ELEMENT * 1000), 60))
+            await wait_until(lambda: credits.get_metrics()["uncredited_bytes"])
+            assert credits.bulk_queue.queued_cost + credits.bulk_queue.running_cost < 2**21 + 2**16
+            is_open.set()
+            await asyncio.gather(*calls)
 
     asyncio.run(run_scenario())
-
-
-def test_full_queue_admits_only_members_without_queued_work_up_to_its_bound(tmp_path):
-    async def run_scenario():
-        service = KeyCluster(tmp_path).create_service(busy_queue_elements=20, max_queue_elements=30)
-        admitted_calls = [evaluate_elements(service, MEMBER, 10) for _ in range(2)]
-        with pytest.raises(RequestRefusedError, match="20 elements queued") as refusal:
-            await evaluate_elements(service, MEMBER, 1)
-        assert refusal.value.retry_after_seconds > 0
-        admitted_calls.append(evaluate_elements(service, OTHER_MEMBER, 10))
-        with pytest.raises(RequestRefusedError, match="30 elements queued"):
-            await evaluate_elements(service, Peer(Role.MEMBER, "publisher", 3), 1)
-        assert await evaluate_elements(service, MEMBER, 0) == b""
-        await wait_until(lambda: service.get_metrics()["queued_members"] == 2)
-        admitted_calls.pop(0).cancel()
-        task = asyncio.create_task(service.run())
-        await asyncio.gather(*admitted_calls)
-        assert service.get_metrics()["evaluations_total"] == 20
-        assert service.get_metrics()["queued_elements"] == 0
-        task.cancel()
-
-    asyncio.run(run_scenario())
+    assert len(evaluated_counts) == 31
+    assert evaluated_counts.index(1000) <= 2
 
 
 def test_one_process_evaluates_on_every_core(tmp_path, monkeypatch):
@@ -136,7 +131,7 @@ def test_one_process_evaluates_on_every_core(tmp_path, monkeypatch):
     asyncio.run(run_scenario())
 
 
-def test_arithmetic_fault_stops_the_service_without_an_answer(tmp_path, monkeypatch):
+def test_arithmetic_fault_stops_the_service_and_sends_no_product(tmp_path, monkeypatch):
     multiply_points = Kernel.multiply_points
 
     def flip_one_bit(*arguments):
@@ -150,7 +145,8 @@ def test_arithmetic_fault_stops_the_service_without_an_answer(tmp_path, monkeypa
         call = evaluate_elements(service, MEMBER, 20)
         with pytest.raises(InvariantError, match="not on the curve"):
             await service.run()
-        assert not call.done()
+        with pytest.raises(RequestRefusedError, match="stops"):
+            await call
 
     asyncio.run(run_scenario())
 

@@ -8,11 +8,16 @@ import msgspec
 import pytest
 
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, TagKeyMismatchError
+from bodega.protocol.health_messages import Ping
+from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.manifest import Normalization, TagScheme
 from bodega.tagging import key_client, normalization, recent_keys, ristretto255
 from bodega.tagging.keys import compute_digests, generate_tag_key
 from bodega.tagging.oprf import load_suite, split_batch
 from bodega.tagging.tagger import Tagger
+from bodega.transport import health
+from bodega.transport.call_times import get_call_times
+from bodega.transport.router import Router
 from tests.tagging.key_cluster import KeyCluster, compute_unblinded_elements, create_texts
 from tests.waiting import wait_until
 
@@ -22,7 +27,7 @@ TEXTS = create_texts(100)
 @pytest.fixture(autouse=True)
 def use_small_batches(monkeypatch):
     """64 elements, or 47 records."""
-    for name in ("_MIN_BATCH_SIZE", "_INITIAL_BATCH_SIZE", "MAX_BATCH_SIZE"):
+    for name in ("_MIN_BATCH_SIZE", "MAX_BATCH_SIZE"):
         monkeypatch.setattr(key_client, name, 64)
 
 
@@ -188,13 +193,28 @@ def test_replica_that_corrupts_one_element_causes_no_wrong_key_and_is_never_used
     asyncio.run(run_scenario())
 
 
-@pytest.mark.parametrize(("call_seconds", "expected_size"), [(0.1, 8192), (1.0, 1024), (3.0, 512)])
-def test_batch_size_follows_the_duration_of_calls(monkeypatch, call_seconds, expected_size):
+def test_batch_size_follows_the_speed_of_transfers(monkeypatch):
     monkeypatch.undo()
     client = key_client.KeyClient(None)
-    for _ in range(10):
-        client._adjust_batch_size(client.batch_size, call_seconds)
-    assert client.batch_size == expected_size
+    for was_transfer_slow, expected_size in [(False, 8064), (True, 1008)]:
+        for _ in range(10):
+            client._adjust_batch_size(client.batch_size, was_transfer_slow)
+        assert client.batch_size == expected_size
+
+
+def test_only_the_first_call_is_urgent(tmp_path):
+    async def run_scenario():
+        cluster, urgencies = KeyCluster(tmp_path, process_count=1), []
+
+        async def record_urgency(peer, request):
+            urgencies.append(get_call_times().needed_time <= asyncio.get_running_loop().time())
+            return await create_handler(cluster.tag_key)(peer, request)
+
+        async with cluster.serve_handler("key-1", record_urgency), cluster.open_tagger() as tagger:
+            await asyncio.gather(*(tagger.compute_record_keys(TEXTS) for _ in range(2)))
+        assert sorted(urgencies) == [False] * 3 + [True] * 3
+
+    asyncio.run(run_scenario())
 
 
 def test_few_batches_are_in_flight_while_they_are_small(tmp_path):
@@ -243,60 +263,63 @@ def test_outage_is_waited_out_with_a_reason(tmp_path):
     asyncio.run(run_scenario())
 
 
-def test_unresponsive_replica_gets_no_more_batches(tmp_path):
-    requests = []
+def test_unresponsive_replica_gets_no_batch_until_it_answers_a_ping(tmp_path, monkeypatch):
+    requests, is_responsive = [], asyncio.Event()
 
-    async def ignore_request(peer, request):
-        requests.append(request.elements)
-        await asyncio.Event().wait()
+    async def handle_request(peer, request):
+        await is_responsive.wait()
+        return await evaluate_elements(peer, request)
+
+    async def record_call(router, name, request, *arguments, **keywords):
+        """The transport answers pings by itself, so they are delayed here."""
+        if name == "key-1":
+            requests.append(type(request))
+            if isinstance(request, Ping):
+                await is_responsive.wait()
+        return await router.start_call(name, request, *arguments or [60], **keywords)
+
+    async def tag_until_requested(tagger, request_type):
+        while request_type not in requests:
+            assert await tagger.compute_record_keys(TEXTS) == expected_keys
 
     async def run_scenario():
-        cluster = KeyCluster(tmp_path)
         async with (
-            cluster.serve_handler("key-1", ignore_request),
+            cluster.serve_handler("key-1", handle_request),
             cluster.run_service("key-2"),
             cluster.open_tagger() as tagger,
         ):
-            while not requests:
-                assert await tagger.compute_record_keys(TEXTS) == cluster.compute_expected_keys(TEXTS)
+            await tag_until_requested(tagger, EvaluateElements)
             requests.clear()
-            while not requests:
-                await tagger.compute_record_keys(TEXTS)
+            await tag_until_requested(tagger, Ping)
             await tagger.compute_record_keys(TEXTS)
-            assert set(requests) == {b""}
+            assert set(requests) == {Ping}
+            is_responsive.set()
+            await tag_until_requested(tagger, EvaluateElements)
 
+    monkeypatch.setattr(key_client, "CALL_TIMEOUT_SECONDS", 1.0)
+    monkeypatch.setattr(Router, "call_process", record_call)
+    monkeypatch.setattr(health, "_FAILURE_MEMORY_SECONDS", 0.2)
+    cluster = KeyCluster(tmp_path)
+    evaluate_elements, expected_keys = create_handler(cluster.tag_key), cluster.compute_expected_keys(TEXTS)
     asyncio.run(run_scenario())
 
 
-def test_slow_replica_that_answers_probes_gets_each_batch_once(tmp_path):
+def test_batch_that_waits_in_a_queue_beyond_its_timeout_is_sent_once(tmp_path, monkeypatch):
     async def run_scenario():
         cluster = KeyCluster(tmp_path, process_count=1)
-        handler = create_handler(cluster.tag_key)
+        async with cluster.run_service() as service, cluster.open_tagger() as tagger:
+            queue = service._context.credits.bulk_queue
+            queue.add_running_item("other work", queue.capacity)
+            call = asyncio.create_task(tagger.compute_record_keys(TEXTS[:47]))
+            await wait_until(lambda: queue.queued_cost)
+            queued_calls = list(queue._queued_costs)
+            await asyncio.sleep(3)
+            assert list(queue._queued_costs) == queued_calls
+            queue.remove_item("other work")
+            assert await call == cluster.compute_expected_keys(TEXTS[:47])
+            assert service.get_metrics()["quota_used_evaluations"] == 64
 
-        async def answer_after_probe(peer, request):
-            products = await handler(peer, request)
-            await wait_until(lambda: b"" in handler.requests)
-            return products
-
-        async with cluster.serve_handler("key-1", answer_after_probe), cluster.open_tagger() as tagger:
-            assert await tagger.compute_record_keys(TEXTS[:47]) == cluster.compute_expected_keys(TEXTS[:47])
-        assert sum(map(bool, handler.requests)) == 1
-
-    asyncio.run(run_scenario())
-
-
-def test_refusals_of_a_full_queue_are_retried(tmp_path):
-    async def run_scenario():
-        cluster = KeyCluster(tmp_path, process_count=1)
-        service = cluster.create_service(busy_queue_elements=1)
-        [handler] = service.get_handlers().values()
-        async with cluster.serve_handler("key-1", handler), cluster.open_tagger() as tagger:
-            call = asyncio.create_task(tagger.compute_record_keys(TEXTS))
-            await wait_until(lambda: service.get_metrics()["queue_refusals_total"])
-            task = asyncio.create_task(service.run())
-            assert await call == cluster.compute_expected_keys(TEXTS)
-            task.cancel()
-
+    monkeypatch.setattr(key_client, "CALL_TIMEOUT_SECONDS", 2.0)
     asyncio.run(run_scenario())
 
 

@@ -15,7 +15,7 @@ CONFIG_FORMAT_VERSION = 1
 _RETIRED_SETTINGS = {
     "aggregator": "download_concurrency max_buffered_bytes max_version_bytes min_version_capacity "
     "poll_seconds",
-    "key_service": "quota_reservation_size",
+    "key_service": "busy_queue_elements max_queue_elements quota_reservation_size slice_elements",
     "ledger": "hold_fraction max_hold_seconds max_relayed_update_count relay_interval_seconds "
     "relay_timeout_seconds",
     "raft": "batch_bytes batch_interval_seconds resignation_ticks",

@@ -13,10 +13,10 @@ ELEMENT_BYTES = 32
 class EvaluateElements(Request[bytes]):
     """Multiply each blinded group element by the tag key. The response has the products, in order.
 
-    Each element counts against the member's quota, in a repeated request too. A request without
-    elements bypasses the queue, so it tells a busy process from an unresponsive one.
+    Each element counts against the member's quota, in a repeated request too.
     """
 
     roles = MEMBERS
+    is_bulk = True
     elements: Annotated[bytes, msgspec.Meta(max_length=MAX_BLINDED_ELEMENTS * ELEMENT_BYTES)]
     uses_scaled_key: bool = False  # With ristretto255, multiply by a quarter of the key.

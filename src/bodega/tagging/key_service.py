@@ -1,12 +1,10 @@
 """The key service: multiplies members' blinded elements by the tag key, fairly and within quotas.
 
 Processes share nothing but the key. The kernel runs without the GIL, so one process, with one address and
-one quota, uses every core of its node.
+one quota, uses every core of its node. The transport's credits queue the requests, fairly among members.
 """
 
 import asyncio
-import collections
-import dataclasses
 import logging
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +12,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from bodega.protocol.errors import InputError, QuotaExceededError, RequestRefusedError
+from bodega.protocol.errors import InputError, InvariantError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements
 from bodega.protocol.manifest import TagScheme
@@ -29,8 +27,9 @@ from bodega.transport.service import ServiceContext
 logger = logging.getLogger(__name__)
 
 _RESERVATION_RELEASE_SECONDS = 30.0
-_QUEUE_RETRY_SECONDS = 0.1
-_MAX_QUEUE_RETRY_SECONDS = 6.4  # That of a full queue with the default settings.
+# Per thread: a full batch that is evaluated and one that is ready, and credits for 0.8 s of work with IFMA.
+_RUNNING_BYTES_PER_THREAD = 576 * 2**10
+_CREDIT_BYTES_PER_THREAD = 8 * 2**20
 _DISK_RETRY_SECONDS = 1.0
 
 _Positive: TypeAlias = Annotated[int, msgspec.Meta(gt=0)]
@@ -44,21 +43,9 @@ class KeyServiceSettings(msgspec.Struct, frozen=True):
     max_evaluations_per_member: _Positive = 120_000_000
     # Of all members, per key node. It bounds what the registry's operator gains by admitting more members.
     max_total_evaluations: _Positive | None = None
-    slice_elements: _Positive = 8192  # One member's turn on one thread: 25 ms with IFMA.
-    # Per thread. Above this many queued elements, only a member that has none queued is admitted.
-    busy_queue_elements: _Positive = 32_768
-    max_queue_elements: _Positive = 262_144  # Per thread: 0.8 s with IFMA.
     # "libsodium" evaluates with an audited library instead of Bodega's kernel. It is off because it takes
     # 2 to 17 times the CPU; turn it on if policy requires it. See journal/oprf-kernel.md.
     library: Literal["bodega", "libsodium"] = "bodega"
-
-
-@dataclasses.dataclass
-class _Evaluation:
-    key: bytes
-    elements: bytes
-    result: asyncio.Future[bytes]
-    products: bytes = b""
 
 
 class KeyService:
@@ -86,7 +73,7 @@ class KeyService:
         )
         self._scaled_key = load_suite(tag_manifest.scheme).scale_key(context.config.tag_key)
         process_count = len(list_key_processes(context.config))
-        self._thread_count = max(1, len(os.sched_getaffinity(0)) // process_count)
+        thread_count = max(1, len(os.sched_getaffinity(0)) // process_count)
         total_limit = self._settings.max_total_evaluations
         self._quota = EvaluationQuota(
             context.runtime.disk,
@@ -94,13 +81,14 @@ class KeyService:
             self._settings.max_evaluations_per_member // process_count,
             None if total_limit is None else total_limit // process_count,
         )
-        # Member number -> its requests. The dictionary's order is the round-robin order.
-        self._queues: dict[int, collections.deque[_Evaluation]] = {}
-        self._queued_requests = asyncio.Semaphore(0)
-        self._admitted_request_counts: collections.Counter[int] = collections.Counter()
-        self._admitted_element_count = 0
+        self._executor = ThreadPoolExecutor(thread_count, "bodega-evaluation")
+        credits = context.credits
+        credits.buffer.capacity = max(credits.buffer.capacity, thread_count * _CREDIT_BYTES_PER_THREAD)
+        credits.bulk_queue.capacity = thread_count * _RUNNING_BYTES_PER_THREAD
+        credits.small_queue = credits.bulk_queue  # Requests of all sizes compete for the same threads.
+        self._faults: asyncio.Queue[InvariantError] = asyncio.Queue()
         self._counters = dict.fromkeys(
-            ["evaluations_total", "queue_refusals_total", "quota_refusals_total", "invalid_requests_total"], 0
+            ["evaluations_total", "quota_refusals_total", "invalid_requests_total"], 0
         )
 
     def get_handlers(self) -> Handlers:
@@ -109,22 +97,16 @@ class KeyService:
     def get_metrics(self) -> dict[str, float]:
         return {
             **self._counters,
-            "queued_elements": self._admitted_element_count,
-            "queued_members": len(self._queues),
             "quota_members": self._quota.member_count,
             "quota_used_evaluations": self._quota.total_count,
         }
 
     async def run(self) -> None:
-        """An arithmetic fault raises InvariantError, which ends the process without an answer."""
-        with (
-            ThreadPoolExecutor(self._thread_count, "bodega-evaluation") as executor,
-            unwrap_exception_group(),
-        ):
+        """An arithmetic fault raises InvariantError, which ends the process. Its result is not sent."""
+        with self._executor, unwrap_exception_group():
             async with asyncio.TaskGroup() as tasks:
-                for _ in range(self._thread_count):
-                    tasks.create_task(self._serve_queues(executor))
                 tasks.create_task(self._release_reservations())
+                raise await self._faults.get()
 
     async def _release_reservations(self) -> None:
         """Keep the quota file exact for members that are not tagging, and for all after a clean stop."""
@@ -135,36 +117,6 @@ class KeyService:
         finally:
             await self._quota.release_reservations(keep_active=False)
 
-    async def _serve_queues(self, executor: ThreadPoolExecutor) -> None:
-        while True:
-            await self._queued_requests.acquire()
-            member_number = next(iter(self._queues))
-            queue = self._queues.pop(member_number)
-            evaluation = queue.popleft()
-            if queue:
-                self._queues[member_number] = queue
-            if not evaluation.result.cancelled():
-                await self._evaluate_slice(executor, evaluation)
-            if not evaluation.result.done():
-                self._queues.setdefault(member_number, collections.deque()).appendleft(evaluation)
-                self._queued_requests.release()
-
-    async def _evaluate_slice(self, executor: ThreadPoolExecutor, evaluation: _Evaluation) -> None:
-        start = len(evaluation.products)
-        elements = evaluation.elements[start : start + self._settings.slice_elements * ELEMENT_BYTES]
-        try:
-            evaluation.products += await asyncio.get_running_loop().run_in_executor(
-                executor, self._evaluate_elements, evaluation.key, elements
-            )
-        except InputError as error:
-            self._counters["invalid_requests_total"] += 1
-            if not evaluation.result.cancelled():
-                evaluation.result.set_exception(error)
-            return
-        self._counters["evaluations_total"] += len(elements) // ELEMENT_BYTES
-        if len(evaluation.products) == len(evaluation.elements) and not evaluation.result.cancelled():
-            evaluation.result.set_result(evaluation.products)
-
     async def _handle_evaluation(self, member: Peer, request: EvaluateElements) -> bytes:
         element_count, excess_bytes = divmod(len(request.elements), ELEMENT_BYTES)
         if excess_bytes:
@@ -172,38 +124,20 @@ class KeyService:
             raise InputError(f"elements has {len(request.elements)} bytes, not a multiple of {ELEMENT_BYTES}")
         if not element_count:
             return b""
-        self._check_queue_capacity(member, element_count)
-        self._admitted_request_counts[member.member_number] += 1
-        self._admitted_element_count += element_count
+        await self._charge_member(member, element_count)
+        key = self._scaled_key if request.uses_scaled_key else self._context.config.tag_key
         try:
-            await self._charge_member(member, element_count)
-            evaluation = _Evaluation(
-                self._scaled_key if request.uses_scaled_key else self._context.config.tag_key,
-                request.elements,
-                asyncio.get_running_loop().create_future(),
+            products = await asyncio.get_running_loop().run_in_executor(
+                self._executor, self._evaluate_elements, key, request.elements
             )
-            self._queues.setdefault(member.member_number, collections.deque()).append(evaluation)
-            self._queued_requests.release()
-            return await evaluation.result
-        finally:
-            self._admitted_request_counts[member.member_number] -= 1
-            self._admitted_element_count -= element_count
-
-    def _check_queue_capacity(self, member: Peer, element_count: int) -> None:
-        is_queued = self._admitted_request_counts[member.member_number] > 0
-        limit = self._settings.busy_queue_elements if is_queued else self._settings.max_queue_elements
-        if (
-            self._admitted_element_count
-            and self._admitted_element_count + element_count > limit * self._thread_count
-        ):
-            self._counters["queue_refusals_total"] += 1
-            # The longer the queue, the later a retry can succeed.
-            busy_count = self._settings.busy_queue_elements * self._thread_count
-            backlog_ratio = max(1.0, self._admitted_element_count / busy_count)
-            raise RequestRefusedError(
-                f"{self._context.process_name} has {self._admitted_element_count} elements queued",
-                retry_after_seconds=min(_QUEUE_RETRY_SECONDS * backlog_ratio**2, _MAX_QUEUE_RETRY_SECONDS),
-            )
+        except InputError:
+            self._counters["invalid_requests_total"] += 1
+            raise
+        except InvariantError as error:
+            self._faults.put_nowait(error)
+            raise RequestRefusedError(f"{self._context.process_name} stops: {error}") from error
+        self._counters["evaluations_total"] += element_count
+        return products
 
     async def _charge_member(self, member: Peer, element_count: int) -> None:
         try:

@@ -45,6 +45,8 @@ class Tagger:
         self._worker_count = worker_count
         self._running_batch_count = 0
         self._batch_ended = ChangeSignal()
+        self._start_lock = asyncio.Lock()  # Calls start their batches in turn, so that they end in order.
+        self._has_started = False
         self._test_tag: bytes | None = None
 
     async def __aenter__(self) -> Self:
@@ -52,7 +54,6 @@ class Tagger:
 
     async def __aexit__(self, *exception_info: object) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
-        await self._key_client.close()
 
     @property
     def wait_reason(self) -> str | None:
@@ -90,14 +91,15 @@ class Tagger:
             return hashes
         elements_per_record = 2 if self._manifest.scheme == TagScheme.X25519 else 1
         batches, start = [], 0
+        is_urgent, self._has_started = not self._has_started, True  # Training waits for the first call.
         with unwrap_exception_group():
-            async with asyncio.TaskGroup() as tasks:
+            async with asyncio.TaskGroup() as tasks, self._start_lock:
                 while start < len(hashes):
                     await self._batch_ended.wait_until(self._can_start_batch)
                     self._running_batch_count += 1
                     record_count = self._key_client.batch_size // elements_per_record - _MAX_EXTRA_ELEMENTS
                     end = start + record_count * _DIGEST_BYTES
-                    batches.append(tasks.create_task(self._tag_batch(hashes[start:end])))
+                    batches.append(tasks.create_task(self._tag_batch(hashes[start:end], is_urgent)))
                     batches[-1].add_done_callback(self._end_batch)
                     start = end
         return b"".join(batch.result() for batch in batches)
@@ -118,11 +120,11 @@ class Tagger:
         self._running_batch_count -= 1
         self._batch_ended.notify_waiters()
 
-    async def _tag_batch(self, digests: bytes) -> bytes:
+    async def _tag_batch(self, digests: bytes, is_urgent: bool) -> bytes:
         loop = asyncio.get_running_loop()
         while True:
             batch = await loop.run_in_executor(self._executor, self._blind_digests, digests)
-            process_name, answer = await self._key_client.evaluate_elements(batch.elements)
+            process_name, answer = await self._key_client.evaluate_elements(batch.elements, is_urgent)
             try:
                 return await loop.run_in_executor(self._executor, self._finalize_answer, batch, answer)
             except InputError as error:
