@@ -46,6 +46,9 @@ _MAX_VERSION_BYTES = 8 * 2**30
 _MIN_VERSION_CAPACITY = 16
 # Unless somebody waits for a version, writing it costs at most about this fraction of the time or bytes.
 _PUBLICATION_COST_FRACTION = 0.25
+# Each version wakes every server, so the interval between versions grows with a steady flow of updates.
+_UPDATES_PER_INTERVAL = 16
+_MAX_INTERVAL_FACTOR = 8.0
 _ROUND_FRACTION_PER_VERSION = 0.1  # In a `mean` run. Members would otherwise start from stale versions.
 
 
@@ -193,8 +196,9 @@ class Aggregator:
             (now - start_time) * version_bytes / (version_bytes + len(last_updates) * update_bytes)
         )
         write_seconds = min(self._write_seconds)
+        interval_factor = min(max(1.0, len(last_updates) / _UPDATES_PER_INTERVAL), _MAX_INTERVAL_FACTOR)
         wait_seconds = max(
-            start_time + self._settings.min_publication_interval_seconds - now,
+            start_time + interval_factor * self._settings.min_publication_interval_seconds - now,
             min(write_seconds / _PUBLICATION_COST_FRACTION - write_seconds, MAX_WAIT_SECONDS),
         )
         update_bytes = self._model_byte_count  # A smaller encoding must not make versions staler.

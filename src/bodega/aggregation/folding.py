@@ -232,8 +232,9 @@ def _iter_blocks(values: Array) -> Iterator[slice]:
 
 def _add_product(total: Array, values: Array | QuantizedRange, factor: float | None) -> None:
     if isinstance(values, QuantizedRange):
-        for block, products in values.iter_products(1.0 if factor is None else factor):
-            total[block] += products
+        from bodega.aggregation.block_kernel import add_quantized_range  # Exact runs need no Numba.
+
+        add_quantized_range(total, values, 1.0 if factor is None else factor)
         return
     if factor is None:
         np.add(total, values, out=total, dtype=total.dtype)

@@ -11,6 +11,7 @@ from bodega.client.model_copy import Model, fetch_model
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import Verdict
 from bodega.protocol.manifest import Aggregation
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -21,6 +22,7 @@ _MAX_CONCURRENT_SHARE = 0.1
 _MIN_OVERLAPPED_SECONDS = 0.03  # A shorter download is not worth starting from an older version.
 # If tasks are long, a download starts this long, plus the duration of the last, before the next is expected.
 _PREFETCH_LEAD_SECONDS = 2.0
+_PREFETCH_SLACK_SECONDS = _PREFETCH_LEAD_SECONDS / 2
 _MIN_PREFETCH_TASK_SECONDS = 10.0
 _MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more asks for the version again.
 
@@ -72,7 +74,8 @@ class ModelCache:
     def prefetch_during_submission(self) -> Iterator[None]:
         """Overlap the download's round trips with those of the submission.
 
-        The result serves a task that starts within the submission's own duration after it.
+        The result serves a task that starts within the submission's own duration after it, or within the
+        batch interval, for which the claim of its records may wait.
         """
         loop = asyncio.get_running_loop()
         start_time = loop.time()
@@ -87,7 +90,7 @@ class ModelCache:
             yield
         finally:
             if self._prefetch is prefetch and self._expiry_time == math.inf:
-                self._expiry_time = 2 * loop.time() - start_time
+                self._expiry_time = loop.time() + max(loop.time() - start_time, BATCH_INTERVAL_SECONDS)
 
     def record_verdict(self, verdict: Verdict) -> None:
         if verdict.accepted:
@@ -117,7 +120,9 @@ class ModelCache:
     async def _prefetch_model(self) -> None:
         self._has_prefetch_failed = False
         try:
-            await self._download_newest_model()
+            await self._download_newest_model(
+                _PREFETCH_SLACK_SECONDS if self._expected_time < math.inf else 0.0
+            )
         except BodegaError:
             self._has_prefetch_failed = True  # The task's own download reports the error.
 
@@ -137,9 +142,11 @@ class ModelCache:
         self._is_model_reused = not prefetch.done()
         return None if self._has_prefetch_failed else self.model
 
-    async def _download_newest_model(self) -> Model:
+    async def _download_newest_model(self, slack_seconds: float = 0.0) -> Model:
         start_time, update_number = asyncio.get_running_loop().time(), self._min_update_number
-        self.model = model = await fetch_model(self._router, self._directory, update_number, self.model)
+        self.model = model = await fetch_model(
+            self._router, self._directory, update_number, self.model, slack_seconds
+        )
         if model.last_update_number < update_number:
             logger.warning(
                 "the aggregator is slow or down: starting without accepted update %d", update_number

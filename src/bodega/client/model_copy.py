@@ -48,6 +48,7 @@ async def fetch_model(
     directory: Path | None,
     min_update_number: int = 0,
     cached_model: Model | None = None,
+    slack_seconds: float = 0.0,
     is_exact: bool = False,
 ) -> Model:
     """Return the newest version, after waiting up to MAX_WAIT_SECONDS for one with `min_update_number`.
@@ -59,7 +60,8 @@ async def fetch_model(
     retry_seconds = _MIN_RETRY_SECONDS
     request = GetModelVersion(min_update_number, MAX_WAIT_SECONDS if min_update_number else 0.0)
     while True:
-        newest = await router.call_leader(request)
+        newest = await router.call_leader(request, slack_seconds=slack_seconds)
+        slack_seconds = 0.0
         while newest is None:
             newest = await router.call_leader(GetModelVersion(wait_seconds=_POLL_SECONDS))
             if newest is None:

@@ -159,6 +159,7 @@ class Session:
         offsets: Mapping[int, npt.NDArray[Any]],
         update: BlobData,
         work: int = 0,
+        slack_seconds: float = 0.0,
     ) -> Verdict:
         """Upload `update`, which covers `offsets` (shard -> distinct offsets), and retry until a verdict."""
         claims = [
@@ -169,7 +170,7 @@ class Session:
         request = AcceptUpdate(
             self.session_id, update_id, base_version, claims, digest, [], self._history.get_marks(), work
         )
-        verdict = await request_verdict(self._router, request, update)
+        verdict = await request_verdict(self._router, request, update, slack_seconds)
         self._history.observe_mark(verdict.mark)
         if verdict.rejection == Rejection.SESSION_EXPIRED:
             self._mark_ended(SessionExpiredError(f"session {self.session_id} has expired"))

@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 
 _READ_GROWTH_FACTOR = 32
 _DEMAND_GROWTH_FACTOR = 2
+_SLACK_FRACTION = 0.1  # Of the duration of a task, for its submission.
+_MIN_SLACK_TASK_SECONDS = 2.0
 
 
 class SubmitResult(msgspec.Struct, frozen=True):
@@ -69,6 +71,7 @@ class TaskState:
         self._is_abandoned = False
         self._submission: asyncio.Task[SubmitResult] | None = None
         self._is_encoded = False
+        self._start_time = asyncio.get_running_loop().time()
         self._task_number = next(engine.task_numbers)
         engine.report_task(self.session, update_id, self._task_number, max_records)
 
@@ -279,7 +282,12 @@ class TaskState:
         try:
             with engine.models.prefetch_during_submission() if is_model_needed else contextlib.nullcontext():
                 verdict = await self.session.submit(
-                    self.update_id, model.version, offsets, update, self._compute_work()
+                    self.update_id,
+                    model.version,
+                    offsets,
+                    update,
+                    self._compute_work(),
+                    self._compute_slack(change),
                 )
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):
@@ -289,6 +297,15 @@ class TaskState:
         if verdict.accepted:
             engine.record_acceptance(len(trained), offsets, verdict.ledger_position)
         return verdict
+
+    def _compute_slack(self, change: WeightChange) -> float:
+        """Return 0 unless the trainer goes on with another task that does not need this verdict."""
+        engine = self._engine
+        has_next_task = (self._claimer.hot_queue or engine.has_pending_records()) and not engine.is_stopping
+        if engine.models.is_sequential or not has_next_task or not (change.may_change or self._is_abandoned):
+            return 0.0
+        task_seconds = asyncio.get_running_loop().time() - self._start_time
+        return _SLACK_FRACTION * task_seconds if task_seconds >= _MIN_SLACK_TASK_SECONDS else 0.0
 
     def _compute_work(self) -> int:
         token_count = self.records.token_count

@@ -3,12 +3,10 @@
 A block stands for BLOCK_ELEMENTS consecutive values of a flattened tensor: an F32 scale, then one signed
 code per value. A value is its code times the scale. In a Q4 block, byte i holds the code of value i in its
 low half and that of value i + 64 in its high half. A tensor's last block is padded with zeros.
-
-Every function works on pieces that fit in the L2 cache.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -22,7 +20,7 @@ BLOCK_DTYPES: Mapping[str, np.dtype[Any]] = {
 
 _MAX_CODES = {"Q8": 127, "Q4": 7}
 _HALF_BLOCK = BLOCK_ELEMENTS // 2
-_PIECE_BLOCKS = 1024
+_PIECE_BLOCKS = 1024  # Keeps temporary arrays in the L2 cache.
 _PIECE_ELEMENTS = _PIECE_BLOCKS * BLOCK_ELEMENTS
 _MIN_SCALE = np.finfo(np.float32).tiny
 
@@ -33,16 +31,6 @@ class QuantizedRange(NamedTuple):
     blocks: NDArray[Any]
     start: int
     size: int
-
-    def iter_products(self, factor: float) -> Iterator[tuple[slice, NDArray[np.float32]]]:
-        """Yield the values times `factor` in pieces, each with its indexes in the range."""
-        for index in range(0, len(self.blocks), _PIECE_BLOCKS):
-            piece = self.blocks[index : index + _PIECE_BLOCKS]
-            values = _unpack_codes(piece).astype(np.float32)
-            values *= (piece["scale"] * np.float32(factor))[:, None]
-            offset = index * BLOCK_ELEMENTS - self.start
-            start, stop = max(offset, 0), min(offset + values.size, self.size)
-            yield slice(start, stop), values.reshape(-1)[start - offset : stop - offset]
 
 
 Deltas: TypeAlias = Mapping[str, NDArray[Any] | QuantizedRange]  # Flat, by tensor name.
@@ -81,26 +69,29 @@ def quantize_values(values: NDArray[Any], dtype_name: str, random: np.random.Gen
 
 
 def dequantize_blocks(blocks: NDArray[Any], element_count: int) -> NDArray[np.float32]:
-    values = np.empty(element_count, np.float32)
-    for indexes, piece in QuantizedRange(blocks, 0, element_count).iter_products(1.0):
-        values[indexes] = piece
-    return values
+    codes = blocks["codes"]
+    if codes.shape[1] == _HALF_BLOCK:
+        codes = np.concatenate(_split_codes(codes), axis=1)
+    values: NDArray[np.float32] = codes * blocks["scale"][:, None]
+    return values.reshape(-1)[:element_count]
 
 
 def compute_block_norm(blocks: NDArray[Any]) -> float:
     """Return the L2 norm of the values. It is NaN if a scale is not finite."""
     square_sum = 0.0
-    for index in range(0, len(blocks), _PIECE_BLOCKS):
-        piece = blocks[index : index + _PIECE_BLOCKS]
-        codes = _unpack_codes(piece).astype(np.float32)
+    for index in range(0, len(blocks), 2 * _PIECE_BLOCKS):
+        piece = blocks[index : index + 2 * _PIECE_BLOCKS]
+        if piece["codes"].shape[1] == _HALF_BLOCK:
+            low_codes, high_codes = _split_codes(piece["codes"])
+            squares = (low_codes * low_codes + high_codes * high_codes).view(np.uint8).astype(np.uint16)
+        else:
+            squares = np.square(piece["codes"], dtype=np.float32)
         scales = piece["scale"].astype(np.float64)
-        square_sum += float(np.einsum("i,i,i->", np.einsum("ij,ij->i", codes, codes), scales, scales))
+        square_sum += float(np.einsum("i,i,i->", np.einsum("ij->i", squares), scales, scales))
     return math.sqrt(square_sum) if math.isfinite(square_sum) else math.nan
 
 
-def _unpack_codes(blocks: NDArray[Any]) -> NDArray[np.int8]:
-    codes: NDArray[np.int8] = blocks["codes"]
-    if codes.shape[1] == BLOCK_ELEMENTS:
-        return codes
+def _split_codes(codes: NDArray[np.int8]) -> tuple[NDArray[np.int8], NDArray[np.int8]]:
+    """Return the signed low and high halves."""
     codes = np.ascontiguousarray(codes)
-    return np.concatenate([codes * np.int8(16) >> 4, codes >> 4], axis=1)
+    return codes * np.int8(16) >> 4, codes >> 4

@@ -15,6 +15,7 @@ import math
 from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
 from bodega.protocol.store_messages import BlobKey
+from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.partial_upload import PartialUpload
@@ -27,6 +28,8 @@ logger = logging.getLogger(__name__)
 _MAX_COLLECTED_UPDATES_PER_PASS = 16 * LIST_PAGE_UPDATES
 _LATE_UPLOAD_TIMEOUT_SECONDS = 10.0
 _MAX_LATE_KEY_COUNT = 65_536
+_PASSES_PER_OWNER_CHECK = 10  # Of the sessions that have no blob here.
+_MIN_INTERVAL_SECONDS = 0.01
 _CONTACT_TIMEOUT_SECONDS = 1.0
 
 
@@ -87,10 +90,15 @@ class Collector:
                 await self._run_pass()
             except OSError as error:
                 logger.warning("cannot reclaim disk space: %s", error)
-            await asyncio.sleep(self._settings.collection_interval_seconds)
+            interval_seconds = max(self._settings.collection_interval_seconds, _MIN_INTERVAL_SECONDS)
+            await asyncio.sleep(compute_batch_delay(self._router.runtime.get_unix_time(), interval_seconds))
 
     async def _run_pass(self) -> None:
-        session_ids = list(dict.fromkeys([*self._index.session_blobs, *self.session_owners]))
+        uploading_ids = filter(
+            None, (upload.info.session_id for upload in self._storage.partial_uploads.values())
+        )
+        idle_ids = () if self.pass_count % _PASSES_PER_OWNER_CHECK else self.session_owners
+        session_ids = list(dict.fromkeys([*self._index.session_blobs, *uploading_ids, *idle_ids]))
         download_names, self.download_names = sorted(self.download_names), set()
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         retention = await self._router.call_leader(
@@ -144,6 +152,13 @@ class Collector:
             )
             self.pending_updates.update((update.blob_key, update) for update in updates)
             self._listed_update_number += len(updates)
+        for key, update in self.pending_updates.items():  # These need not be listed again.
+            if (
+                self.pass_count
+                and update.update_number == self.collected_update_number + 1 <= aggregated_number
+            ):
+                self._late_keys[key] = None
+                self.collected_update_number += 1
         self.pending_updates = {
             key: update
             for key, update in self.pending_updates.items()
