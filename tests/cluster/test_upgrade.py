@@ -12,7 +12,7 @@ from bodega.node import layout
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import write_config_file
-from tests.cluster.commands import check_model, train_texts
+from tests.cluster.commands import check_model, run_command, train_texts
 
 
 def remove_gateways(cluster):
@@ -47,3 +47,18 @@ def test_interrupted_upgrade_is_finished_by_the_next_start(create_cluster, faile
     asyncio.run(launch_cluster(cluster))
     train_texts(cluster, "library", ["a record"])
     check_model(cluster, ["a record"])
+
+
+def test_members_from_before_and_after_an_upgrade_reach_the_next_run(create_cluster, tmp_path):
+    cluster = create_cluster(tag_scheme="shared-key", node_count=1, shard_count=1, registry_process_count=1)
+    remove_gateways(cluster)
+    cluster.add_member("before", tmp_path / "before.toml")
+    asyncio.run(launch_cluster(cluster))
+    cluster.add_member("after", tmp_path / "after.toml")
+    stop_cluster(cluster)
+    next_run = create_cluster(previous_run_path=cluster.path)
+    asyncio.run(launch_cluster(next_run))
+    for name in ("before", "after"):
+        run_command("refresh", "--credentials", tmp_path / f"{name}.toml")
+        train_texts(next_run, name, [name], tmp_path / f"{name}.toml")
+    check_model(next_run, ["before", "after"])

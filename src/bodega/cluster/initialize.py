@@ -21,6 +21,7 @@ from bodega.cluster.planning import (
     ClusterPlan,
     describe_node_peer,
     has_gateway,
+    place_groups,
     plan_gateway_config,
     plan_node_config,
     plan_topology,
@@ -89,18 +90,24 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     _validate_options(options)
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     previous = previous_run.read_config() if previous_run else None
-    if previous is not None:
-        options = _inherit_machines(options, previous)
     tags, tag_key = _choose_tag_key(options, previous_run)
     model_data, model_schema, model_metadata = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
-    machines = (
-        options.machines
-        if options.machines is not None
-        else _plan_local_machines(options, is_key_shared, len(model_data))
-    )
-    machines = machine_model.add_default_gateways(machines)
-    topology = plan_topology(machines, options.shard_count)
+    if previous is not None and options.machines is None:
+        # Members find the new run at the addresses in their credentials. After an upgrade, those are only
+        # in the topology: they no longer follow from the machines.
+        processes = list(previous.plan.topology.processes.values())
+        nodes = {process.node for process in processes}
+        machines = [machine for name, machine in previous.machines.items() if name in nodes]
+        topology = place_groups(processes, options.shard_count)
+        options = dataclasses.replace(options, settings=previous.plan.settings | options.settings)
+    else:
+        machines = machine_model.add_default_gateways(
+            _plan_local_machines(options, is_key_shared, len(model_data))
+            if options.machines is None
+            else options.machines
+        )
+        topology = plan_topology(machines, options.shard_count)
     if is_key_shared == bool(topology.get_process_names(ProcessRole.KEY_SERVICE)):
         quantifier = "no" if is_key_shared else "a"
         raise InputError(f"tag scheme {tags.scheme} needs {quantifier} machine with the role key-service")
@@ -196,15 +203,6 @@ def _validate_options(options: ClusterOptions) -> None:
             )
     if options.tag_key_path and options.tag_manifest_path:
         raise InputError("give either a tag key or a tag manifest, not both")
-
-
-def _inherit_machines(options: ClusterOptions, previous: ClusterConfig) -> ClusterOptions:
-    """Members find the new run at the addresses in their credentials."""
-    if options.machines is not None:
-        return options
-    nodes = {process.node for process in previous.plan.topology.processes.values()}
-    machines = [machine for name, machine in previous.machines.items() if name in nodes]
-    return dataclasses.replace(options, machines=machines, settings=previous.plan.settings | options.settings)
 
 
 def _choose_tag_key(
