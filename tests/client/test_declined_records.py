@@ -123,3 +123,30 @@ async def test_trainer_that_keeps_skipping_records_gets_an_error(harness):
         with pytest.raises(InputError, match=r"100 tasks trained and declined no record.*record_filter"):
             await skip_all_records(harness, client, step_seconds=0.0)
         assert (await harness.fetch_summary()).sessions == []
+
+
+@simulate()
+async def test_declining_in_every_task_opens_no_session_and_reports_no_outage(harness, caplog):
+    async with harness.create_client(TEXTS) as client:
+        async for task in client.iter_tasks(20):
+            await task.submit(await train_kept_records(harness, task))
+        await asyncio.sleep(4)
+        assert (await harness.fetch_summary()).sessions == []
+        assert (client.get_statistics().session_count, client.get_statistics().outage) == (1, None)
+    assert "unreachable" not in caplog.text
+
+
+@simulate(lease_seconds=1.0)
+async def test_busy_client_frees_declined_records_after_ten_leases(harness):
+    async with harness.create_client(TEXTS) as client:
+        declined_texts, start_time = [], harness.get_time()
+        async for task in client.iter_tasks(10):
+            if client.get_statistics().session_count > 1:
+                break
+            async for batch in task.iter_batches(10):
+                batch.mark_declined([0])
+                declined_texts.append(batch.texts[0])
+                await asyncio.sleep(1.5)
+            assert (await task.submit(harness.compute_delta(batch.texts[1:]))).accepted
+        assert 10 < harness.get_time() - start_time < 15
+        assert set(await harness.look_up_texts(client, declined_texts)) == {TagState.UNCLAIMED}

@@ -1,11 +1,13 @@
 """Renewal, the local deadline, expiry and the progress timeout."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import pytest
 
 from bodega import AccessDeniedError, OutcomeUnknownError
+from bodega.client import renewal_process
 from bodega.client.lease import LeaseState, renew_lease
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.ledger_messages import Lease, RevokeMember
@@ -35,6 +37,8 @@ async def test_training_stops_at_the_local_deadline_and_restarts_in_a_new_sessio
         assert deadline - 1.0 < step_times[-1] < deadline
         assert not training.done()
         assert "cannot renew" in client.get_statistics().outage
+        async with harness.create_client(TEXTS) as rival:
+            await harness.train_all(rival)
         harness.reconnect_all()
         await training
         assert step_times[-1] < deadline
@@ -176,3 +180,16 @@ async def test_close_is_bounded_while_disconnected(harness):
     assert harness.get_time() - start_time < 5.0
     with pytest.raises(OutcomeUnknownError, match="closed before the verdict"):
         await submission
+
+
+def test_pause_during_the_start_of_the_renewal_process_is_no_timeout(create_cluster, monkeypatch):
+    credentials = create_cluster(tag_scheme="shared-key", node_count=1).read_operator_credentials()
+    monkeypatch.setattr(
+        renewal_process, "time", SimpleNamespace(monotonic=itertools.count(step=125).__next__)
+    )
+    process = renewal_process.RenewalProcess(credentials.tls, credentials.topology)
+    try:
+        asyncio.run(process.start())
+        assert process._process.poll() is None
+    finally:
+        process.close()

@@ -2,6 +2,7 @@
 
 import enum
 import os
+import threading
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -10,7 +11,7 @@ import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
 from bodega.client.optimizer_steps import count_optimizer_steps
-from bodega.client.pipeline.record_queue import ENTRY_BYTES, Entries, decode_entries
+from bodega.client.pipeline.record_queue import ENTRY_BYTES, UNCLAIMED_OFFSET, Entries, decode_entries
 from bodega.protocol.errors import InputError
 
 
@@ -122,7 +123,7 @@ class EntryGroups(NamedTuple):
 
 
 class TaskRecords:
-    """Only the trainer's calls touch it, so the synchronous client uses it without the loop.
+    """The synchronous client uses it without the loop. Only a recovery (task_claims.py) runs concurrently.
 
     `report_progress` is called when records become trained or declined.
     """
@@ -137,6 +138,7 @@ class TaskRecords:
         self._marks = bytearray()  # One Mark per record that has been handed out.
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
+        self._cut_lock = threading.Lock()
         self._unfinished_batches: dict[Batch, int] = {}  # With the optimizer step count when each was cut.
 
     @property
@@ -169,7 +171,33 @@ class TaskRecords:
     def set_chunk(self, task_indexes: range, chunk: RecordBatch) -> None:
         self._chunk, self._chunk_indexes = chunk, task_indexes
 
+    def remove_claimed_entries(self) -> tuple[npt.NDArray[np.intp], Entries, Entries]:
+        """Forget all offsets, and drop the records that have not been handed out.
+
+        Return the task indexes and entries of the undeclined records that remain, and the dropped entries.
+        """
+        with self._cut_lock:  # The trainer's thread may have checked the lease before a pause.
+            handed_count = self.handed_count
+            self._chunk, self._chunk_indexes = None, range(handed_count, handed_count)
+        entries = decode_entries(self._entries[:])
+        task_indexes = np.flatnonzero(np.frombuffer(bytes(self._marks), np.uint8) != Mark.DECLINED.value)
+        self._entries = self._entries[: handed_count * ENTRY_BYTES]
+        self.set_offsets(np.arange(handed_count), UNCLAIMED_OFFSET)
+        return task_indexes, entries.take(task_indexes), entries[handed_count:]
+
+    def set_offsets(self, task_indexes: npt.NDArray[np.intp], offsets: npt.NDArray[Any] | int) -> None:
+        decode_entries(self._entries)["offset"][task_indexes] = offsets
+
+    def is_acceptable(self) -> bool:
+        """Whether the task's session holds every record that the delta contains, and each is there whole."""
+        is_unclaimed = self.split_entries().trained["offset"] == UNCLAIMED_OFFSET
+        return Mark.PARTLY_TRAINED not in self._marks and not is_unclaimed.any()
+
     def cut_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
+        with self._cut_lock:
+            return self._cut_batch(batch_size, auto_mark)
+
+    def _cut_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         start = len(self._marks)
         stop = min(start + batch_size, self._chunk_indexes.stop)
         if self._chunk is None or stop <= start:

@@ -65,12 +65,15 @@ class RenewalProcess:
         self._shared_memory[_READY_OFFSET] = False
         # The new session keeps the terminal's SIGINT away even before `main` ignores it.
         self._process = start_module(__name__, stdin=self._file.fileno(), start_new_session=True)
-        deadline = time.monotonic() + _START_TIMEOUT_SECONDS
-        while not self._shared_memory[_READY_OFFSET]:
-            if self._process.poll() is not None or time.monotonic() > deadline:
-                self._stop_process()
-                raise BodegaError(f"the lease renewal process {self._process.args!r} did not start")
+        # Polls are counted instead of time, which also passes while both processes are paused.
+        for _ in range(round(_START_TIMEOUT_SECONDS / _START_POLL_SECONDS)):
+            if self._shared_memory[_READY_OFFSET]:
+                return
+            if self._process.poll() is not None:
+                break
             await asyncio.sleep(_START_POLL_SECONDS)
+        self._stop_process()
+        raise BodegaError(f"the lease renewal process {self._process.args!r} did not start")
 
     async def supervise(self) -> None:
         """Restart the process whenever it exits. The event loop renews alone in the meantime."""

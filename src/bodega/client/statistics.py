@@ -24,6 +24,7 @@ class Statistics(msgspec.Struct, frozen=True, kw_only=True):
     declined_record_count: int = 0  # By `record_filter` or `mark_declined`; left to other members.
     taken_over_record_count: int = 0  # Won after the session that held them expired.
     discarded_record_count: int = 0  # Trained for an update that was rejected or abandoned.
+    recovered_record_count: int = 0  # Trained before a lost lease, and claimed again for the same task.
     accepted_update_count: int = 0
     rejected_update_count: int = 0
     unconfirmed_update_count: int = 0  # The client closed before their verdicts, so they may be accepted.

@@ -56,6 +56,7 @@ class _BaseTask:
 
     @property
     def session_id(self) -> int:
+        """It changes if the task goes on in a new session after a lost lease."""
         return self._state.session.session_id
 
     @property
@@ -94,7 +95,7 @@ class _BaseTask:
     def mark_declined(self, task_indexes: Iterable[int]) -> None:
         """State that this client will never train these records. They stay available to other members.
 
-        That ends the session after this task's verdict, so prefer the client's `record_filter`.
+        They stay claimed for up to ten leases, so prefer the client's `record_filter`.
         """
         self._state.records.mark_records(task_indexes, Mark.DECLINED)
 
@@ -131,7 +132,7 @@ class Task(_BaseTask):
     def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
     ) -> Generator[Batch, None, None]:
-        """Yield batches until the task is full, no more records are imminent or the lease is lost.
+        """Yield batches until the task is full, no more records are imminent or its records are lost.
 
         A batch counts as trained when the loop asks for the next one; if the trainer has a PyTorch optimizer,
         a step must have run in between. A trainer that accumulates gradients or prefetches passes

@@ -10,15 +10,17 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.batch import Batch, TaskRecords
+from bodega.client.batch import Batch
 from bodega.client.model_copy import Model
 from bodega.client.optimizer_steps import count_optimizer_steps, has_created_optimizer
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
-from bodega.client.pipeline.record_queue import Entries
+from bodega.client.pipeline.task_claims import TaskClaims
+from bodega.client.session import Session
 from bodega.client.update_encoding import Delta, WeightChange, encode_change
 from bodega.client.work import create_outlier_error, round_work
+from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import Rejection, Verdict
 from bodega.protocol.manifest import WorkUnit
@@ -30,6 +32,7 @@ _READ_GROWTH_FACTOR = 32
 _DEMAND_GROWTH_FACTOR = 2
 _SLACK_FRACTION = 0.1  # Of the duration of a task, for its submission.
 _MIN_SLACK_TASK_SECONDS = 2.0
+_EXPIRED_VERDICT = Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
 
 
 class SubmitResult(msgspec.Struct, frozen=True):
@@ -56,13 +59,13 @@ class TaskState:
         initial_step_count: int,
     ) -> None:
         self.update_id = update_id
-        self.session = claimer.session
-        self.records = TaskRecords(update_id, self.session.report_progress)
+        self._claims = TaskClaims(update_id, claimer, engine.manifest, self._resume_task)
+        self._first_session = claimer.session
+        self.records = self._claims.records
         self.manifest = engine.manifest
         self.model: Model | None = None
         self.is_stopped = False
         self._engine = engine
-        self._claimer = claimer
         self._max_records = max_records
         self._expected_count = expected_count
         self._initial_step_count = initial_step_count
@@ -73,7 +76,12 @@ class TaskState:
         self._is_encoded = False
         self._start_time = asyncio.get_running_loop().time()
         self._task_number = next(engine.task_numbers)
+        engine.add_task(self._claims)
         engine.report_task(self.session, update_id, self._task_number, max_records)
+
+    @property
+    def session(self) -> Session:
+        return self._claims.session
 
     async def load_model(self) -> Tensors:
         if self.model is None:
@@ -92,10 +100,15 @@ class TaskState:
             # A trainer that marks its own records may read all of them before its first step.
             count = self.records.handed_count if auto_mark else self.records.trained_count
             self._engine.models.report_task_progress(count / self._max_records)
-        if await self._wait_until_trainable() and self.records.buffered_count < batch_size:
-            await self._take_records(batch_size)
-            await self._read_records(batch_size)
-        batch = self.records.cut_batch(batch_size, auto_mark) if await self._wait_until_trainable() else None
+        batch, session = None, None
+        while await self._wait_until_trainable():
+            if session is self.session:  # A recovery drops the records that were taken before it.
+                batch = self.records.cut_batch(batch_size, auto_mark)
+                break
+            session = self.session
+            if self.records.buffered_count < batch_size:
+                await self._take_records(self._claims.claimer, batch_size)
+                await self._read_records(session, batch_size)
         self._has_ended_batches = batch is None
         return batch
 
@@ -119,7 +132,7 @@ class TaskState:
             )
 
         if not self.records.is_sealed:
-            self.records.check_unambiguous(has_optimizer, self.session.has_ended)
+            self.records.check_unambiguous(has_optimizer, self._first_session.has_ended)
 
     def abandon(self) -> None:
         """Return the records for a later task, unless a submission covers them."""
@@ -163,9 +176,16 @@ class TaskState:
         return self.is_stopped or self.records.is_sealed or engine.is_stopping or not engine.is_running
 
     async def wait_for_lease(self) -> bool:
-        session = self.session
-        await self._engine.wait_until(lambda: session.is_lease_valid or session.has_ended)
-        return not session.has_ended
+        await self._engine.wait_until(lambda: self.session.is_lease_valid or self._has_lost_claims())
+        return not self.session.has_ended
+
+    def _has_lost_claims(self) -> bool:
+        return self._claims.is_lost or (self._claims.is_finished and self.session.has_ended)
+
+    def _resume_task(self) -> None:
+        self._is_exhausted = False
+        self._engine.recovered_record_count += self.records.trained_count
+        self._engine.report_task(self.session, self.update_id, self._task_number, self._max_records)
 
     def _seal_records(self) -> None:
         engine, records = self._engine, self.records
@@ -174,18 +194,17 @@ class TaskState:
             engine.unproductive_task_count = 0
         elif not self.session.has_ended:
             engine.unproductive_task_count += 1
-        if records.declined_count and not self.session.has_ended:
-            engine.declining_update_ids.add(self.update_id)
 
     async def _wait_until_trainable(self) -> bool:
         """Return whether the task may go on, waiting while the state of the lease is unknown."""
-        session = self.session
-        await self._engine.wait_until(lambda: session.is_lease_valid or session.has_ended or self.is_over())
-        return not session.has_ended and not self.is_over()
+        await self._engine.wait_until(
+            lambda: self.session.is_lease_valid or self._has_lost_claims() or self.is_over()
+        )
+        return not self.session.has_ended and not self.is_over()
 
-    async def _take_records(self, batch_size: int) -> None:
+    async def _take_records(self, claimer: Claimer, batch_size: int) -> None:
         """Take a chunk from the hot queue, waiting for a full batch only while more is imminent."""
-        engine, records, hot_queue = self._engine, self.records, self._claimer.hot_queue
+        engine, records, hot_queue = self._engine, self.records, claimer.hot_queue
         if self._expected_count < min(records.handed_count + batch_size, self._max_records):
             required_count = records.handed_count + batch_size
             self._expected_count = min(self._max_records, _DEMAND_GROWTH_FACTOR * required_count)
@@ -195,24 +214,24 @@ class TaskState:
         batch_stop = min(records.handed_count + batch_size, self._max_records)
 
         def has_ended() -> bool:
-            return self.session.has_ended or self.is_over()
+            return claimer.session.has_ended or self.is_over()
 
         while records.taken_count < chunk_stop and not self._is_exhausted and not has_ended():
-            records.append_entries(self._claimer.take_entries(chunk_stop - records.taken_count))
+            records.append_entries(claimer.take_entries(chunk_stop - records.taken_count))
             if records.taken_count >= batch_stop:
                 return
             await engine.wait_until(
                 lambda: hot_queue or has_ended() or not engine.has_pending_records(),
                 engine.settings.linger_seconds,
             )
-            self._is_exhausted = not hot_queue
+            self._is_exhausted = not hot_queue and not claimer.session.has_ended
 
-    async def _read_records(self, batch_size: int) -> None:
+    async def _read_records(self, session: Session, batch_size: int) -> None:
         engine, records = self._engine, self.records
         unread_count = records.taken_count - records.handed_count
         if unread_count > batch_size and records.taken_count < self._max_records:
             unread_count -= unread_count % batch_size  # The rest starts the next chunk.
-        if unread_count <= records.buffered_count or self.is_over():
+        if unread_count <= records.buffered_count or session.has_ended or self.is_over():
             return
         task_indexes = range(records.handed_count, records.handed_count + unread_count)
 
@@ -228,7 +247,8 @@ class TaskState:
             engine.record_failure(error)
             await engine.close()
             raise
-        records.set_chunk(task_indexes, chunk)
+        if not session.has_ended:
+            records.set_chunk(task_indexes, chunk)
         engine.read_record_count = min(
             engine.settings.max_read_record_count,
             engine.settings.max_read_character_count * unread_count // (character_count + 1),
@@ -236,12 +256,12 @@ class TaskState:
         )
 
     async def _submit_change(self, change: WeightChange) -> SubmitResult:
-        trained, declined, untrained = self.records.split_entries()
-        if not len(trained):
+        trained_count = self.records.trained_count
+        if not trained_count:
             self._return_all_records()
             return SubmitResult(False, self.update_id, 0, rejection="no_records")
         try:
-            verdict = await self._send_update(change, trained)
+            verdict = await self._send_update(change)
         except Exception as error:
             self._submission = None  # Nothing was accepted, or the client has failed.
             if self._is_abandoned:
@@ -249,14 +269,12 @@ class TaskState:
                 self._return_all_records()
             else:
                 self.records.is_sealed = False
-                self._engine.declining_update_ids.discard(self.update_id)
             raise
         if verdict.accepted:
-            self._claimer.record_acceptance(trained)
-            self._claimer.return_entries(untrained)
-            self._engine.record_declined(len(declined))
+            self._claims.finish_task(is_accepted=True)
         else:
             self._engine.rejected_update_count += 1
+            self._claims.is_lost = True
             await self.session.close()  # Only a new session can tell which of these records are done.
             self._return_all_records()
         if verdict.outlier is not None:
@@ -265,34 +283,48 @@ class TaskState:
                 self._engine.record_failure(refusal)
             raise refusal
         return SubmitResult(
-            verdict.accepted, self.update_id, len(trained), verdict.update_number, verdict.rejection
+            verdict.accepted, self.update_id, trained_count, verdict.update_number, verdict.rejection
         )
 
-    async def _send_update(self, change: WeightChange, trained: Entries) -> Verdict:
+    async def _send_update(self, change: WeightChange) -> Verdict:
         engine = self._engine
-        if self.session.has_ended:
-            return Verdict(accepted=False, rejection=Rejection.SESSION_EXPIRED)
+        if self._claims.is_lost:
+            return _EXPIRED_VERDICT
         model = self.model or engine.models.model
         model = model or await engine.call_service(engine.models.fetch_newest_model())
         update = await asyncio.to_thread(encode_change, change, model, self.manifest)
         self._is_encoded = True
         engine.changed.notify_waiters()
+        verdict = _EXPIRED_VERDICT
+        while verdict.rejection == Rejection.SESSION_EXPIRED:
+            await engine.changed.wait_until(lambda: not self.session.has_ended or self._claims.is_lost)
+            if self._claims.is_lost or not self.records.is_acceptable():
+                break
+            verdict = await self._request_verdict(model.version, update, self._compute_slack(change))
+        return verdict
+
+    async def _request_verdict(self, base_version: int, update: BlobData, slack_seconds: float) -> Verdict:
+        engine, trained = self._engine, self.records.split_entries().trained
         offsets = {shard: entries["offset"] for shard, entries in split_by_shard(trained, engine.shard_count)}
         is_model_needed = self.model is not None and not (self._is_abandoned or engine.is_stopping)
+        self._claims.is_verdict_pending = True
         try:
             with engine.models.prefetch_during_submission() if is_model_needed else contextlib.nullcontext():
                 verdict = await self.session.submit(
                     self.update_id,
-                    model.version,
+                    base_version,
                     offsets,
                     update,
                     self._compute_work(),
-                    self._compute_slack(change),
+                    slack_seconds,
                 )
         except BodegaError as error:
             if isinstance(error, AccessDeniedError) or not isinstance(error, InputError):
                 engine.record_failure(error)
             raise
+        finally:
+            self._claims.is_verdict_pending = False
+            engine.changed.notify_waiters()
         engine.models.record_verdict(verdict)
         if verdict.accepted:
             engine.record_acceptance(len(trained), offsets, verdict.ledger_position)
@@ -301,7 +333,9 @@ class TaskState:
     def _compute_slack(self, change: WeightChange) -> float:
         """Return 0 unless the trainer goes on with another task that does not need this verdict."""
         engine = self._engine
-        has_next_task = (self._claimer.hot_queue or engine.has_pending_records()) and not engine.is_stopping
+        has_next_task = (
+            self._claims.claimer.hot_queue or engine.has_pending_records()
+        ) and not engine.is_stopping
         if engine.models.is_sequential or not has_next_task or not (change.may_change or self._is_abandoned):
             return 0.0
         task_seconds = asyncio.get_running_loop().time() - self._start_time
@@ -319,8 +353,5 @@ class TaskState:
         """Queue the records again, declined ones apart."""
         if self._engine.is_running:
             self._engine.report_task(self.session, self.update_id, self._task_number, 0)
-            trained, declined, untrained = self.records.split_entries()
-            self._engine.discarded_record_count += len(trained)
-            self._engine.record_declined(len(declined))
-            self._claimer.return_entries(untrained)
-            self._claimer.return_entries(trained)
+            self._engine.discarded_record_count += self.records.trained_count
+            self._claims.finish_task(is_accepted=False)

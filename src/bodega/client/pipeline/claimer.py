@@ -8,13 +8,13 @@ import numpy as np
 from bodega.client.pipeline.backlog import Backlog, Stage, split_by_shard
 from bodega.client.pipeline.consumption import Consumption
 from bodega.client.pipeline.offset_filter import OffsetFilter
-from bodega.client.pipeline.record_queue import Entries, RecordQueue
+from bodega.client.pipeline.record_queue import UNCLAIMED_OFFSET, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState
 from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
-from bodega.protocol.errors import SessionExpiredError
+from bodega.protocol.errors import InvariantError, SessionExpiredError
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.shard_messages import TagState, WaitUntilSaved
 from bodega.runtime.waiting import ChangeSignal
@@ -57,6 +57,7 @@ class Claimer:
         self.max_update_records = 0  # Nothing is claimed while this is 0.
         self.hot_queue = RecordQueue(backlog.store)
         self.held_record_count = 0  # In the hot queue, in a task or in a submission.
+        self.declined_record_count = 0  # They stay claimed until the session ends (P5).
         self.calls = ShardCalls(shard_count, self._handle_stall)
         self._offset_filters = [OffsetFilter() for _ in range(shard_count)]
 
@@ -95,11 +96,27 @@ class Claimer:
     def return_entries(self, entries: Entries) -> None:
         """Take back entries that no accepted update covers. They do not count as consumed."""
         self._consumption.record_return(len(entries))
-        if self.session.has_ended:
-            self._backlog.distribute_entries(Stage.UNIQUE, entries)
-        else:
-            self.hot_queue.prepend_entries(entries)
+        is_held = (entries["offset"] != UNCLAIMED_OFFSET) & (not self.session.has_ended)
+        if not is_held.all():
+            self._backlog.distribute_entries(Stage.UNIQUE, entries.compress(~is_held))
+        self.hot_queue.prepend_entries(entries.compress(is_held))
         self._backlog.changed.notify_waiters()
+
+    def record_declined(self, record_count: int) -> None:
+        self.declined_record_count += record_count
+        self._backlog.declined_record_count += record_count
+        self._backlog.changed.notify_waiters()
+
+    def adopt_entries(self, entries: Entries) -> None:
+        """Account for entries that a task has won by itself in this session."""
+        self.held_record_count += len(entries)
+        for shard, won in split_by_shard(entries, self._backlog.shard_count):
+            if len(self._offset_filters[shard].remove_duplicates(won)) < len(won):
+                raise InvariantError(f"two records of open tasks have the same offset on shard {shard}")
+
+    def repeat_claims(self, entries: Entries) -> None:
+        """Claim at once entries that the session may hold, although they are in no task."""
+        self._backlog.distribute_entries(Stage.FREED, entries)
 
     def requeue_records(self) -> None:
         """After the session has ended, move the hot queue and the unanswered claims to the backlog."""

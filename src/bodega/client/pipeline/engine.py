@@ -20,6 +20,7 @@ from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import BlockStore
 from bodega.client.pipeline.record_states import RecordStates
 from bodega.client.pipeline.registrar import Registrar
+from bodega.client.pipeline.task_claims import TaskClaims, recover_tasks
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.record_filter import RecordFilter, match_records
 from bodega.client.session import Session
@@ -41,6 +42,9 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _SAVE_POLL_SECONDS = 5.0
+# A claim ends only with its session (P5), and each new session is announced to every shard. So a session that
+# has other work keeps declined records for this many leases (journal/declined-records.md).
+_DECLINED_HOLD_LEASE_COUNT = 10
 
 
 class Engine:
@@ -91,9 +95,8 @@ class Engine:
 
         self.is_stopping = False
         self.unproductive_task_count = 0  # The latest tasks in a row that trained and declined nothing.
-        # The session's tasks that declined records. A claim ends only with its session (P5), so the session
-        # starts no other task, and is closed once its updates have their verdicts.
-        self.declining_update_ids: set[str] = set()
+        self._tasks: list[TaskClaims] = []
+        self._is_session_closing = False  # It starts no task, and is closed once its open ones have finished.
         self.read_record_count = 1  # The size of the next read, adapted to the length of the texts.
         self._pipeline: asyncio.Task[None] | None = None
         self._shutdown: asyncio.Task[None] | None = None
@@ -104,6 +107,7 @@ class Engine:
         self._error: BaseException | None = None
 
         self.discarded_record_count = 0
+        self.recovered_record_count = 0
         self.rejected_update_count = 0
         self._trained_record_count = 0
         self._accepted_update_count = 0
@@ -199,7 +203,7 @@ class Engine:
                 claimer
                 and claimer.hot_queue
                 and claimer.session.is_lease_valid
-                and not self.declining_update_ids
+                and not self._is_session_closing
                 and len(self._submissions) <= self.settings.max_pending_submissions
             )
 
@@ -247,9 +251,11 @@ class Engine:
         for shard in shards:
             self._required_positions[shard] = max(self._required_positions[shard], ledger_position)
 
-    def record_declined(self, record_count: int) -> None:
-        self._backlog.declined_record_count += record_count
-        self.changed.notify_waiters()
+    def add_task(self, task: TaskClaims) -> None:
+        self._tasks = [*self._list_open_tasks(), task]
+
+    def _list_open_tasks(self) -> list[TaskClaims]:
+        return [task for task in self._tasks if not (task.is_finished or task.is_lost)]
 
     @property
     def shard_count(self) -> int:
@@ -271,6 +277,7 @@ class Engine:
             declined_record_count=backlog.declined_record_count,
             taken_over_record_count=backlog.taken_over_record_count,
             discarded_record_count=self.discarded_record_count,
+            recovered_record_count=self.recovered_record_count,
             accepted_update_count=self._accepted_update_count,
             rejected_update_count=self.rejected_update_count,
             unconfirmed_update_count=self._unconfirmed_update_count,
@@ -320,11 +327,13 @@ class Engine:
                 tasks.create_task(self._registrar.run())
         except Exception as error:
             self._error = self._error or list_leaf_errors(error)[0]
+            for task in self._tasks:
+                task.is_lost = True
 
     async def _shut_down(self) -> None:
         self.set_demand(0)
         await self.changed.wait_until(
-            lambda: not self._submissions and not self.declining_update_ids,
+            lambda: not self._submissions and (not self._is_session_closing or self._list_open_tasks()),
             self.settings.close_timeout_seconds,
         )
         await cancel_tasks([*self._submissions, *([self._pipeline] if self._pipeline else [])])
@@ -373,14 +382,15 @@ class Engine:
                     session, self._router, self._backlog, self._watcher, self.settings
                 )
                 self.set_demand(self._max_update_records)
+                await recover_tasks(self._list_open_tasks(), claimer, self.changed)
                 async with asyncio.TaskGroup() as tasks:
                     claiming = tasks.create_task(claimer.run())
-                    cause = await self._wait_for_session_end(session)
+                    cause = await self._wait_for_session_end(claimer)
                     claiming.cancel()
                 self._claimer = None
                 claimer.requeue_records()
             await self.history.verify_marks()  # A restored ledger lacks the session, or has reused its id.
-            self.declining_update_ids.clear()
+            self._is_session_closing = False
             self.changed.notify_waiters()
             if cause is None:
                 await self.changed.wait_until(lambda: not self._is_settled())
@@ -392,11 +402,19 @@ class Engine:
             if session.lacks_progress and not self._is_trainer_waiting:
                 self.set_demand(0)  # Leave the records to others until the trainer asks again.
 
-    async def _wait_for_session_end(self, session: Session) -> BodegaError | None:
+    async def _wait_for_session_end(self, claimer: Claimer) -> BodegaError | None:
         """Return why the session ended, or None if it must be closed to free declined records."""
+        session = claimer.session
+        await self.changed.wait_until(lambda: session.has_ended or claimer.declined_record_count)
         await self.changed.wait_until(
-            lambda: session.has_ended or (self.declining_update_ids and not self._submissions)
+            lambda: (
+                session.has_ended
+                or not (claimer.hot_queue or self._list_open_tasks() or self.has_pending_records())
+            ),
+            min(_DECLINED_HOLD_LEASE_COUNT * self.manifest.lease_seconds, self._progress_timeout_seconds),
         )
+        self._is_session_closing = not session.has_ended
+        await self.changed.wait_until(lambda: session.has_ended or not self._list_open_tasks())
         return await session.wait_until_ended() if session.has_ended else None
 
     def _is_waiting(self) -> bool:
@@ -415,7 +433,7 @@ class Engine:
     def _describe_outage(self) -> str | None:
         claimer = self._claimer
         if not claimer:
-            return "cannot open a session"
+            return None if self._session_count and self._is_settled() else "cannot open a session"
         if not claimer.session.is_lease_valid and not claimer.session.lacks_progress:
             return "cannot renew the lease"
         stalled_count = max(claimer.calls.stalled_shard_count, self._registrar.calls.stalled_shard_count)

@@ -14,6 +14,7 @@ import numpy.typing as npt
 
 # One record in a queue. `offset` is meaningful only while a session holds the tag.
 ENTRY_DTYPE = np.dtype([("tag", "<u8", 2), ("record_index", "<u4"), ("offset", "<u4")])
+UNCLAIMED_OFFSET = 2**32 - 1  # In a task: the record was declined, and its claim has ended since.
 ENTRY_BYTES = ENTRY_DTYPE.itemsize
 Entries: TypeAlias = npt.NDArray[np.void]
 
