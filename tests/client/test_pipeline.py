@@ -9,8 +9,8 @@ import pytest
 from bodega.client.fake_training import run_fake_training
 from bodega.protocol.gateway_messages import WatchRecords
 from bodega.protocol.ledger_messages import AcceptUpdate
-from bodega.protocol.shard_messages import ClaimTags, TagState
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.shard_messages import ClaimTags, RegisterTags, TagState
+from bodega.protocol.tags import compute_shards, decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.transport.call_times import ENCODED_TIMES
 from bodega.transport.framing import HEADER, FrameKind
@@ -253,3 +253,16 @@ async def test_few_clients_race_for_freed_records_that_all_have_queued(harness):
     assert sorted(taken_over_counts) == [0] * 19 + [10]
     racers = [c for c in clients if any(hot_tag in r.tags for r in harness.list_requests(c, ClaimTags))]
     assert len(racers) <= 4
+
+
+@simulate(shard_count=1)
+async def test_registrations_reveal_no_order_of_the_source(harness):
+    texts = create_texts(4096)
+    record_indexes = {tag.tobytes(): index for index, tag in enumerate(compute_simulated_tags(texts))}
+    async with harness.create_client(texts, register_tag_count=1024) as client:
+        await harness.wait_until(lambda: client.get_statistics().registered_record_count == len(texts))
+    requests = harness.list_requests(client, RegisterTags)
+    assert len(requests) == 4
+    for tags in (decode_tags(request.tags) for request in requests):
+        assert tags[:, 0].tolist() == sorted(tags[:, 0].tolist())
+        assert len({record_indexes[tag.tobytes()] // 1024 for tag in tags}) > 1

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.pipeline.backlog import create_entries, split_by_shard
+from bodega.client.pipeline.backlog import create_entries, sort_by_tag, split_by_shard
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
 from bodega.protocol.shard_messages import LookUpTags, RegisterTags
@@ -45,6 +45,7 @@ async def _ask_shards(
     slots = asyncio.Semaphore(_MAX_CALLS_IN_FLIGHT)
 
     async def ask_shard(shard: int, entries: Entries) -> None:
+        entries = entries.take(sort_by_tag(entries))
         for start in range(0, len(entries), max_tag_count):
             part = entries[start : start + max_tag_count]
             async with slots:

@@ -38,6 +38,11 @@ def split_by_shard(entries: Entries, shard_count: int) -> Iterator[tuple[int, En
             start += count
 
 
+def sort_by_tag(entries: Entries) -> npt.NDArray[np.intp]:
+    """Return the indexes of `entries` in an order that tells the registry nothing about the source's."""
+    return entries["tag"][:, 0].argsort()
+
+
 def create_entries(
     tags: TagArray, first_record_index: int, is_selected: npt.NDArray[np.bool_] | None = None
 ) -> Entries:
@@ -77,7 +82,7 @@ class Backlog:
         self.search_counts = [0] * shard_count  # Completed searches of UNIQUE for freed tags.
         self._queues = [
             [
-                RecordQueue(store, shuffle_generator if stage in _UNASKED_STAGES else None)
+                RecordQueue(store, None if stage == Stage.FREED else shuffle_generator)
                 for _ in range(shard_count)
             ]
             for stage in Stage

@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 
 from bodega.client.history import HistoryVerifier
-from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.record_states import RecordState
 from bodega.client.pipeline.shard_calls import ShardCall, ShardCalls
@@ -119,7 +119,8 @@ class Registrar:
 
     async def _register_entries(self, call: ShardCall, slack_seconds: float) -> None:
         backlog, shard, entries = self._backlog, call.shard, call.entries
-        request = RegisterTags(shard, entries["tag"].tobytes())
+        order = sort_by_tag(entries)
+        request = RegisterTags(shard, entries["tag"].take(order, axis=0).tobytes())
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         result = await self._router.call_leader(request, slack_seconds=slack_seconds)
@@ -128,7 +129,8 @@ class Registrar:
         self._history.observe_mark(result.mark)
         self.calls.remove_call(call)
         self._is_idle[shard] = True
-        sharing = np.frombuffer(result.sharing, np.uint8)
+        sharing = np.empty(len(entries), np.uint8)  # The queues keep the source's order, for its reads.
+        sharing[order] = np.frombuffer(result.sharing, np.uint8)
         states = np.full(len(entries), RecordState.UNIQUE, np.uint8)
         states[(sharing == Sharing.SHARED) & self._settings.unique_first] = RecordState.SHARED
         states[sharing == Sharing.DONE] = RecordState.DONE
