@@ -90,7 +90,9 @@ class Soak:
         stream = RecordStream(SESSION_COUNT, shard_count, shared_fraction=0)
         while self.is_running:
             router = Router(create_runtime(credentials.tls), credentials.topology)
-            lease = await router.call_leader(OpenSession(credentials.manifest.tags.test_tag))
+            lease = await router.call_leader(
+                OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
+            )
             shard = self._random.randrange(shard_count)
             tags = compute_tags(stream.draw_record_ids(shard, 5000), shard_count)
             await router.call_leader(ClaimTags(shard, lease.session_id, tags.tobytes()))

@@ -75,7 +75,7 @@ class Experiment:
 
     async def hold_idle_sessions(self, credentials):
         router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
-        request = OpenSession(credentials.manifest.tags.test_tag)
+        request = OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
         leases = await asyncio.gather(
             *(router.call_leader(request) for _ in range(self.arguments.idle_sessions))
         )

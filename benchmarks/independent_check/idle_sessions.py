@@ -25,7 +25,9 @@ async def renew_sessions(credentials_path: str, session_count: int, duration_sec
     async def renew_session(router: MemberRouter) -> None:
         await asyncio.sleep(random.uniform(0, interval_seconds))
         while True:
-            lease = await router.call_leader(OpenSession(credentials.manifest.tags.test_tag))
+            lease = await router.call_leader(
+                OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
+            )
             with contextlib.suppress(SessionExpiredError):
                 while True:
                     await asyncio.sleep(interval_seconds)

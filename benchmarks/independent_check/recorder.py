@@ -71,7 +71,13 @@ def observe_call(request):
     if call not in _RECORDED_CALLS:
         return lambda _: None
     number, fields = next(_call_numbers), _convert_struct(request)
-    for name in ("blob_receipts", "marks", *(["claims"] if call == "WatchRecords" else [])):
+    for name in (
+        "blob_receipts",
+        "marks",
+        "certificate",
+        "removed_claims",
+        *(["claims"] if call == "WatchRecords" else []),
+    ):
         fields.pop(name, None)
     if "tags" in fields:
         tags = np.frombuffer(request.tags, np.uint8).reshape(-1, 16)

@@ -19,6 +19,7 @@ export class Router {
 
   constructor(credentials) {
     this.#tlsCredentials = credentials.tls;
+    this.certificate = credentials.tls.certificate;
     this.topology = credentials.topology;
   }
 

@@ -26,6 +26,7 @@ export class Session {
   static async open(router, manifest) {
     const testTag = Buffer.from(manifest.tags.test_tag, "base64");
     const request = { type: "OpenSession", test_tag: testTag, opening_id: randomInt(1, 2 ** 48) };
+    request.certificate = router.certificate;
     const sentAt = performance.now();
     const response = await router.callGateway(request);
     const session = new Session(router, response.session_id, response.lease_seconds, manifest.aggregation === "mean");

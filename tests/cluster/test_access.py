@@ -95,7 +95,9 @@ def test_an_old_members_file_reuses_no_number_and_can_revoke_a_missing_member(st
 
     async def open_session():
         router = MemberRouter(create_runtime(missing.tls), missing.topology)
-        await router.call_leader(OpenSession(missing.manifest.tags.test_tag))
+        await router.call_leader(
+            OpenSession(missing.manifest.tags.test_tag, certificate=missing.tls.certificate)
+        )
         await router.close()
 
     asyncio.run(open_session())

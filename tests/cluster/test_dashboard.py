@@ -54,7 +54,9 @@ def create_router(credentials):
 async def claim_and_vanish(credentials, tag_count):
     """Claim the first `tag_count` of a fixed list of tags, and never renew."""
     router = create_router(credentials)
-    lease = await router.call_leader(OpenSession(credentials.manifest.tags.test_tag))
+    lease = await router.call_leader(
+        OpenSession(credentials.manifest.tags.test_tag, certificate=credentials.tls.certificate)
+    )
     await router.call_leader(ClaimTags(0, lease.session_id, np.arange(2 * tag_count, dtype="<u8").tobytes()))
     await router.close()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import csv
+import datetime
 import json
 import textwrap
 
@@ -11,15 +12,18 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from bodega.client import enrollment
+from bodega.cluster import invitations
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
-from bodega.protocol.enrollment_messages import DescribeRun
+from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember
 from bodega.protocol.enrollment_token import decode_token, encode_token
 from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, TagKeyMismatchError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.process_messages import GetProcessStatus
 from bodega.transport import certificates, member_issuer
+from bodega.transport.channel import FutureCall
+from bodega.transport.framing import FrameKind, encode_prefix
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime
 from tests.cluster.commands import check_model, run_command, train_texts
@@ -155,3 +159,38 @@ def test_an_unusable_temporary_directory_is_named(create_cluster, tmp_path, monk
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
     result = run_command("enroll", token, "--output", tmp_path / "a.toml", expected_exit_code=2)
     assert f"cannot write a temporary file in {tmp_path}/missing" in result.stderr
+
+
+def test_the_ledger_admits_nobody_on_a_gateways_word(start_new_cluster, monkeypatch):
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key")
+    monkeypatch.setattr(invitations, "TOKEN_VALIDITY", datetime.timedelta(days=-1))
+    token = decode_token(invite_members(cluster, "late")["late"])
+    config, stranger = cluster.read_config(), Peer(Role.MEMBER, "stranger", 77)
+    gateway = certificates.issue_identity(config.authority, Peer(Role.GATEWAY, "server-1"))
+    enrollment_request = EnrollMember(token.secret, bytes(33), token.tls.certificate)
+    applicant = Peer(Role.APPLICANT, "late", cluster.get_member("late").number)
+    with pytest.raises(AccessDeniedError, match="expired"):
+        call_process(cluster, gateway, "server-1-registry-1", CertifyMember(applicant, enrollment_request))
+
+    async def forward_opening(certificate):
+        router = Router(create_runtime(gateway), cluster.read_topology())
+        request = OpenSession(config.plan.manifest.tags.test_tag, certificate=certificate)
+        call = FutureCall(asyncio.get_running_loop(), request)
+        router.get_channel("server-1-registry-1").start_encoded_call(
+            call, FrameKind.FORWARDED_REQUEST, encode_prefix(stranger), msgspec.msgpack.encode(request)
+        )
+        try:
+            return await call.future
+        finally:
+            await router.close()
+
+    gateway_authority = certificates.CertificateAuthority(gateway.certificate, gateway.private_key)
+    for certificate in (
+        "",
+        certificates.issue_identity(config.authority, Peer(Role.MEMBER, "stranger", 78)).certificate,
+        certificates.issue_identity(certificates.create_authority("other"), stranger).certificate,
+        certificates.issue_identity(gateway_authority, stranger).certificate + gateway.certificate,
+    ):
+        with pytest.raises(AccessDeniedError, match="certificate"):
+            asyncio.run(forward_opening(certificate))
+    assert asyncio.run(forward_opening(certificates.issue_identity(config.authority, stranger).certificate))

@@ -6,6 +6,7 @@ import functools
 import random
 import resource
 import sqlite3
+import types
 
 import msgspec
 import numpy as np
@@ -89,7 +90,7 @@ class LocalLedger:
 
 
 async def open_service(directory):
-    runtime = Runtime(None, Disk(), random.Random(0))
+    runtime = Runtime(types.SimpleNamespace(check_certificate=lambda *_: None), Disk(), random.Random(0))
     return await LedgerService.open(
         ServiceContext("p", CONFIG, runtime, FakeStores(), directory, directory), directory
     )

@@ -101,7 +101,10 @@ class ScriptedMember:
         self.session_id = 0
 
     async def open_session(self):
-        request = ledger.OpenSession(self._cluster.credentials.manifest.tags.test_tag)
+        request = ledger.OpenSession(
+            self._cluster.credentials.manifest.tags.test_tag,
+            certificate=self.router.runtime.network.get_certificate(),
+        )
         self.session_id = (await self.router.call_leader(request)).session_id
         return self
 

@@ -49,7 +49,9 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
     point = key.public_key().public_bytes(
         serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
     )
-    certificate = await _call_any_gateway(token.tls, token.gateways, EnrollMember(token.secret, point))
+    certificate = await _call_any_gateway(
+        token.tls, token.gateways, EnrollMember(token.secret, point, token.tls.certificate)
+    )
     tls = TlsIdentity(token.tls.ca_certificate, certificate + token.issuer_certificate, private_key)
     try:
         check_identity(tls)

@@ -107,8 +107,9 @@ class Session:
                 await self._process.start()
                 self._tasks.append(asyncio.create_task(self._process.supervise()))
             send_time = self._lease.get_time()
-            opening_id = self._router.runtime.random.randrange(1, 2**53)
-            lease = await self._router.call_leader(OpenSession(self._test_tag, opening_id))
+            runtime = self._router.runtime
+            opening_id, certificate = runtime.random.randrange(1, 2**53), runtime.network.get_certificate()
+            lease = await self._router.call_leader(OpenSession(self._test_tag, opening_id, certificate))
         except BaseException:
             await self.close()
             raise

@@ -18,6 +18,7 @@ from bodega.ledger.submissions import Submissions
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
+    AccessDeniedError,
     BodegaError,
     HistoryLostError,
     NotLeaderError,
@@ -53,6 +54,8 @@ class LedgerLeader:
         leadership: Leadership,
     ) -> None:
         self._config = context.config
+        self._network = context.runtime.network
+        self._admitted_members: set[Peer] = set()  # Their certificates have been checked.
         self._get_unix_time = context.runtime.get_unix_time
         self._submissions = Submissions(context, state, leadership)
         self._downloads = ModelDownloads()
@@ -117,6 +120,9 @@ class LedgerLeader:
                 "this client tags the test record differently from the run manifest: its tag key, tag "
                 "scheme or Unicode table is wrong, or it needs `bodega refresh` after an earlier run"
             )
+        if peer not in self._admitted_members:
+            self._check_admission(peer, request.certificate)
+            self._admitted_members.add(peer)
         session_count = self._state.member_session_counts[peer.member_number]
         opening = commands.Opening(peer.member_number, peer.name, request.opening_id)
         if session_count >= self._settings.max_sessions_per_member and not self._state.find_session(opening):
@@ -270,6 +276,7 @@ class LedgerLeader:
             request.enrollment.secret,
             request.enrollment.public_key,
         )
+        self._check_admission(member, request.enrollment.certificate)
         certificate = certify_member(member, self._config.receipt_key, secret, public_key)
         await self._commit_command(commands.EnrollCommand(member.member_number, public_key))
         return certificate
@@ -301,6 +308,12 @@ class LedgerLeader:
             lost_leases=live.lost_leases,
             norm_ratios=self._state.updates.outliers.compute_norm_ratios(),
         )
+
+    def _check_admission(self, peer: Peer, certificate: str) -> None:
+        """A gateway states who a request is from, but its word does not make anyone a member."""
+        self._network.check_certificate(certificate, peer)
+        if self._live.control is not None and peer.member_number in self._live.control.revoked_members:
+            raise AccessDeniedError(f"member {peer.name!r} has been revoked")
 
     def _read_models(self, versions: list[int], first_version: int) -> list[messages.ModelVersion]:
         return [

@@ -5,7 +5,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.ledger_messages import LedgerRequest
+from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.request import GATEWAYS, MEMBERS, Digest, Request
 from bodega.protocol.topology import Topology
@@ -35,6 +35,7 @@ class EnrollMember(Request[str]):
     roles = _APPLICANTS
     secret: Digest
     public_key: PublicKey
+    certificate: CertificateChain = ""  # The token's, whose subject and expiry the ledger checks.
 
 
 class CertifyMember(LedgerRequest[str]):

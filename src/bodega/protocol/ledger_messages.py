@@ -36,6 +36,7 @@ from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
 from bodega.protocol.weights import UpdateWeight
 
+CertificateChain: TypeAlias = Annotated[str, msgspec.Meta(max_length=16_384)]  # PEM.
 HistoryMarks: TypeAlias = Annotated[list[HistoryMark], msgspec.Meta(max_length=1024)]
 
 
@@ -63,6 +64,7 @@ class OpenSession(LedgerRequest[Lease]):
     roles = MEMBERS
     test_tag: bytes
     opening_id: Count = 0  # Random. Unless it is 0, a retry returns the same session while that is open.
+    certificate: CertificateChain = ""  # The member's. It shows the ledger that the operator admitted it.
 
 
 class RenewSession(LedgerRequest[Lease]):

@@ -28,3 +28,9 @@ class Network(Protocol):
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener: ...
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer: ...
+
+    def get_certificate(self) -> str:
+        """Return this side's certificate, followed by its issuer's unless that is the authority."""
+
+    def check_certificate(self, certificate: str, peer: Peer) -> None:
+        """Raise AccessDeniedError unless the cluster's authority has issued `certificate` to `peer`."""

@@ -84,14 +84,36 @@ def check_identity(identity: TlsIdentity) -> None:
 
     Under TLS 1.3 that refusal reaches a client as a lost connection, which it would retry for ever.
     """
-    chain = x509.load_pem_x509_certificates(identity.certificate.encode())
+    _check_chain(identity.ca_certificate, x509.load_pem_x509_certificates(identity.certificate.encode()))
+
+
+def check_peer_certificate(ca_certificate: str, certificate: str, peer: Peer) -> None:
+    """Raise AccessDeniedError unless `certificate` is from the authority, or from `peer`'s own issuer."""
+    subject, is_own = build_subject(peer), False
+    with contextlib.suppress(
+        ValueError, x509.ExtensionNotFound, x509.DuplicateExtension, x509.InvalidVersion
+    ):
+        chain = x509.load_pem_x509_certificates(certificate.encode())
+        constraints = [
+            issuer.extensions.get_extension_for_class(x509.NameConstraints) for issuer in chain[1:]
+        ]
+        is_own = chain[0].subject == subject and all(
+            x509.DirectoryName(subject) in (constraint.value.permitted_subtrees or ())
+            for constraint in constraints
+        )
+    if not is_own:
+        raise AccessDeniedError(f"the request has no certificate of {peer.role} {peer.name!r}")
+    _check_chain(ca_certificate, chain)
+
+
+def _check_chain(ca_certificate: str, chain: list[x509.Certificate]) -> None:
     certificate = chain[0]
     if certificate.not_valid_after_utc < datetime.datetime.now(datetime.UTC):
         raise AccessDeniedError(
             f"the credentials' certificate expired on {certificate.not_valid_after_utc:%Y-%m-%d}; "
             "ask the operator for new credentials"
         )
-    for authority in x509.load_pem_x509_certificates(identity.ca_certificate.encode()):
+    for authority in x509.load_pem_x509_certificates(ca_certificate.encode()):
         with contextlib.suppress(ValueError, TypeError, InvalidSignature):
             for subject, issuer in itertools.pairwise([*chain, authority]):
                 subject.verify_directly_issued_by(issuer)

@@ -163,6 +163,15 @@ class TlsNetwork:
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
+    def get_certificate(self) -> str:
+        return self._identity.certificate
+
+    def check_certificate(self, certificate: str, peer: Peer) -> None:
+        # Imported here because only the ledger needs it, and the lease renewal process must start quickly.
+        from bodega.transport.certificates import check_peer_certificate
+
+        check_peer_certificate(self._identity.ca_certificate, certificate, peer)
+
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
         certificate = transport.get_extra_info("ssl_object").getpeercert()
         # The first of each attribute counts: a member's issuer is constrained only in how subjects begin.

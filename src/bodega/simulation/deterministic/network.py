@@ -7,6 +7,7 @@ import errno
 from collections.abc import Callable, Iterable
 from typing import Any, cast
 
+from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import TCP_INFO, Listener, ProtocolFactory
@@ -84,6 +85,13 @@ class Endpoint:
         if self._address is not None:
             del self.network.listeners[self._address]
             self._address = None
+
+    def get_certificate(self) -> str:
+        return repr(self.peer)
+
+    def check_certificate(self, certificate: str, peer: Peer) -> None:
+        if certificate != repr(peer):
+            raise AccessDeniedError(f"{certificate=} is not that of {peer}")
 
     def get_peer(self, transport: asyncio.BaseTransport) -> Peer:
         return cast(_Transport, transport).remote.endpoint.peer
