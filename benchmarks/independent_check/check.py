@@ -89,6 +89,7 @@ class Checker:
         for update_id, update in history.updates.items():
             entry = history.accepted.get(update_id)
             expected_number = entry["update_number"] if entry else 0
+            self._require(not update.lacks_rejection, "P2: an update is in two sessions", update_id)
             for verdict in filter(None, [*update.verdicts, update.result]):
                 is_equal = (verdict["accepted"], verdict["update_number"]) == (bool(entry), expected_number)
                 self._require(is_equal, "P1: a verdict differs from the ledger", update_id, verdict)

@@ -67,6 +67,7 @@ class Update:
     verdicts: list[dict] = dataclasses.field(default_factory=list)
     submission: dict | None = None
     result: dict | None = None  # What `submit` returned to the trainer.
+    lacks_rejection: bool = False  # It was sent under a new session before the old one's rejection.
 
 
 @dataclasses.dataclass
@@ -165,6 +166,9 @@ class History:
             session.close_time = min(session.close_time, event["time"])
         elif event["call"] == "AcceptUpdate":
             update = self.updates[request["update_id"]]
+            if update.session_id not in (0, request["session_id"]):  # The client recovered its task.
+                update.lacks_rejection |= {v["rejection"] for v in update.verdicts} != {"session_expired"}
+                update.send_time, update.ranges, update.verdicts = math.inf, {}, []
             update.session_id, update.send_time = request["session_id"], min(update.send_time, event["time"])
             for claims in request["claims"]:
                 ranges = np.frombuffer(claims["ranges"], "<u4").reshape(-1, 2)

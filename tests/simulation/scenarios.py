@@ -124,6 +124,24 @@ async def resume_holder_after_takeover(cluster):
     assert not any(verdict.accepted for verdict in get_verdicts(cluster, holder))
 
 
+@register_scenario()
+async def resume_holders_with_and_without_a_rival(cluster):
+    """Both lose their leases during their only task, and the rival trains one record of the second."""
+    corpora = [TEXTS, create_texts("contested", 20)]
+    holders = [start_client(cluster, texts, delay_seconds_per_record=0.1) for texts in corpora]
+    trained_texts = cluster.recording.trained_texts
+    await cluster.wait_until(lambda: len(trained_texts) == 2)
+    for holder in holders:
+        holder.set_paused(True)
+    rival = start_client(cluster, [texts[0] for texts in trained_texts.values() if texts[0] not in TEXTS])
+    await cluster.wait_until(lambda: rival.has_settled)
+    await asyncio.sleep(1)
+    cluster.clear_faults()
+    await cluster.wait_until(lambda: all(holder.has_settled for holder in holders), timeout_seconds=10)
+    assert await count_lost_leases(cluster) == 2
+    assert [sum(texts[0] in corpus for texts in trained_texts.values()) for corpus in corpora] == [1, 3]
+
+
 async def expire_holder_of_unasked_records(cluster, is_same_member=False):
     """Return once the holder has expired. The survivor has 100 s of unique records to train first."""
     holder = await ScriptedMember(cluster).open_session()

@@ -76,6 +76,16 @@ def find_broken_promises(calls, outages=()):
     return {promise.value for promise, verdict in report.promises.items() if verdict.violation_count}
 
 
+def resubmit(first_outcome):
+    first_attempt = [claim(1, 1, WON), renew(9, 2), accept(11, 1, 1, first_outcome)]
+    return [*first_attempt, claim(12, 2, WON), accept(13, 2, 1), list_updates(2)]
+
+
+EXPIRY = SessionExpiredError("")
+RETRIED_RENEWAL = [
+    create_call(start, ledger.RenewSession(1, 0, 2000), outcome)
+    for start, outcome in ((2, OutcomeUnknownError("")), (8, ledger.Lease(1, LEASE_SECONDS)))
+]
 LONG_WAIT = [
     claim(1, 1, WON),
     claim(2, 2, CONTESTED),
@@ -106,6 +116,10 @@ CASES = {
         "",
     ),
     "slow read overlaps the claim": ([look_up(0.5, UNCLAIMED, duration=3), claim(1, 1, WON)], ""),
+    "resubmitted after its rejection": (resubmit(ledger.Verdict(False, rejection="session_expired")), ""),
+    "resubmitted without a verdict": (resubmit(OutcomeUnknownError("")), "P2"),
+    "retried renewal counts from its first attempt": ([*RETRIED_RENEWAL, renew(12.5, 1, EXPIRY)], ""),
+    "retried renewal cut short": ([*RETRIED_RENEWAL, renew(11.5, 1, EXPIRY)], "P5"),
     "double grant": ([claim(1, 1, WON), claim(2, 2, WON)], "P6"),
     "takeover within a renewed lease": (
         [claim(1, 1, WON), renew(5, 1), renew(8, 2), claim(11, 2, WON)],

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
+from bodega.client.batch import Mark, TaskRecords
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import RecordQueue
 from bodega.gateway import freed_pages
@@ -44,6 +45,14 @@ def acknowledge_before_fsync(monkeypatch, group="shard-0"):
 
 def acknowledge_before_ledger_fsync(monkeypatch):
     acknowledge_before_fsync(monkeypatch, "ledger")
+
+
+def recover_task_without_its_lost_records(monkeypatch):
+    def forget_first_record(original, records):
+        records.mark_records([0], Mark.DECLINED)
+        return original(records)
+
+    wrap_method(monkeypatch, TaskRecords, "remove_claimed_entries", forget_first_record)
 
 
 def skip_the_fence(monkeypatch):
@@ -132,6 +141,7 @@ def drop_won_records(monkeypatch):
 PLANTED_BUGS = [
     (acknowledge_before_fsync, "cut_power_after_each_reply", "P6"),
     (acknowledge_before_ledger_fsync, "cut_power_after_each_verdict", "P1"),
+    (recover_task_without_its_lost_records, "resume_holders_with_and_without_a_rival", "P2"),
     (skip_the_fence, "submit_prepared_update_after_takeover", "P2"),
     (read_without_confirming_leadership, "read_from_deposed_leader", "P5"),
     (vote_with_an_old_disk, "restart_old_disk_while_peer_is_down", "P1"),

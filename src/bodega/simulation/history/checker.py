@@ -17,7 +17,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.mean_model import is_mean_of_deltas
 from bodega.simulation.history.report import CheckReport, Promise
-from bodega.simulation.history.sessions import check_sessions, check_verdicts
+from bodega.simulation.history.sessions import check_resubmissions, check_sessions, check_verdicts
 from bodega.simulation.history.tags import TagChecker
 
 
@@ -31,9 +31,10 @@ def check_history(
     between any two clocks in `history`; calls that are closer than that count as concurrent.
     """
     history = sorted(history, key=lambda call: call.start)
+    report = CheckReport()
+    check_resubmissions(history, report)  # It compares only times of one client.
     if max_clock_skew_seconds:
         history = [call.widen_interval(max_clock_skew_seconds / 2) for call in history]
-    report = CheckReport()
     sessions = check_sessions(history, report)
     tag_checker = TagChecker(history, sessions, check_verdicts(history, sessions, report), report)
     tag_checker.check_safety()

@@ -126,6 +126,27 @@ def check_verdicts(
     return accepted_outcomes
 
 
+def check_resubmissions(history: list[Call], report: CheckReport) -> None:
+    """An update moves to another session unchanged, and only once its client knows that it was rejected."""
+    last_requests: dict[tuple[str, str], AcceptUpdate] = {}  # By client and update id.
+    rejection_times: dict[tuple[int, str], float] = defaultdict(lambda: math.inf)
+    for call in history:
+        if not isinstance(request := call.request, AcceptUpdate):
+            continue
+        previous = last_requests.get((call.client, request.update_id), request)
+        last_requests[call.client, request.update_id] = request
+        if previous.session_id != request.session_id:
+            report.require(
+                Promise.P2,
+                rejection_times[previous.session_id, request.update_id] <= call.start
+                and (previous.digest, previous.base_version) == (request.digest, request.base_version),
+                f"update {request.update_id} left session {previous.session_id} changed or unrejected",
+            )
+        if call.has_succeeded and _shows_expiry(call):
+            key = (request.session_id, request.update_id)
+            rejection_times[key] = min(rejection_times[key], call.effect_deadline)
+
+
 def get_listed_updates(history: list[Call]) -> list[AcceptedUpdate]:
     updates = {
         update.update_number: update
