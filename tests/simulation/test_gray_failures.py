@@ -251,6 +251,28 @@ def test_groups_return_to_their_preferred_leader_one_at_a_time_with_loaded_filte
     assert run_scenario(scenario, SEED, ClusterShape(shard_count=6)).failures == []
 
 
+@pytest.mark.parametrize(("queue_seconds", "expected_count"), [(0.0, 2), (0.9, 1)])
+def test_bulk_connection_is_opened_only_while_handshakes_do_not_queue(queue_seconds, expected_count):
+    async def scenario(cluster):
+        await start_servers(cluster)
+        member, handshakes = ScriptedMember(cluster), []
+        connect = member.router.runtime.network.connect
+
+        async def connect_after_queue(process, start_handshake):
+            handshakes.append(channel := start_handshake())
+            await asyncio.sleep(queue_seconds)
+            await connect(process, lambda: channel)
+
+        member.router.runtime.network.connect = connect_after_queue
+        await member.open_session()
+        await member.train_texts(["small requests"])
+        assert len(handshakes) == 1
+        await member.register_texts(create_texts("large request", 5000))
+        assert len(handshakes) == expected_count
+
+    assert run_scenario(scenario, SEED, ClusterShape(shard_count=1, settings={})).failures == []
+
+
 def test_failover_needs_no_handshake_and_the_steady_state_no_ping():
     async def scenario(cluster):
         member, pings = await ScriptedMember(cluster).open_session(), []

@@ -121,7 +121,7 @@ class Channel(FramedConnection):
         self.open_time = self.loop.time()
         self.connect_time = math.inf
         self.is_closed = False
-        self.is_accepted = False  # The peer's machine has accepted the connection; the handshake may go on.
+        self.accept_time = math.inf  # When the peer's machine accepted the connection, before the handshake.
         self.report = HealthReport()
         self._on_change = on_change
         self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
@@ -292,7 +292,7 @@ class Channel(FramedConnection):
 
     async def _connect(self, network: Network) -> None:
         def start_handshake() -> Channel:
-            self.is_accepted = True
+            self.accept_time = self.loop.time()
             return self
 
         try:

@@ -27,10 +27,9 @@ _SILENCE_SECONDS = 1.0  # A working gateway answers a call, or reports progress 
 _MAINTENANCE_DELAY_RANGE_SECONDS = (2.0, 15.0)
 # Bounds a member's connections while every gateway reports a defect or reaches no leader.
 _MAX_ASKED_GATEWAY_COUNT = 4
-_FIRST_HANDSHAKE_SECONDS = 0.6  # A paused gateway accepts connections, and a session must open within 2 s.
 _MAX_HANDSHAKE_COUNT = 2  # The loser of two becomes the standby, so neither is wasted.
-# A slow handshake shows that others queue for theirs. Further ones wait up to this multiple of its duration.
-_HANDSHAKE_BACKOFF_FACTOR = 8
+# Optional handshakes wait up to this multiple of the time for which the first one queued at the gateway.
+_HANDSHAKE_BACKOFF_FACTOR = 40
 
 
 class GatewayLink:
@@ -64,7 +63,11 @@ class GatewayLink:
     @property
     def is_in_handshake(self) -> bool:
         channel = self.channels.get(False)
-        return channel is not None and channel.is_accepted and not (channel.transport or channel.is_closed)
+        return (
+            channel is not None
+            and not channel.is_closed
+            and channel.accept_time < channel.connect_time == math.inf
+        )
 
     def get_channel(self, is_bulk: bool) -> Channel:
         channel = self.channels.get(is_bulk)
@@ -94,8 +97,8 @@ class GatewayLinks:
         self._maintenance_timer: asyncio.TimerHandle | None = None
         self._needs_maintenance = True
         self._has_connected = False
-        self._handshake_backoff_factor = runtime.random.uniform(1, _HANDSHAKE_BACKOFF_FACTOR)
-        self._sharing_end_time: float | None = None  # Until then, no bulk connection is opened.
+        self._handshake_backoff_fraction = runtime.random.random()
+        self._sharing_end_time = -math.inf  # Until then, no bulk connection is opened.
         self.update_topology(topology)
         self._first_link = next(iter(self.links), None)
 
@@ -125,15 +128,18 @@ class GatewayLinks:
         return self._rank_other_links()[index - 1] if index else self.current
 
     def get_channel(self, link: GatewayLink, is_bulk: bool, is_large: bool = True) -> Channel:
-        """After a failure no call waits for a second handshake, and only large transfers cause one."""
+        """Bulk calls share the main connection if they are small, or while handshakes are costly."""
         if self._needs_maintenance:
             self._schedule_maintenance()
-        bulk_channel = link.channels.get(True)
-        if not is_bulk or self._sharing_end_time is None or (bulk_channel and bulk_channel.transport):
+        if not is_bulk or (True in link.channels and link.channels[True].transport is not None):
             return link.get_channel(is_bulk)
         now = asyncio.get_running_loop().time()
-        if is_large and now >= self._sharing_end_time and not self._are_handshakes_queued(now):
-            link.get_channel(is_bulk=True)
+        if is_queued := self._are_handshakes_queued(now):
+            self._sharing_end_time = max(self._sharing_end_time, now)
+        if self._is_link_slow(now) or (is_large and not is_queued and now >= self._sharing_end_time):
+            channel = link.get_channel(is_bulk=True)
+            if self._sharing_end_time == -math.inf:  # Otherwise the call does not wait for the handshake.
+                return channel
         return link.get_channel(is_bulk=False)
 
     def select_link(self, link: GatewayLink) -> None:
@@ -225,8 +231,8 @@ class GatewayLinks:
             c for link in self.links for c in link.channels.values() if c.receive_time > -math.inf
         ]:
             self._has_connected = True
-            now, self._sharing_end_time = channels[0].loop.time(), None
-            if all(now - channel.slow_transfer_time > IDLE_TIMEOUT_SECONDS for channel in channels):
+            now, self._sharing_end_time = channels[0].loop.time(), -math.inf
+            if not self._is_link_slow(now):
                 self._sharing_end_time = now + self._runtime.random.uniform(*_MAINTENANCE_DELAY_RANGE_SECONDS)
 
     def _ping_link(self, link: GatewayLink) -> asyncio.Future[HealthReport]:
@@ -289,15 +295,28 @@ class GatewayLinks:
     def _may_open_connection(self, now: float) -> bool:
         """When thousands reconnect their handshakes queue for seconds, and more would only delay all."""
         open_times = [link.channels[False].open_time for link in self.links if link.is_in_handshake]
-        timeout_seconds = CALL_TIMEOUT_SECONDS if self._has_connected else _FIRST_HANDSHAKE_SECONDS
+        # A paused gateway also accepts connections, and a session must open within 2 s.
+        timeout_seconds = CALL_TIMEOUT_SECONDS if self._has_connected else _SILENCE_SECONDS
         recent_count = sum(now - open_time < timeout_seconds for open_time in open_times)
         return recent_count < (1 if self.current.is_in_handshake else _MAX_HANDSHAKE_COUNT)
 
     def _are_handshakes_queued(self, now: float) -> bool:
         if (channel := self.current.channels.get(False)) is None or channel.is_closed:
             return False
-        handshake_seconds = channel.connect_time - channel.open_time
-        return now < channel.connect_time + self._handshake_backoff_factor * handshake_seconds
+        if channel.transport is None:
+            return self._has_connected
+        # TCP and TLS take one round trip each, and only TLS needs the gateway's CPU.
+        queue_seconds = (channel.connect_time - channel.accept_time) - (
+            channel.accept_time - channel.open_time
+        )
+        max_seconds = min(
+            _HANDSHAKE_BACKOFF_FACTOR * (queue_seconds - CHECK_INTERVAL_SECONDS), IDLE_TIMEOUT_SECONDS
+        )
+        return now < channel.connect_time + self._handshake_backoff_fraction * max_seconds
+
+    def _is_link_slow(self, now: float) -> bool:
+        channels = (channel for link in self.links for channel in link.channels.values())
+        return any(now - channel.slow_transfer_time < IDLE_TIMEOUT_SECONDS for channel in channels)
 
     def _schedule_maintenance(self) -> None:
         self._needs_maintenance = False

@@ -7,6 +7,7 @@ a timeout in which its gateway has not mentioned it and no long frame has moved 
 import asyncio
 import contextlib
 import math
+from typing import Any
 
 from bodega.protocol.errors import (
     BodegaError,
@@ -14,7 +15,7 @@ from bodega.protocol.errors import (
     RetryableError,
     UnreachableError,
 )
-from bodega.protocol.limits import MAX_UNCREDITED_BYTES
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
@@ -30,6 +31,12 @@ from bodega.transport.retry import retry_call
 from bodega.transport.router import Attempt, Router
 
 _DIRECT_ROLES = (ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR)
+
+
+def _is_large(request: Request[Any]) -> bool:
+    """Tell whether the request has a large payload, or belongs to a blob of several chunks."""
+    payload = getattr(request, "data", b"") or getattr(request, "tags", b"")
+    return len(payload) > MAX_UNCREDITED_BYTES or getattr(request, "offset", 0) >= MAX_BLOB_CHUNK_BYTES
 
 
 class MemberRouter(Router):
@@ -103,10 +110,7 @@ class MemberRouter(Router):
             return self._refuse_call(process_name)
         if process.role in _DIRECT_ROLES:
             return super().start_call(process_name, request, timeout_seconds, slack_seconds=slack_seconds)
-        is_large = (
-            len(getattr(request, "data", b"")) > MAX_UNCREDITED_BYTES or getattr(request, "offset", 0) > 0
-        )
-        channel = self.gateways.get_channel(self.gateways.current, is_bulk=True, is_large=is_large)
+        channel = self.gateways.get_channel(self.gateways.current, is_bulk=True, is_large=_is_large(request))
         prefix = encode_prefix(process_name)
         return self._start_attempt(channel, process, request, prefix, slack_seconds, timeout_seconds)
 
@@ -128,7 +132,7 @@ class MemberRouter(Router):
     ) -> asyncio.Future[ResponseT]:
         if self._is_closed:
             return self._refuse_call(link.process.name)
-        channel = self.gateways.get_channel(link, request.is_bulk)
+        channel = self.gateways.get_channel(link, request.is_bulk, _is_large(request))
         return self._start_attempt(channel, link.process, request, b"", slack_seconds)
 
     def _handle_lost_connection(self, process_name: str) -> None:
