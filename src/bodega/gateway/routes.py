@@ -30,9 +30,22 @@ class RouteReporter:
                 self._update_report()
                 await self._health.changed.wait_for_change()
 
+    def _list_suspect_stores(self) -> list[str]:
+        """Include those of a node whose registries have all failed, which no call may have noticed yet."""
+        topology, health = self._router.topology, self._health
+        has_node_failed: dict[str, bool] = {}
+        for name in topology.get_process_names(ProcessRole.REGISTRY):
+            node = topology.processes[name].node
+            has_node_failed[node] = has_node_failed.get(node, True) and health.has_failed(name)
+        return [
+            name
+            for name in topology.get_process_names(ProcessRole.STORE)
+            if health.is_suspect(name) or has_node_failed.get(topology.processes[name].node)
+        ]
+
     def _update_report(self) -> None:
         topology, health = self._router.topology, self._health
-        health.report_suspects(filter(health.is_suspect, topology.get_process_names(ProcessRole.STORE)))
+        health.report_suspects(self._list_suspect_stores())
         reaches_no_store = bool(topology.active_stores) and all(
             map(health.has_failed, topology.active_stores)
         )
