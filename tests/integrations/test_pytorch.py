@@ -3,6 +3,7 @@ import asyncio
 import contextlib
 import itertools
 import operator
+import threading
 
 import pytest
 
@@ -14,6 +15,8 @@ import safetensors.torch
 import torch
 
 import bodega
+from bodega.client.model_cache import ModelCache
+from bodega.client.session import Session
 from bodega.cluster.model import fetch_model
 from bodega.integrations.pytorch import (
     TaskDataset,
@@ -351,3 +354,28 @@ def test_only_the_tokens_of_applied_steps_are_stated(counting_run, create_item, 
             if index != 1:
                 optimizer.step()
     assert counts == [count * tokens_per_record for count in (4, 4, 2) if tokens_per_record]
+
+
+def test_next_task_trains_while_an_upload_is_pending(counting_run, monkeypatch):
+    may_upload, submit_update = threading.Event(), Session.submit
+
+    async def delay_upload(*arguments, **options):
+        await asyncio.to_thread(may_upload.wait, 60)
+        return await submit_update(*arguments, **options)
+
+    monkeypatch.setattr(Session, "submit", delay_upload)
+    monkeypatch.setattr(ModelCache, "report_task_progress", (fractions := []).append)
+    model, futures = CountingModel(), []
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(16):
+            dataset, optimizer = start_task(task, model)
+            for batches in iter_steps(dataset, optimizer, batch_size=4):
+                compute_gradients(model, batches)
+                optimizer.step()
+            if len(futures) == 1:
+                assert not futures[0].done()
+                may_upload.set()
+            futures.append(submit_weights(task, model, wait=False))
+    assert sum(future.result().record_count for future in futures) == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+    assert set(fractions) == {0}  # Reading ahead is no progress, or it would cancel the model's prefetch.

@@ -3,7 +3,7 @@
 import copy
 import warnings
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any
+from typing import Any, Literal, TypeAlias, overload
 
 import torch
 from torch.utils.data import DataLoader, Dataset
@@ -15,8 +15,10 @@ from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.step_tracker import check_learning_rate
 from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset
 from bodega.integrations.token_counts import TokenCounter, count_batch_tokens, sum_token_counts
-from bodega.integrations.weights import load_weights, submit_weights
+from bodega.integrations.weights import Submission, load_weights, submit_weights
 from bodega.protocol.errors import InputError
+
+Transform: TypeAlias = Callable[[Any], Mapping[str, Any]]
 
 _INDEX_KEY = "bodega_index"
 _REFUSED_TRAINER_OPTIONS = {
@@ -26,22 +28,43 @@ _REFUSED_TRAINER_OPTIONS = {
 }
 
 
+@overload
 def train_task(
     task: AnyTask,
     model: torch.nn.Module,
     args: TrainingArguments,
-    transform: Callable[[Any], Mapping[str, Any]] | None = None,
+    transform: Transform | None = None,
+    *,
+    wait: Literal[True] = True,
+    **options: Any,
+) -> SubmitResult: ...
+@overload
+def train_task(
+    task: AnyTask,
+    model: torch.nn.Module,
+    args: TrainingArguments,
+    transform: Transform | None = None,
+    *,
+    wait: bool,
+    **options: Any,
+) -> Submission: ...
+def train_task(
+    task: AnyTask,
+    model: torch.nn.Module,
+    args: TrainingArguments,
+    transform: Transform | None = None,
     *,
     split_row: RowSplitter | None = None,
     count_tokens: TokenCounter = count_batch_tokens,
+    wait: bool = True,
     **trainer_options: Any,
-) -> SubmitResult:
+) -> Submission:
     """Load the task's weights into `model`, train one epoch over the task's records, and submit the change.
 
     `transform` turns a record's fields into model inputs. `split_row` turns them into a list of windows
     instead, as in TaskDataset. `trainer_options`, such as `data_collator` and `callbacks`, are passed to a
     new Trainer, so the optimizer and its schedule restart with each task.
-    `count_tokens` is that of `iter_steps`.
+    `count_tokens` is that of `iter_steps`, and `wait` that of `submit_weights`.
     """
     _validate_options(args, as_distributed_task(task).ranks.count, trainer_options)
     load_weights(task, model)
@@ -55,7 +78,7 @@ def train_task(
         trainer.train_one_epoch()
         # With mixed precision, each Trainer would add another wrapper around `model.forward`.
         trainer.accelerator.unwrap_model(model, keep_fp32_wrapper=False)
-    return submit_weights(task, model)
+    return submit_weights(task, model, wait=wait)
 
 
 def _validate_options(args: TrainingArguments, rank_count: int, trainer_options: dict[str, Any]) -> None:
