@@ -83,8 +83,14 @@ class Notices:
         self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 15.0)
         # Hints go with any reply. In a crowd they cause about as many as the polls' timeouts would.
         self._hint_wakeups = StagedWakeups(_report_hints, _HINT_INTERVAL_SECONDS, 1, 25.0)
+        self._idle_poll_end_time = -math.inf
         self._unsorted_hints: list[bytes] = []
         self._hint_signal = ChangeSignal()
+
+    @property
+    def has_idle_watcher(self) -> bool:
+        """Whether a member may have nothing to do but wait for claims to become done."""
+        return self._loop.time() < self._idle_poll_end_time
 
     @property
     def watcher_count(self) -> int:
@@ -155,6 +161,8 @@ class Notices:
                 watcher.has_expired_claim = True
         watcher.reported_ids = {}
         watcher.wake_on_done, watcher.reads_freed_tags = request.wake_on_done, bool(request.freed_positions)
+        if request.wake_on_done and request.claims:
+            self._idle_poll_end_time = max(self._idle_poll_end_time, self._loop.time() + request.wait_seconds)
         if watcher.reads_freed_tags:
             positions = np.frombuffer(request.freed_positions, "<u8")
             np.maximum(watcher.freed_positions, positions, out=watcher.freed_positions)

@@ -13,6 +13,7 @@ from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.router import CALL_TIMEOUT_SECONDS
@@ -21,9 +22,9 @@ from bodega.transport.service import ServiceContext
 
 # A poll returns at once on an expiry or a change of leader. Its wait only delays the events of done claims,
 # of claims that are watched from now on, and of a process that has gone silent.
-_MIN_WAIT_SECONDS = 0.25
-_MAX_WAIT_SECONDS = 1.0
+_MAX_WAIT_SECONDS = 2 * BATCH_INTERVAL_SECONDS
 _MAX_POLLS_PER_SECOND = 32
+_BATCH_OFFSET_SECONDS = 0.1  # Polls end this long after the batch interval, when its updates are saved.
 _POLL_TIMEOUT_SECONDS = 1.5
 
 
@@ -31,6 +32,7 @@ class GatewayService:
     def __init__(self, context: ServiceContext) -> None:
         self._router = context.router
         self._manifest = context.config.manifest
+        self._registry_count = 0
         self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
         local_types: list[type] = [*self.get_handlers(), GetTopology, GetProcessStatus, Ping]
@@ -64,28 +66,26 @@ class GatewayService:
             while True:
                 topology = router.topology
                 names = topology.get_process_names(ProcessRole.REGISTRY)
+                self._registry_count = len(names)
                 await cancel_tasks([polls.pop(name) for name in list(polls) if name not in names])
-                wait_seconds = min(
-                    _MAX_WAIT_SECONDS, max(_MIN_WAIT_SECONDS, len(names) / _MAX_POLLS_PER_SECOND)
-                )
                 for name in names:
                     if name not in polls:
-                        polls[name] = tasks.create_task(self._follow_registry(name, wait_seconds))
+                        polls[name] = tasks.create_task(self._follow_registry(name))
                 await router.topology_changed.wait_until(lambda: router.topology is not topology)  # noqa: B023
 
-    async def _follow_registry(self, name: str, wait_seconds: float) -> None:
+    async def _follow_registry(self, name: str) -> None:
         try:
             while True:
-                await self._poll_registry(name, wait_seconds)
+                await self._poll_registry(name)
         finally:
             self._leaders.record_loss(name)
 
-    async def _poll_registry(self, name: str, wait_seconds: float) -> None:
+    async def _poll_registry(self, name: str) -> None:
         terms = self._leaders.get_terms(name)
         shards = [parse_shard_group(group) for group in terms if group != LEDGER_GROUP]
         cursors = self._notices.create_cursors(shards)
         try:
-            request = WatchGroups(terms, cursors, wait_seconds)
+            request = WatchGroups(terms, cursors, self._compute_wait_seconds())
             events = await self._router.call_process(name, request, _POLL_TIMEOUT_SECONDS)
         except BodegaError:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
@@ -93,6 +93,14 @@ class GatewayService:
         self._leaders.record_events(name, events)
         for shard, shard_events in events.shards.items():
             self._notices.record_events(shard, cursors.get(shard), shard_events)
+
+    def _compute_wait_seconds(self) -> float:
+        """The polls of all gateways end together, so that they share a wake-up at both ends."""
+        interval_seconds = BATCH_INTERVAL_SECONDS / (2 if self._notices.has_idle_watcher else 1)
+        while interval_seconds < min(_MAX_WAIT_SECONDS, self._registry_count / _MAX_POLLS_PER_SECOND):
+            interval_seconds *= 2
+        unix_time = self._router.runtime.get_unix_time()
+        return compute_batch_delay(unix_time - _BATCH_OFFSET_SECONDS, interval_seconds)
 
     async def _describe_run(self, peer: Peer, request: DescribeRun) -> RunDescription:
         return RunDescription(self._manifest, self._router.topology)

@@ -43,6 +43,8 @@ _LOSS_FRACTION = 0.08
 _MIN_RESENT_COUNT = 6
 _MIN_SEGMENT_COUNT = 50  # Fewer give no meaningful metric.
 _MAX_SAMPLED_CONNECTIONS = 32
+# Their thousands of incoming connections are members', and take milliseconds to search.
+_MEMBER_FACING_ROLES = (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE)
 _SERVER_ROLES = frozenset({Role.NODE, Role.GATEWAY})
 _HOLD_RANGE_SECONDS = (20.0, 600.0)
 
@@ -185,9 +187,10 @@ class SelfCheck:
         The machine's own counters would not do: local traffic dilutes them, and members' links raise them.
         """
         links = [(channel.transport, channel.process.node) for channel in self._router.list_channels()]
-        links += [
-            (c.transport, c.peer.name) for c in self._list_connections() if c.peer.role in _SERVER_ROLES
-        ]
+        if self._process.role not in _MEMBER_FACING_ROLES:
+            links += [
+                (c.transport, c.peer.name) for c in self._list_connections() if c.peer.role in _SERVER_ROLES
+            ]
         open_links = [
             (transport, node)
             for transport, node in links

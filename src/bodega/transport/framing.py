@@ -25,6 +25,7 @@ CONNECTION_CALL_ID = 0  # An error with this id ends the connection and fails al
 SLOW_TRANSFER_SECONDS = 0.25
 MIN_PROGRESS_INTERVAL_SECONDS = 0.5
 _MAX_PROGRESS_INTERVAL_SECONDS = 2.5  # Half of a call's timeout.
+_MAX_JOINED_FRAME_BYTES = 2**15  # On average.
 
 _PREFIX_LENGTH = struct.Struct("<H")
 _encode_into = msgspec.msgpack.Encoder().encode_into
@@ -95,7 +96,7 @@ class FramedConnection(asyncio.Protocol):
         self._chunks: list[bytes] = []
         self._missing_byte_count = 0
         self._queued_frames: list[bytes | bytearray] = []
-        self._is_flush_scheduled = False
+        self._is_flush_scheduled = self._is_encrypted = False
         self._slow_transfer_time = math.inf  # From when the incomplete frame counts as slow.
 
     def handle_slow_transfer(self) -> None:
@@ -107,6 +108,7 @@ class FramedConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.loop = asyncio.get_running_loop()
         self.transport = cast(asyncio.Transport, transport)
+        self._is_encrypted = transport.get_extra_info("ssl_object") is not None
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
@@ -169,7 +171,11 @@ class FramedConnection(asyncio.Protocol):
     def flush_frames(self) -> None:
         frames, self._queued_frames, self._is_flush_scheduled = self._queued_frames, [], False
         if frames and self.transport is not None and not self.transport.is_closing():
-            self.transport.writelines(frames)
+            # TLS makes a record of each buffer, which costs both ends more than copying a small frame.
+            if self._is_encrypted and sum(map(len, frames)) <= _MAX_JOINED_FRAME_BYTES * len(frames):
+                self.transport.write(b"".join(frames))
+            else:
+                self.transport.writelines(frames)
 
     def fail_connection(self, error: BodegaError, version: int = PROTOCOL_VERSION) -> None:
         """Tell the peer why, in a frame of the protocol `version` that it reads. Then close."""
