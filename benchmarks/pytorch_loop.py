@@ -1,6 +1,6 @@
 """Measures the training time that the PyTorch loop loses to a large model's transfers. Needs PyTorch.
 
-The cluster is local. A second member holds a task a hundred times as large, so the measured one has a small
+The cluster is local. Four idle members hold tasks four times as large, so the measured one has a small
 share, as in a crowd. Its first two tasks are not timed, because the client first has to learn that share.
 A task is one optimizer step and a sleep. Every task has the same delta, which the final model must follow.
 """
@@ -36,6 +36,7 @@ from bodega.integrations.pytorch import (
 
 TASK_RECORD_COUNT = 16
 UNTIMED_TASK_COUNT = 2
+IDLE_MEMBER_COUNT = 4
 TENSOR_COUNT = 48
 
 
@@ -76,12 +77,10 @@ def measure_loop(options, cleanup):
     cleanup.callback(stop_cluster, cluster)
     asyncio.run(launch_cluster(cluster))
     cluster.add_member("member", "member.toml")
-    crowd_texts = bodega.Texts([f"crowd {index}" for index in range(100 * TASK_RECORD_COUNT)])
-    crowd = cleanup.enter_context(
-        bodega.Client(cluster.add_member("crowd", "crowd.toml"), crowd_texts, "crowd")
-    )
-    crowd.count_distinct_records()
-    next(crowd.iter_tasks())
+    for name in map("idle-{}".format, range(IDLE_MEMBER_COUNT)):
+        texts = bodega.Texts([f"{name} {index}" for index in range(4 * TASK_RECORD_COUNT)])
+        client = cleanup.enter_context(bodega.Client(cluster.add_member(name, f"{name}.toml"), texts, name))
+        next(client.iter_tasks())
     if options.round_trip_ms:
         listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
         proxy = multiprocessing.get_context("spawn").Process(

@@ -6,6 +6,7 @@ its updates are as many rounds old. Compare at equal --records, or with fewer fo
 """
 
 import argparse
+import collections
 import heapq
 import json
 
@@ -15,25 +16,25 @@ from simulate import AsynchronousRun, parse_arguments
 
 
 class OverlappedRun(AsynchronousRun):
-    """A member alternates between two numbers, so that two of its tasks can be open at once."""
-
     def compute_final_weights(self, upload_duration):
-        member_count = self.arguments.members
-        for _ in range(member_count):
+        for _ in range(self.arguments.members):
             self.add_member(self.random.random())
-        self.durations |= {member + member_count: duration for member, duration in self.durations.items()}
         events, self.events = self.events, []
+        open_counts = collections.Counter()
         while events:
             time, member, task = heapq.heappop(events)
             if task is not None:
                 weights = self.finish_task(time, member, *task)
+                open_counts[member] -= 1
+                if open_counts[member]:  # In the ledger, an update does not end its session's next task.
+                    self.weighting.start_task(member, "", member, self.arguments.task_records)
                 continue
             self.start_task(time, member)
             if self.events:
                 end_time, _, task = self.events.pop()
+                open_counts[member] += 1
                 heapq.heappush(events, (end_time + upload_duration, member, task))
-                next_number = (member + member_count - 1) % (2 * member_count) + 1
-                heapq.heappush(events, (np.nextafter(end_time, np.inf), next_number, None))
+                heapq.heappush(events, (np.nextafter(end_time, np.inf), member, None))
         return weights
 
 
