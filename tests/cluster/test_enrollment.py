@@ -49,7 +49,8 @@ def call_process(cluster, tls, name, request):
     return asyncio.run(call_once())
 
 
-def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cluster, tmp_path):
+def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("bodega.client.opening.get_default_state_directory", lambda _: tmp_path / "state")
     cluster = start_new_cluster(node_count=1)
     tokens = invite_members(cluster, 'Bibliothèque "A", Nord', "revoked", "late")
     token, _, late_token = tokens.values()
@@ -84,6 +85,17 @@ def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cl
         run_command("up", second.path, "--detach")
         with pytest.raises(TagKeyMismatchError, match="bodega refresh"):
             train_texts(second, "unrefreshed", TEXTS, path)
+        (corpus_path := tmp_path / "corpus.txt").write_text(TEXTS[0])
+        for arguments in (
+            ["lookup", TEXTS[0]],
+            ["overlap", corpus_path],
+            ["model", "download", "--output", corpus_path],
+        ):
+            assert (
+                "bodega refresh"
+                in run_command(*arguments, "--credentials", path, expected_exit_code=2).stderr
+            )
+        assert corpus_path.read_text() == TEXTS[0]
         (tmp_path / "member.toml.tmp").write_text("unrelated")
         run_command("refresh", "--credentials", path)
         assert [file.read_text() for file in tmp_path.glob("*.tmp")] == ["unrelated"]

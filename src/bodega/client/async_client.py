@@ -31,7 +31,7 @@ from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 DEFAULT_MAX_RECORDS = 4096
 
@@ -218,7 +218,7 @@ class AsyncClient:
 
         If aggregation has stalled, raise NotFoundError, or with `allow_incomplete` write the newest version.
         """
-        router = MemberRouter(create_runtime(self.credentials.tls), self.credentials.topology)
+        router = MemberRouter(create_runtime(bind_to_run(self.credentials)), self.credentials.topology)
         async with contextlib.AsyncExitStack() as cleanup:
             cleanup.push_async_callback(router.close)
             check_identity(self.credentials.tls)

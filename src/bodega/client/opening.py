@@ -20,7 +20,7 @@ from bodega.runtime.config_file import read_config_file
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 PathArgument: TypeAlias = str | os.PathLike[str]
 
@@ -69,7 +69,7 @@ async def open_tagger(
     if worker_count is None:
         worker_count = min(_MAX_DEFAULT_TAGGING_WORKERS, len(os.sched_getaffinity(0)) // 2)
     _raise_mmap_threshold()
-    router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
+    router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
     try:
         check_identity(credentials.tls)
         async with Tagger(credentials, router, worker_count) as tagger:

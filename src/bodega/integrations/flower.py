@@ -27,7 +27,7 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.tensors import Tensors, encode_tensors
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 logger = logging.getLogger(__name__)
 
@@ -184,7 +184,7 @@ class BodegaStrategy(Strategy):
         return _create_array_record(asyncio.run(self._fetch_model(min_update_number)), self._array_names)
 
     async def _fetch_model(self, min_update_number: int) -> Tensors:
-        router = MemberRouter(create_runtime(self._credentials.tls), self._credentials.topology)
+        router = MemberRouter(create_runtime(bind_to_run(self._credentials)), self._credentials.topology)
         try:
             async with asyncio.timeout(self._model_timeout_seconds):
                 model = None
