@@ -7,6 +7,7 @@ import types
 
 import numpy as np
 
+from bodega.gateway import notices
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.protocol.gateway_messages import GroupEvents, ShardEvents, WatchRecords
@@ -171,5 +172,18 @@ def test_unshared_freed_tags_wake_only_their_own_member():
         assert own.result().freed_tags[0].fingerprints == b"abcd"
         assert not other.done()
         assert not (await other).freed_tags
+
+    run_with_gateway(run_scenario)
+
+
+def test_full_gateway_still_watches_the_claims_of_a_member_that_has_few(monkeypatch):
+    monkeypatch.setattr(notices, "_MAX_TOTAL_CLAIMS", 2000)
+
+    async def run_scenario(gateway):
+        first, second = [await gateway.start_poll(range(2000), member_number=number) for number in (2, 3)]
+        poll = await gateway.start_poll([2001])
+        assert len((await asyncio.wait_for(second, 9)).ended_claim_ids[0]) == 2000
+        gateway.stream_expiries([7, 2001])
+        assert [(await done).ended_claim_ids for done in (first, poll)] == [{0: [7]}, {0: [2001]}]
 
     run_with_gateway(run_scenario)

@@ -29,9 +29,11 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
 _MAX_WATCHERS_PER_MEMBER = 4096
-# Of all of a member's watchers. It bounds the gateway's memory, since a claim id may never end.
-# A poll past this limit is not watched: it ends soon enough for P4, and reports all of its claims as ended.
+# These bound the gateway's memory, at about 400 bytes per claim. A poll past its member's limit is not
+# watched: it ends soon enough for P4, and reports all of its claims as ended.
 _MAX_CLAIMS_PER_MEMBER = 4 * limits.MAX_WATCHED_CLAIMS
+_MAX_TOTAL_CLAIMS = 2**20
+_GUARANTEED_CLAIMS_PER_MEMBER = 1024  # The member's limit while all members together are at theirs.
 _UNWATCHED_WAIT_SECONDS = 8.0
 _WATCHER_RETENTION_SECONDS = 10.0  # Without a poll. A watcher keeps its turn from one poll to the next.
 _MAX_UNREPORTED_DONE_CLAIMS = 256  # A busy member hears of done claims in batches of this size.
@@ -75,6 +77,7 @@ class Notices:
         self._loop = asyncio.get_running_loop()
         self._watchers: dict[int, dict[int, _Watcher]] = {}  # By member number, then by watcher id.
         self._claim_counts: collections.Counter[int] = collections.Counter()  # By member number.
+        self._total_claim_count = 0
         self._claims = [WatchedClaims[_Watcher]() for _ in range(shard_count)]
         self._freed_pages = FreedPages(router, leaders, shard_count)
         # A member that waits for a claim is woken within a second or so. One that has merely registered
@@ -258,7 +261,10 @@ class Notices:
                 self._remove_claims(watcher, shard, self._claims[shard].get_claim_ids(watcher) & claim_ids)
         for shard, claim_ids in added.items():
             claim_ids -= claim_ids & self._claims[shard].get_claim_ids(watcher)
-        if self._claim_counts[watcher.member_number] + sum(map(len, added.values())) > _MAX_CLAIMS_PER_MEMBER:
+        added_count = sum(map(len, added.values()))
+        is_full = self._total_claim_count + added_count > _MAX_TOTAL_CLAIMS
+        max_count = _GUARANTEED_CLAIMS_PER_MEMBER if is_full else _MAX_CLAIMS_PER_MEMBER
+        if added_count and self._claim_counts[watcher.member_number] + added_count > max_count:
             for shard in watcher.claim_counts:
                 added.setdefault(shard, set()).update(self._claims[shard].get_claim_ids(watcher))
             self._remove_all_claims(watcher)
@@ -284,6 +290,7 @@ class Notices:
 
     def _count_claims(self, watcher: _Watcher, shard: int, added_count: int) -> None:
         self._claim_counts[watcher.member_number] += added_count
+        self._total_claim_count += added_count
         if claim_count := watcher.claim_counts.pop(shard, 0) + added_count:
             watcher.claim_counts[shard] = claim_count
 
