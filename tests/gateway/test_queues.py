@@ -1,12 +1,8 @@
 import asyncio
 
-import pytest
-
 from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.wakeups import StagedWakeups
-from bodega.node.claim_backoff import ClaimBackoff
 from bodega.protocol.gateway_messages import GroupEvents
-from bodega.protocol.shard_messages import ClaimReceipt, ClaimResult
 from tests.virtual_time import run_in_virtual_time
 
 
@@ -44,14 +40,3 @@ def test_highest_term_leads_until_its_process_is_lost():
         assert table.is_isolated()
 
     run_in_virtual_time(check_leaders())
-
-
-@pytest.mark.parametrize("has_winner", [False, True])
-def test_losing_claims_back_off_only_while_another_wins(has_winner):
-    backoff, receipt = ClaimBackoff(), ClaimReceipt(0, b"")
-    backoff.record_result(ClaimResult(b"\1", bytes(4 * has_winner), b"", receipt, 0), 0.0)
-    results = [ClaimResult(b"\2" * 1000, b"", b"", receipt, 0) for _ in range(5000)]
-    for result in results:
-        backoff.record_result(result, 0.05)
-    assert results[0].backoff_seconds == 0
-    assert results[-1].backoff_seconds == (4.0 if has_winner else 0)

@@ -58,6 +58,7 @@ class Action(msgspec.Struct):
     first_index: int = 0
     record_count: int = 0
     seconds: float = 0.0
+    first_own_index: int | None = None  # Of as many other records, which are shuffled in among `records`.
 
 
 class ClientState(msgspec.Struct, array_like=True):
@@ -148,8 +149,15 @@ class _Contender(Session):
 
     async def run_actions(self, actions: list[Action]) -> None:
         for action in actions:
-            shard_count = self._backlog.shard_count
+            shard_count, own_entries = self._backlog.shard_count, {}
+            if action.first_own_index is not None:
+                own_entries = dict(_create_entries(action.first_own_index, action.record_count, shard_count))
             for shard, entries in _create_entries(action.first_index, action.record_count, shard_count):
+                if action.first_own_index is not None:
+                    entries = np.concatenate([entries, own_entries.pop(shard, entries[:0])])
+                    entries = entries.take(entries["tag"][:, 0].argsort())
+                self._backlog.append_entries(Stage.UNIQUE, shard, entries)
+            for shard, entries in own_entries.items():
                 self._backlog.append_entries(Stage.UNIQUE, shard, entries)
             match action.operation:
                 case Operation.CLAIM:

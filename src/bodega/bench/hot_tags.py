@@ -1,4 +1,7 @@
-"""The hot-tags scenario: half of the clients race for the same records, and their winners die, twice."""
+"""The hot-tags scenario: half of the clients race for the same records, and their winners die, twice.
+
+Then some train one corpus together, and at last all race again with as many records of their own mixed in.
+"""
 
 import asyncio
 import time
@@ -14,6 +17,7 @@ from bodega.cluster.status import poll_cluster
 _HOT_RECORDS = range(10_000)
 _HELD_RECORDS = range(10_000, 20_000)  # Held by one client before the others ask.
 _MIRRORED_RECORDS = range(20_000, 220_000)
+_MIXED_RECORDS = range(220_000, 230_000)  # Each racer's own records follow them.
 _RACERS_PER_MIRROR = 20
 _MIN_RACER_COUNT = 24  # More than two generations of winners.
 _WAKE_SPREAD_SECONDS = 1.0
@@ -46,12 +50,19 @@ async def measure_hot_tags(
         mirrors = sorted(racers)[: max(2, racer_count // _RACERS_PER_MIRROR)]
         with population.measure_interval("mirrors"):
             await pool.run_actions(_create_actions(mirrors, Operation.TRAIN, _MIRRORED_RECORDS))
+        actions, record_count = _create_actions(racers, Operation.CLAIM, _MIXED_RECORDS), _MIXED_RECORDS.stop
+        for action in actions:
+            action.first_own_index, record_count = record_count, record_count + action.record_count
+        with population.measure_interval("mixed_race"):
+            await pool.run_actions(actions)
+            await asyncio.sleep(_WAKE_SPREAD_SECONDS)
+        await pool.run_actions(_create_actions(racers, Operation.TRAIN, range(0)))
 
         result = await asyncio.to_thread(check_contention, await pool.fetch_logs())
         mismatches = {
             "losers_wrote_to_log": loser_entry_count,
             "not_taken_over": abs(2 * len(_HOT_RECORDS) - result.count_takeovers(_HOT_RECORDS)),
-            "not_accepted": abs(_MIRRORED_RECORDS.stop - result.totals.unique_accepted_count),
+            "not_accepted": abs(record_count - result.totals.unique_accepted_count),
         }
         violations = result.violations | {kind: count for kind, count in mismatches.items() if count}
         return await population.finish_load([result.totals], violations) | {

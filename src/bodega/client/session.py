@@ -38,7 +38,6 @@ class ClaimOutcome:
     offsets: npt.NDArray[np.uint32]  # One per WON tag. A repeated tag repeats its offset.
     claim_ids: npt.NDArray[np.uint64]  # One per CONTESTED tag.
     ledger_position: int
-    backoff_seconds: float = 0.0  # How long the shard asks to postpone claims like this one.
 
 
 class Session:
@@ -150,7 +149,6 @@ class Session:
             np.frombuffer(result.offsets, "<u4"),
             np.frombuffer(result.claim_ids, "<u8"),
             result.ledger_position,
-            result.backoff_seconds,
         )
 
     async def submit(

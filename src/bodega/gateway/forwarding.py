@@ -54,6 +54,7 @@ _MAX_TIMEOUT_SECONDS = 60.0
 _MAX_HELD_BYTES = 256 * 2**20
 _OVERLOAD_RETRY_SECONDS = 2.0
 _DOWNLOAD_BYTES_PER_STORE = 16 * MAX_BLOB_CHUNK_BYTES  # Asked for and not received yet.
+_BYTES_PER_STEP_BYTE = 4  # Passing a byte on is this much cheaper than what a registry does with it.
 
 _LOOKUP_TYPES = frozenset({"RegisterTags", "LookUpTags"})
 _MAX_UNPACED_READ_BYTES = 2**16
@@ -205,7 +206,7 @@ class Forwarder:
         self._held_byte_count += len(frame)
         self._held_call_counts[connection] += 1
         if envelope.type == "ClaimTags":
-            self._scheduler.record_claim(connection.peer.member_number)
+            self._scheduler.record_claim(connection.peer.member_number, not slack_seconds)
         elif envelope.type == "RequestCredit":
             call.is_credit, call.bulk_byte_count = True, envelope.byte_count
         is_small = len(frame) <= _MAX_BATCHED_BYTES and not (call.is_credit or envelope.type in _LOOKUP_TYPES)
@@ -295,7 +296,9 @@ class Forwarder:
 
     def _add_step(self, call: _Call, step: Step) -> None:
         is_urgent = call.needed_time <= call.arrival_time
-        self._scheduler.add_step(step, call.bulk_byte_count, call.connection.peer.member_number, is_urgent)
+        self._scheduler.add_step(
+            step, call.bulk_byte_count // _BYTES_PER_STEP_BYTE, call.connection.peer.member_number, is_urgent
+        )
 
     def _send_call(self, call: _Call) -> None:
         destination = call.destination
@@ -332,8 +335,11 @@ class Forwarder:
 
     def _check_calls(self, now: float) -> None:
         for connection, calls in list(self._calls.items()):
-            is_report_due = False
-            for call in list(calls):
+            # Under overload most calls wait for credit, and are checked only when they are reported on.
+            if not (due_calls := [call for call in calls if now >= call.report_time or not call.is_credit]):
+                continue
+            is_report_due = any(now >= call.report_time for call in due_calls)
+            for call in list(calls) if is_report_due else due_calls:
                 destination = call.destination
                 if connection.transport is None:
                     call.abandon(None)
@@ -342,8 +348,9 @@ class Forwarder:
                         call.fail(UnreachableError(f"this gateway reaches no leader of {destination.name}"))
                     elif call.channel is not None:
                         self._check_sent_call(call, call.channel, now)
-                is_report_due |= now >= call.report_time
             if is_report_due and calls:  # One frame for all, or each call would cause frames of its own.
+                if any(call.bulk_byte_count for call in calls):
+                    self._scheduler.record_bulk_members((connection.peer.member_number,))
                 for call in calls:
                     call.report_time = now + compute_progress_interval(
                         now - call.arrival_time, call.needed_time - call.arrival_time

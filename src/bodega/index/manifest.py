@@ -27,7 +27,7 @@ class IndexSettings(msgspec.Struct, frozen=True):
     max_run_count: int = 40
     # Entries that a flush, merge or scrub handles per call into a worker thread.
     step_entry_count: int = 2**17
-    # A flush, merge or prefetch sleeps for this multiple of each step's duration.
+    # A flush, merge or prefetch waits for the scheduler for up to three times this, times a step's duration.
     step_pause_ratio: float = 1.0
     # Bounds the dirty pages that an fsync of the Raft log may have to wait for.
     sync_interval_bytes: int = 32 * 2**20

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import psutil
@@ -20,6 +20,7 @@ from bodega.index.merge_policy import plan_merges
 from bodega.index.run_file import EntrySource, ResidentFilter, Run, RunDirectory, RunReader, RunWriter
 from bodega.index.run_set import RunSet
 from bodega.index.scratch_buffer import ScratchBuffer
+from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.tasks import WorkerThreads
 
 _logger = logging.getLogger(__name__)
@@ -27,6 +28,8 @@ _logger = logging.getLogger(__name__)
 # Empty steps fill a short pass up to this count. A small index would otherwise cost as much as a large one,
 # 0.2 cores for the 834 indexes of 139 shards.
 _MIN_SCRUB_STEP_COUNT = 100
+_STEP_BYTES_PER_ENTRY = 2  # Writing an entry costs as much as this many bytes of a registration.
+_MAX_PAUSE_FACTOR = 3  # Of `step_pause_ratio`, without any backlog.
 
 
 def open_runs(directory: RunDirectory, descriptors: Sequence[RunDescriptor]) -> list[Run]:
@@ -56,7 +59,10 @@ class _Merge(NamedTuple):
 
 
 class RunStore:
-    def __init__(self, directory: RunDirectory, runs: list[Run], generation: int) -> None:
+    def __init__(
+        self, directory: RunDirectory, runs: list[Run], generation: int, scheduler: Scheduler
+    ) -> None:
+        self._scheduler = scheduler
         self.run_set = RunSet(runs, {}, directory.seed)
         self.filters: dict[Run, ResidentFilter] = {}
         self.workers = WorkerThreads()
@@ -77,8 +83,8 @@ class RunStore:
         # Dropping the last reference to a deleted file frees its blocks and pages, which is slow.
         self._unlinked_runs: list[Run] = []
 
-    async def write_run(self, chunks: list[Chunk]) -> Run:
-        """Write a durable run, which `replace_runs` can then install."""
+    async def write_run(self, chunks: list[Chunk], count_newer_tags: Callable[[], int]) -> Run:
+        """Write a durable run for `replace_runs`. `count_newer_tags` counts those for the next run."""
         directory = self._directory
         # After a cancellation a thread may still use the buffers, so only success returns them.
         buffers, self._flush_buffers = self._flush_buffers, (ScratchBuffer(), ScratchBuffer())
@@ -88,7 +94,7 @@ class RunStore:
         writer = await self._create_writer(source, buffers[1])
         start_time = asyncio.get_running_loop().time()
         while (run := await self.workers.run_function(writer.write_step, self._should_evict(source))) is None:
-            start_time = await self._pause_after_step(start_time)
+            start_time = await self._pause_after_step(start_time, count_newer_tags() / source.entry_count)
         self._flush_buffers = buffers
         self.counters["flushed_bytes"] += run.size_bytes
         return run
@@ -210,7 +216,9 @@ class RunStore:
                 scrub_time = loop.time() + self._settings.scrub_interval_seconds
             has_prefetched = await self.prefetch_buckets()
             if await self.advance_merges() or has_prefetched:
-                await self._pause_after_step(start_time)
+                await self._pause_after_step(
+                    start_time, len(self.run_set.runs) / self._settings.max_run_count
+                )
                 continue
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(scrub_time):
@@ -230,10 +238,13 @@ class RunStore:
         self.filters, self.retired_runs, self._merges = {}, {}, {}
         await self.close_unlinked_runs()
 
-    async def _pause_after_step(self, start_time: float) -> float:
-        """Leave the core to the event loop, and return the time at which the next step starts."""
-        loop = asyncio.get_running_loop()
-        await asyncio.sleep((loop.time() - start_time) * self._settings.step_pause_ratio)
+    async def _pause_after_step(self, start_time: float, backlog_fraction: float) -> float:
+        """Wait for the scheduler, the less the larger the backlog. Return when the next step starts."""
+        loop, settings = asyncio.get_running_loop(), self._settings
+        pause_ratio = _MAX_PAUSE_FACTOR * settings.step_pause_ratio * max(0.0, 1 - backlog_fraction) ** 2
+        await self._scheduler.wait_for_maintenance_step(
+            _STEP_BYTES_PER_ENTRY * settings.step_entry_count, (loop.time() - start_time) * pause_ratio
+        )
         return loop.time()
 
     def _should_evict(self, source: EntrySource) -> bool:

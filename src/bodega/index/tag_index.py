@@ -25,6 +25,7 @@ from bodega.index.run_store import RunStore, open_runs
 from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
 from bodega.protocol.tags import TagArray
 from bodega.runtime.disk import Disk, link_or_copy_file
+from bodega.runtime.scheduler import Scheduler
 
 __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIndex"]
 
@@ -56,6 +57,7 @@ class TagIndex:
         disk: Disk,
         settings: IndexSettings,
         seed: int | None = None,
+        scheduler: Scheduler | None = None,
     ) -> Self:
         """Open the runs that `manifest` names, and delete the other runs of this `kind`.
 
@@ -70,7 +72,8 @@ class TagIndex:
             seed = secrets.randbits(64)
         run_directory = RunDirectory(directory, kind, seed, disk, settings)
         runs = await asyncio.to_thread(open_runs, run_directory, manifest.runs if manifest else ())
-        return cls(run_directory, RunStore(run_directory, runs, manifest.generation if manifest else 0))
+        generation = manifest.generation if manifest else 0
+        return cls(run_directory, RunStore(run_directory, runs, generation, scheduler or Scheduler()))
 
     @property
     def memtable_tag_count(self) -> int:
@@ -193,7 +196,7 @@ class TagIndex:
         async with self._flush_lock:
             await self._store.limit_run_count()
             if chunks := await self._store.workers.run_function(sort_chunks):
-                self._store.replace_runs([], [await self._store.write_run(chunks)])
+                self._store.replace_runs([], [await self._store.write_run(chunks, lambda: 0)])
 
     def delete_retired_files(self, manifest: IndexManifest) -> None:
         """Delete the files that only manifests older than the durably saved `manifest` name."""
@@ -305,7 +308,9 @@ class TagIndex:
                 raise InvariantError("a later call of flush_memtable was awaited before this one")
             if chunk_count:
                 await self._store.limit_run_count()
-                run = await self._store.write_run(self._memtable.chunks[:chunk_count])
+                run = await self._store.write_run(
+                    self._memtable.chunks[:chunk_count], lambda: self._unfrozen_tag_count
+                )
                 await self._store.load_filter(run)
                 self._store.replace_runs([], [run])
                 self._memtable.remove_oldest_chunks(chunk_count)

@@ -1,7 +1,6 @@
 """A registry process: hosts its replicas of the ledger and the shards, and routes requests to them."""
 
 import asyncio
-import collections
 import functools
 from pathlib import Path
 from typing import Any, cast
@@ -9,7 +8,7 @@ from typing import Any, cast
 import msgspec
 
 from bodega.ledger import service as ledger_service
-from bodega.node.claim_backoff import ClaimBackoff
+from bodega.node.claim_queues import ClaimQueues
 from bodega.node.group_events import watch_groups
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
@@ -38,17 +37,13 @@ from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
 
-_RUNNING_CLAIM_BYTES = 2 * 2**20  # Per shard. Further claims wait, in a fair order.
 _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this process again meanwhile.
 
 
 class RegistryService:
     def __init__(self, context: ServiceContext) -> None:
         self._context = context
-        self._backoff = ClaimBackoff()
-        self._claim_queues: dict[int, CallQueue] = collections.defaultdict(
-            lambda: context.credits.create_queue(_RUNNING_CLAIM_BYTES)
-        )
+        self._claim_queues = ClaimQueues(context.credits)
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
         self.claim_latency = LatencyHistogram()
@@ -86,7 +81,7 @@ class RegistryService:
     def get_notification_handlers(self) -> NotificationHandlers:
         return {DeliverRaftPayload: lambda _, request: self.host.receive_payload(request.payload)}
 
-    def choose_queue(self, peer: Peer, request: Request[Any]) -> "CallQueue | None":
+    def choose_queue(self, peer: Peer, request: Request[Any], is_urgent: bool) -> "CallQueue | None":
         """Return where a member's request waits for its turn, if it is not bulk."""
         if not isinstance(request, ClaimTags):
             return self._context.credits.small_queue if isinstance(request, AcceptUpdate) else None
@@ -95,11 +90,11 @@ class RegistryService:
         # meanwhile, and must not use the capacity of the claims that can run.
         if service is None or request.session_id > service.ledger_position:
             return None
-        self._context.scheduler.record_claim(peer.member_number)
-        return self._claim_queues[request.shard]
+        now = asyncio.get_running_loop().time()
+        return self._claim_queues.choose_queue(peer.member_number, request.shard, is_urgent, now)
 
     def get_metrics(self) -> dict[str, float]:
-        return {"claim_backoffs_total": self._backoff.backoff_count}
+        return {"bulk_claims_total": self._claim_queues.bulk_claim_count}
 
     def get_group_statuses(self) -> dict[str, GroupStatus]:
         statuses = {}
@@ -167,7 +162,8 @@ class RegistryService:
         start_time = loop.time()
         result = await self._call_group(peer, request)
         self.claim_latency.add_sample(loop.time() - start_time)
-        self._backoff.record_result(result, loop.time())
+        self._context.scheduler.record_claim_duration(loop.time() - start_time)
+        self._claim_queues.record_result(peer.member_number, result, loop.time())
         return result
 
     async def _compute_state_digest(self, peer: Peer, request: GetStateDigest) -> StateDigest:

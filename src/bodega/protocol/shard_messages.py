@@ -47,7 +47,6 @@ class ClaimResult(msgspec.Struct):
     claim_ids: bytes  # One uint64 per CONTESTED tag, in order: the claim that holds it.
     receipt: ClaimReceipt
     ledger_position: int  # The shard has saved every ledger event up to here.
-    backoff_seconds: float = 0.0  # If nothing was won: how long to postpone claims that may lose too.
     mark: HistoryMark = START_MARK  # The answer holds while the ledger's history contains it.
 
 

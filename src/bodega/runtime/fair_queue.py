@@ -35,11 +35,15 @@ class FairQueue(Generic[ItemT]):
         self._is_starting = False
 
     def add_item(self, item: ItemT, sender: Hashable, cost: int, is_urgent: bool = False) -> None:
-        """`start_item` gets `item` now or later. It uses the capacity from then until `remove_item`."""
+        """`start_item` gets `item` now or later. It uses the capacity from then until `remove_item`.
+
+        Without a `sender`, it is ordered like the first item of a new one.
+        """
         finish_time = max(self._virtual_time, self._finish_times.get(sender, 0)) + cost
         if not self._queued_costs:  # Service that nobody else waited for is not held against the sender.
             self._virtual_time = finish_time
-        self._finish_times[sender] = finish_time
+        if sender is not None:
+            self._finish_times[sender] = finish_time
         self._queued_costs[item] = cost
         self.queued_cost += cost
         key = finish_time - URGENT_LEAD_BYTES if is_urgent else finish_time

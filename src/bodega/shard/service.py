@@ -100,6 +100,7 @@ class ShardService:
             settings,
             config.get_settings("index", IndexSettings),
             int.from_bytes(seed),
+            context.scheduler,
         )
         return cls(context, shard, settings, storage, subscription)
 

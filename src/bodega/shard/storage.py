@@ -24,6 +24,7 @@ from bodega.runtime.checked_file import (
     write_checked_parts,
 )
 from bodega.runtime.disk import Disk, link_or_copy_file
+from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.freed_tags import Expiry, ExpiryLog
 from bodega.shard.settings import ShardSettings
@@ -72,13 +73,21 @@ class ShardStorage:
 
     @classmethod
     async def open(
-        cls, directory: Path, disk: Disk, settings: ShardSettings, index_settings: IndexSettings, seed: int
+        cls,
+        directory: Path,
+        disk: Disk,
+        settings: ShardSettings,
+        index_settings: IndexSettings,
+        seed: int,
+        scheduler: Scheduler | None = None,
     ) -> Self:
         checkpoint = await run_blocking(_load_checkpoint, directory, disk)
         expiries = await run_blocking(_load_expiries, directory)
-        done = await TagIndex.open(directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed)
+        done = await TagIndex.open(
+            directory, IndexKind.DONE, checkpoint.done, disk, index_settings, seed, scheduler
+        )
         registrants = await TagIndex.open(
-            directory, IndexKind.REGISTRANTS, checkpoint.registrants, disk, index_settings, seed
+            directory, IndexKind.REGISTRANTS, checkpoint.registrants, disk, index_settings, seed, scheduler
         )
         return cls(directory, disk, settings, checkpoint, done, registrants, expiries)
 

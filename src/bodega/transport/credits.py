@@ -248,6 +248,9 @@ class CreditPool:
             interval_seconds = waiting.min_timeout_seconds / _REPORTS_PER_TIMEOUT
             if now + _CHECK_INTERVAL_SECONDS >= waiting.report_time + interval_seconds:
                 waiting.report_time = now
+                self.scheduler.record_bulk_members(
+                    c.sender for c in waiting.calls.values() if c.queue in (None, self.bulk_queue)
+                )
                 connection.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, list(waiting.calls))
         has_calls = self._waiting or self._granted
         self._check_timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_calls) if has_calls else None

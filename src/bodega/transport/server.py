@@ -74,8 +74,8 @@ class RpcServer:
         # For other servers. A member's upload waits for another store, so a shared pool could deadlock.
         self.node_credits = CreditPool()
         self.node_credits.buffer.capacity = self.node_credits.bulk_queue.capacity = _NODE_CREDIT_BYTES
-        # For members' requests that are not bulk. Without a queue, the handler starts at once.
-        self.choose_queue: Callable[[Peer, Request[Any]], CallQueue | None] = lambda peer, request: None
+        # Takes a member's request that is not bulk, and whether it is urgent. None starts it at once.
+        self.choose_queue: Callable[[Peer, Request[Any], bool], CallQueue | None] = lambda *_: None
         self.report = HealthReport()
         self.handlers = handlers = {**handlers, Ping: self._answer_ping}
         self.notification_handlers = notification_handlers or {}
@@ -274,7 +274,11 @@ class ServerConnection(FramedConnection):
             task.add_done_callback(server.tasks.pop)
 
         is_bulk = request.is_bulk or isinstance(request, RequestCredit)
-        queue = None if is_bulk or peer.role != Role.MEMBER else server.choose_queue(peer, request)
+        queue = (
+            None
+            if is_bulk or peer.role != Role.MEMBER
+            else server.choose_queue(peer, request, not slack_seconds)
+        )
         if queue is None and not is_bulk:
             start_handler(None)
             return

@@ -68,7 +68,6 @@ class Claimer:
         self._needs_probes = False
         self._stalled = ChangeSignal()
 
-        self._backoff_timers: dict[Stage, asyncio.TimerHandle] = {}  # These stages are not claimed now.
         self._win_ratio = 1.0
         self._consumption = Consumption(settings.lookahead_seconds)
 
@@ -151,10 +150,7 @@ class Claimer:
         if self._needs_records():
             stages += [Stage.UNIQUE, Stage.SHARED] if self._can_claim_shared() else [Stage.UNIQUE]
         for stage in stages:
-            if (
-                stage not in self._backoff_timers
-                and (order_index := self._find_shard_index(stage)) is not None
-            ):
+            if (order_index := self._find_shard_index(stage)) is not None:
                 return stage, order_index
         return None
 
@@ -278,15 +274,7 @@ class Claimer:
                 backlog.taken_over_record_count += len(won)
             else:
                 self._win_ratio = (self._win_ratio + len(won) / len(entries)) / 2
-            if outcome.backoff_seconds and stage not in self._backoff_timers:
-                self._backoff_timers[stage] = asyncio.get_running_loop().call_later(
-                    outcome.backoff_seconds, self._end_backoff, stage
-                )
             backlog.changed.notify_waiters()
-
-    def _end_backoff(self, stage: Stage) -> None:
-        del self._backoff_timers[stage]
-        self._backlog.changed.notify_waiters()
 
     def _mark_done_duplicates(self, shard: int) -> None:
         duplicates = self._offset_filters[shard].pop_done_duplicates()
