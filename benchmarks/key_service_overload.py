@@ -48,7 +48,7 @@ class ReplayingTagger(Tagger):
     elements = products = b""
     answers: list[tuple[float, int]]  # The time of each, and its records.
 
-    def _blind_digests(self, digests):
+    def _blind_digests(self, digests, as_coordinates):
         record_count = len(digests) // 32
         byte_count = 32 * (record_count // 16 * 16 + 32)  # With the test record, padding and check elements.
 
@@ -118,8 +118,8 @@ async def fetch_metrics(cluster, name):
 def measure_overload(cluster, name, service, options):
     tag_key = find_tag_key(cluster).tag_key
     public_key = ristretto255.compute_public_key(tag_key)
-    elements = ristretto255.blind_digests(public_key, os.urandom(32 * MAX_BATCH_SIZE)).elements
-    products = ristretto255.evaluate_elements(ristretto255.scale_key(tag_key), elements)
+    elements = ristretto255.blind_digests(public_key, os.urandom(32 * MAX_BATCH_SIZE), True).elements
+    products = ristretto255.evaluate_coordinates(tag_key, elements)
     asyncio.run(fetch_metrics(cluster, name))
     process_count = min(len(os.sched_getaffinity(0)), options.members)
     start_time = time.monotonic() + 4 + 0.003 * options.members / process_count

@@ -100,13 +100,12 @@ def compare_checks():
     digests = generator.randbytes(32 * (ELEMENT_COUNT - 16))
     elements, finalize_answer = ristretto255.blind_digests(public_key, digests)
     products = ristretto255.evaluate_elements(tag_key, elements)
-    answer = ristretto255.evaluate_elements(ristretto255.scale_key(tag_key), elements)
     proof = generate_proof(tag_key, elements, products, nonce)
     assert verify_proof(public_key, elements, products, proof)
     for name, function in {
         "blind": lambda: ristretto255.blind_digests(public_key, digests),
         "evaluate": lambda: ristretto255.evaluate_elements(tag_key, elements),
-        "finalize": lambda: finalize_answer(answer),
+        "finalize": lambda: finalize_answer(products),
         "generate proof": lambda: generate_proof(tag_key, elements, products, nonce),
         "verify proof": lambda: verify_proof(public_key, elements, products, proof),
     }.items():

@@ -83,7 +83,7 @@ def test_servers_see_no_record_hash_or_foreign_secret(create_cluster, tmp_path):
         layout.get_config_path(cluster.get_node_directory("key-1")), NodeConfig
     ).tag_key
     sample = [text.encode() for text in TEXTS[:3]]
-    elements = [compute_unblinded_elements([text]) for text in sample]
+    elements = [compute_unblinded_elements([text], flag) for text in sample for flag in (False, True)]
     record_keys = [compute_local_record_keys(TagScheme.RISTRETTO255, tag_key, [text]) for text in sample]
     assert find_sources(elements + record_keys) == []
 

@@ -104,11 +104,16 @@ class KeyCluster:
             yield tagger
 
 
-def compute_unblinded_elements(texts):
+def evaluate_batch(suite, tag_key, elements, as_coordinates):
+    return (suite.evaluate_coordinates if as_coordinates else suite.evaluate_elements)(tag_key, elements)
+
+
+def compute_unblinded_elements(texts, as_coordinates=False):
     kernel = load_kernel()
     digests = compute_digests(texts + texts[-1:] * (-len(texts) % GROUP_SIZE))
     points = ristretto255.hash_to_points(kernel, ristretto255.convert_inputs(digests, 32))
-    return convert_to_bytes(kernel.encode_points(points))[: 32 * len(texts)]
+    encodings = kernel.encode_coordinates(points)[0] if as_coordinates else kernel.encode_points(points)
+    return convert_to_bytes(encodings)[: 32 * len(texts)]
 
 
 def create_texts(count):

@@ -17,6 +17,7 @@ from bodega.tagging.kernel.field import SQRT_M1, P
 from bodega.tagging.kernel.library import convert_to_bytes, convert_to_columns
 from bodega.tagging.oprf import GROUP_ORDER, split_batch
 from tests.tagging import rfc_vectors
+from tests.tagging.key_cluster import evaluate_batch
 
 RANDOM_COUNT = int(os.environ.get("BODEGA_DIFFERENTIAL_COUNT", 256))  # Raise it for a long run.
 
@@ -48,9 +49,12 @@ def test_oprf_matches_rfc_9497(kernel, vector):
     message, blinded_element, evaluated_element, output = map(bytes.fromhex, vector)
     key = bytes.fromhex(rfc_vectors.OPRF_KEY)
     assert ristretto255.evaluate_elements(key, blinded_element) == evaluated_element
-    batch = ristretto255.blind_inputs(ristretto255.compute_public_key(key), message, len(message), 64)
-    answer = ristretto255.evaluate_elements(ristretto255.scale_key(key), batch.elements)
-    assert batch.finalize_answer(answer) == output
+    public_key = ristretto255.compute_public_key(key)
+    for as_coordinates in (False, True):
+        batch = ristretto255.blind_inputs(public_key, message, len(message), as_coordinates, 64)
+        assert (
+            batch.finalize_answer(evaluate_batch(ristretto255, key, batch.elements, as_coordinates)) == output
+        )
 
 
 def test_group_matches_rfc_9496(kernel):

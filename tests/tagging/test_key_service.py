@@ -94,7 +94,7 @@ def test_overload_refuses_nothing_bounds_received_bytes_and_serves_a_first_reque
         cluster = KeyCluster(tmp_path, process_count=1)
         async with cluster.run_service() as service, contextlib.AsyncExitStack() as stack:
             stack.callback(is_open.set)
-            service._evaluate_elements, credits = record_evaluation, service._context.credits
+            service._evaluators[False], credits = record_evaluation, service._context.credits
             credits.buffer.capacity = 2**21
             newcomer, *routers = [
                 await stack.enter_async_context(cluster.open_router(Peer(Role.MEMBER, str(number), number)))
@@ -123,7 +123,7 @@ def test_one_process_evaluates_on_every_core(tmp_path, monkeypatch):
 
     async def run_scenario():
         async with KeyCluster(tmp_path).run_service() as service:
-            service._evaluate_elements = wait_for_other_threads
+            service._evaluators[False] = wait_for_other_threads
             calls = [evaluate_elements(service, MEMBER, count) for count in (1, 2, 3)]
             assert await asyncio.gather(*calls) == [ELEMENT, ELEMENT * 2, ELEMENT * 3]
 

@@ -10,21 +10,21 @@ from bodega.protocol.manifest import TagScheme
 from bodega.tagging import libsodium, ristretto255, x25519
 from bodega.tagging.kernel.field import P
 from bodega.tagging.kernel.library import Kernel
-from bodega.tagging.keys import compute_digests
 from bodega.tagging.oprf import GROUP_ORDER, load_suite, split_batch
-from tests.tagging.key_cluster import compute_unblinded_elements
+from tests.tagging.key_cluster import evaluate_batch
 
 OPRF_SCHEMES = [TagScheme.RISTRETTO255, TagScheme.X25519]
+ENCODINGS = [*((scheme, False) for scheme in OPRF_SCHEMES), (TagScheme.RISTRETTO255, True)]
 
 
 def encode_integer(value):
     return value.to_bytes(32, "little")
 
 
-def run_evaluation(suite, digests):
+def run_evaluation(suite, digests, as_coordinates=False):
     tag_key = suite.generate_key()
-    batch = suite.blind_digests(suite.compute_public_key(tag_key), digests)
-    return batch, suite.evaluate_elements(suite.scale_key(tag_key), batch.elements)
+    batch = suite.blind_digests(suite.compute_public_key(tag_key), digests, as_coordinates)
+    return batch, evaluate_batch(suite, tag_key, batch.elements, as_coordinates)
 
 
 @pytest.mark.parametrize("count", [0, 1, 2, 50])
@@ -34,19 +34,19 @@ def test_batch_inversion_matches_single_inversions(count):
     assert x25519.invert_scalars(scalars) == [pow(scalar, -1, GROUP_ORDER) for scalar in scalars]
 
 
-@pytest.mark.parametrize("scheme", OPRF_SCHEMES)
-def test_blinds_are_fresh_and_do_not_affect_record_keys(kernel, scheme):
+@pytest.mark.parametrize(("scheme", "as_coordinates"), ENCODINGS)
+def test_blinds_are_fresh_and_do_not_affect_record_keys(kernel, scheme, as_coordinates):
     suite, digests = load_suite(scheme), random.Random(1).randbytes(32) * 101
-    batch, answer = run_evaluation(suite, digests)
-    elements = split_batch(batch.elements + run_evaluation(suite, digests)[0].elements)
+    batch, answer = run_evaluation(suite, digests, as_coordinates)
+    elements = split_batch(batch.elements + run_evaluation(suite, digests, as_coordinates)[0].elements)
     assert len(set(elements)) == len(elements)
     record_keys = batch.finalize_answer(answer)
     assert record_keys == record_keys[:16] * 101
 
 
-@pytest.mark.parametrize("scheme", OPRF_SCHEMES)
-def test_every_single_wrong_element_and_every_exchange_is_detected(scheme):
-    batch, answer = run_evaluation(load_suite(scheme), random.Random(2).randbytes(32 * 32))
+@pytest.mark.parametrize(("scheme", "as_coordinates"), ENCODINGS)
+def test_every_single_wrong_element_and_every_exchange_is_detected(scheme, as_coordinates):
+    batch, answer = run_evaluation(load_suite(scheme), random.Random(2).randbytes(32 * 32), as_coordinates)
     products = split_batch(answer)
     for index, other_index in enumerate([*range(16, len(products)), *range(16)]):
         replaced, exchanged = list(products), list(products)
@@ -57,13 +57,13 @@ def test_every_single_wrong_element_and_every_exchange_is_detected(scheme):
                 batch.finalize_answer(b"".join(wrong_products))
 
 
-@pytest.mark.parametrize("scheme", OPRF_SCHEMES)
-def test_consistent_answer_under_another_key_is_detected(scheme):
+@pytest.mark.parametrize(("scheme", "as_coordinates"), ENCODINGS)
+def test_consistent_answer_under_another_key_is_detected(scheme, as_coordinates):
     """The manifest's test tag cannot detect it, since a gateway supplies that at enrolment."""
     suite = load_suite(scheme)
-    batch = suite.blind_digests(suite.compute_public_key(suite.generate_key()), bytes(32))
+    batch = suite.blind_digests(suite.compute_public_key(suite.generate_key()), bytes(32), as_coordinates)
     with pytest.raises(InputError, match="the answer"):
-        batch.finalize_answer(suite.evaluate_elements(suite.generate_key(), batch.elements))
+        batch.finalize_answer(evaluate_batch(suite, suite.generate_key(), batch.elements, as_coordinates))
 
 
 def test_errors_that_cancel_in_a_plain_sum_are_detected():
@@ -73,23 +73,6 @@ def test_errors_that_cancel_in_a_plain_sum_are_detected():
     products[19] = rbcl.crypto_core_ristretto255_sub(products[19], ristretto255.GENERATOR)
     with pytest.raises(InputError, match="check elements"):
         batch.finalize_answer(b"".join(products))
-
-
-def test_right_guess_of_an_input_causes_the_same_error_as_a_wrong_one():
-    """Without the input's point, the product of a blinded element unblinds to the identity."""
-    tag_key, errors = ristretto255.generate_key(), set()
-    batch = ristretto255.blind_digests(ristretto255.compute_public_key(tag_key), compute_digests([b"text"]))
-    for guess in (b"text", b"other text"):
-        element, point = batch.elements[:32], compute_unblinded_elements([guess])
-        for _ in range(2):
-            element = rbcl.crypto_core_ristretto255_sub(element, point)
-        answer = ristretto255.evaluate_elements(
-            ristretto255.scale_key(tag_key), element + batch.elements[32:]
-        )
-        with pytest.raises(InputError) as error:
-            batch.finalize_answer(answer)
-        errors.add(str(error.value))
-    assert len(errors) == 1
 
 
 def test_x25519_blinded_elements_are_never_on_the_twist():
@@ -140,7 +123,9 @@ def test_invalid_ristretto255_keys_are_refused():
         *((ristretto255, name) for name in ["compress_blocks", "map_to_points", "combine_points"]),
         *((ristretto255, name) for name in ["add_base_multiples", "multiply_points"]),
         *((ristretto255, name) for name in ["decode_points", "encode_doubled_points"]),
-        *((x25519, name) for name in ["map_to_coordinates", "multiply_coordinates"]),
+        *((x25519, name) for name in ["map_to_coordinates", "run_ladders", "encode_products"]),
+        *((ristretto255, name) for name in ["encode_points", "encode_coordinates", "run_ladders"]),
+        *((ristretto255, name) for name in ["encode_signed_products", "decode_signed_products"]),
     ],
 )
 def test_self_test_fails_with_one_faulty_lane_in_any_stage(monkeypatch, suite, stage_name):

@@ -35,7 +35,7 @@ def create_handler(tag_key, transform_products=lambda products: products):
     async def handle_request(peer, request):
         handle_request.requests.append(request.elements)
         return request.elements and transform_products(
-            ristretto255.evaluate_elements(ristretto255.scale_key(tag_key), request.elements)
+            ristretto255.evaluate_coordinates(tag_key, request.elements)
         )
 
     handle_request.requests = []
@@ -118,7 +118,7 @@ def test_key_service_receives_only_fresh_blinded_elements(tmp_path):
             await tagger.compute_record_keys(TEXTS + TEXTS)
         elements = split_batch(b"".join(handler.requests))
         digests = split_batch(compute_digests(TEXTS))
-        unblinded_elements = split_batch(compute_unblinded_elements(TEXTS))
+        unblinded_elements = split_batch(compute_unblinded_elements(TEXTS, as_coordinates=True))
         assert len(set(elements)) == len(elements) == 4 * 64 + 32
         assert set(elements).isdisjoint(digests + unblinded_elements)
 
@@ -171,8 +171,7 @@ def test_replica_that_corrupts_one_element_causes_no_wrong_key_and_is_never_used
 
     async def corrupt_third_answer(peer, request):
         requests.append(request.elements)
-        suite = load_suite(scheme)
-        products = suite.evaluate_elements(suite.scale_key(cluster.tag_key), request.elements)
+        products = load_suite(scheme).evaluate_coordinates(cluster.tag_key, request.elements)
         return request.elements[:32] + products[32:] if len(requests) == 3 else products
 
     async def run_scenario():

@@ -19,4 +19,5 @@ class EvaluateElements(Request[bytes]):
     roles = MEMBERS
     is_bulk = True
     elements: Annotated[bytes, msgspec.Meta(max_length=MAX_BLINDED_ELEMENTS * ELEMENT_BYTES)]
-    uses_scaled_key: bool = False  # With ristretto255, multiply by a quarter of the key.
+    # The elements are Montgomery u coordinates. A service that cannot take them answers with no bytes.
+    has_coordinates: bool = False

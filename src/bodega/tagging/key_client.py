@@ -51,13 +51,13 @@ class KeyClient:
         errors = [*(exclusion.error for exclusion in self._exclusions.values()), *self._failures.values()]
         return "waiting for the key service: " + "; ".join(map(str, errors[:3]))
 
-    async def evaluate_elements(self, elements: bytes, is_urgent: bool) -> tuple[str, bytes]:
+    async def evaluate_elements(self, request: EvaluateElements, is_urgent: bool) -> tuple[str, bytes]:
         """Return the name of the process that answered, and its unchecked answer. Wait out an outage."""
         while True:
             name = await self._wait_for_process()
             self._call_counts[name] += 1
             try:
-                return name, await self._call_process(name, elements, is_urgent)
+                return name, await self._call_process(name, request, is_urgent)
             except QuotaExceededError as error:
                 self.exclude_process(name, error, _EXCLUSION_SECONDS)
             except RetryableError as error:
@@ -132,12 +132,12 @@ class KeyClient:
         self._failures[name] = error
         self._router.health.record_failure(name)
 
-    async def _call_process(self, name: str, elements: bytes, is_urgent: bool) -> bytes:
-        loop, element_count = asyncio.get_running_loop(), len(elements) // ELEMENT_BYTES
+    async def _call_process(self, name: str, request: EvaluateElements, is_urgent: bool) -> bytes:
+        loop, element_count = asyncio.get_running_loop(), len(request.elements) // ELEMENT_BYTES
         start_time = loop.time()
         answer = await self._router.call_process(
             name,
-            EvaluateElements(elements, uses_scaled_key=True),
+            request,
             self._timeout_seconds,
             slack_seconds=0.0 if is_urgent or self._is_link_slow else _SLACK_SECONDS,
         )

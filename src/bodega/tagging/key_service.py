@@ -7,6 +7,7 @@ one quota, uses every core of its node. The transport's credits queue the reques
 import asyncio
 import logging
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Literal, TypeAlias
 
@@ -66,12 +67,12 @@ class KeyService:
             )
         self._context = context
         self._settings = context.config.get_settings("key_service", KeyServiceSettings)
-        self._evaluate_elements = (
-            libsodium.load_evaluator(tag_manifest.scheme)
+        suite = load_suite(tag_manifest.scheme)
+        self._evaluators: dict[bool, Callable[[bytes, bytes], bytes]] = (  # By `has_coordinates`.
+            {False: libsodium.load_evaluator(tag_manifest.scheme)}
             if self._settings.library == "libsodium"
-            else load_suite(tag_manifest.scheme).evaluate_elements
+            else {False: suite.evaluate_elements, True: suite.evaluate_coordinates}
         )
-        self._scaled_key = load_suite(tag_manifest.scheme).scale_key(context.config.tag_key)
         process_count = len(list_key_processes(context.config))
         thread_count = max(1, len(os.sched_getaffinity(0)) // process_count)
         total_limit = self._settings.max_total_evaluations
@@ -122,13 +123,13 @@ class KeyService:
         if excess_bytes:
             self._counters["invalid_requests_total"] += 1
             raise InputError(f"elements has {len(request.elements)} bytes, not a multiple of {ELEMENT_BYTES}")
-        if not element_count:
+        evaluate_batch = self._evaluators.get(request.has_coordinates)
+        if not element_count or evaluate_batch is None:
             return b""
         await self._charge_member(member, element_count)
-        key = self._scaled_key if request.uses_scaled_key else self._context.config.tag_key
         try:
             products = await asyncio.get_running_loop().run_in_executor(
-                self._executor, self._evaluate_elements, key, request.elements
+                self._executor, evaluate_batch, self._context.config.tag_key, request.elements
             )
         except InputError:
             self._counters["invalid_requests_total"] += 1

@@ -98,7 +98,7 @@ def compute_local_record_keys(scheme: TagScheme, tag_key: bytes, texts: Sequence
     if not texts:
         return b""
     batch = suite.blind_digests(suite.compute_public_key(tag_key), compute_digests(texts))
-    return batch.finalize_answer(suite.evaluate_elements(suite.scale_key(tag_key), batch.elements))
+    return batch.finalize_answer(suite.evaluate_elements(tag_key, batch.elements))
 
 
 def _compute_public_key(scheme: TagScheme, tag_key: bytes) -> bytes:

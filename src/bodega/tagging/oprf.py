@@ -34,14 +34,14 @@ class OprfSuite(Protocol):
 
     def compute_public_key(self, tag_key: bytes) -> bytes: ...
 
-    def scale_key(self, tag_key: bytes) -> bytes:
-        """Return the public multiple of the key with which the elements of `blind_digests` are evaluated."""
-
-    def blind_digests(self, public_key: bytes, digests: bytes) -> BlindedBatch:
+    def blind_digests(self, public_key: bytes, digests: bytes, as_coordinates: bool = False) -> BlindedBatch:
         """`public_key` must come from the member's own credentials, never from a server."""
 
     def evaluate_elements(self, tag_key: bytes, elements: bytes) -> bytes:
         """Raise InputError for an invalid element, and InvariantError for an arithmetic fault."""
+
+    def evaluate_coordinates(self, tag_key: bytes, elements: bytes) -> bytes:
+        """The same for a batch that was blinded with `as_coordinates`."""
 
 
 def load_suite(scheme: TagScheme) -> OprfSuite:

@@ -4,8 +4,10 @@ With the generator G, the key k and the public key K = kG, a client sends H(x) +
 the answer. That gives the RFC's output, and needs only tables of G and K (Jarecki, Krawczyk and Xu,
 "On the (In)Security of the Diffie-Hellman Oblivious PRF with Multiplicative Blinding", 2021).
 
-Twice a point is encoded without a square root. So the client sends 2(H(x) + rG), asks for its product with
-k/4, subtracts rK/2, and encodes twice the result.
+With `as_coordinates`, the client sends the Montgomery u of C = 4(H(x) + rG) in place of the RFC's encoding.
+The service answers with u of (k/8)C and a bit that gives its sign, and needs no square root. The client
+subtracts rK/2, and encodes twice the result. The doubling makes any point of low order that the service
+may have added the identity element.
 
 The client also draws secret 32-bit coefficients c_i, and appends check elements, each the blinded sum of
 c_i H(x_i) over its share of the batch. Once unblinded, each must equal the sum of c_i times the unblinded
@@ -15,6 +17,8 @@ and a wrong answer passes with a probability of at most 2^-32, whatever the serv
 
 import functools
 import secrets
+from collections.abc import Callable
+from typing import NamedTuple
 
 import nacl.bindings
 import numpy as np
@@ -49,13 +53,14 @@ _TEST_OUTPUT = bytes.fromhex("527759c3d9366f277d8c6020418d96bb")
 
 def run_self_test() -> None:
     message = f"the {load_kernel().target.name} kernel does not compute the test vector of RFC 9497"
-    try:
-        batch = blind_inputs(compute_public_key(_TEST_KEY), _TEST_INPUT * GROUP_SIZE, len(_TEST_INPUT))
-        outputs = batch.finalize_answer(evaluate_elements(scale_key(_TEST_KEY), batch.elements))
-    except InputError as error:
-        raise InvariantError(message) from error
-    if outputs != _TEST_OUTPUT * GROUP_SIZE:
-        raise InvariantError(message)
+    for as_coordinates, evaluate_batch in [(False, evaluate_elements), (True, evaluate_coordinates)]:
+        try:
+            batch = blind_inputs(compute_public_key(_TEST_KEY), _TEST_INPUT * GROUP_SIZE, 1, as_coordinates)
+            outputs = batch.finalize_answer(evaluate_batch(_TEST_KEY, batch.elements))
+        except InputError as error:
+            raise InvariantError(message) from error
+        if outputs != _TEST_OUTPUT * GROUP_SIZE:
+            raise InvariantError(message)
 
 
 def generate_key() -> bytes:
@@ -69,24 +74,36 @@ def compute_public_key(tag_key: bytes) -> bytes:
 def evaluate_elements(tag_key: bytes, elements: bytes) -> bytes:
     """BlindEvaluate of RFC 9497, section 3.3.1."""
     kernel = load_kernel()
-    half_products = kernel.multiply_points(_decode_elements(kernel, elements), _recode_half_key(tag_key))
-    return convert_to_bytes(_encode_doubled_points(kernel, half_products))[: len(elements)]
+    windows = nacl.bindings.crypto_core_ed25519_scalar_add(
+        _divide_key(tag_key, 4), _encode_fraction(_WINDOW_OFFSET, 2)
+    )
+    half_products = kernel.multiply_points(_decode_elements(kernel, elements), windows)
+    return _check_products(kernel, kernel.encode_doubled_points(half_products))[: len(elements)]
 
 
-def scale_key(tag_key: bytes) -> bytes:
-    """Return a quarter of the key. Python's integers are not constant-time, so libsodium computes it."""
-    key = nacl.bindings.crypto_core_ed25519_scalar_reduce(tag_key + bytes(ELEMENT_BYTES))
-    if secrets.compare_digest(key, bytes(ELEMENT_BYTES)):
-        raise TagKeyMismatchError("the ristretto255 tag key is zero")
-    return nacl.bindings.crypto_core_ed25519_scalar_mul(key, _encode_fraction(1, 4))
+def evaluate_coordinates(tag_key: bytes, elements: bytes) -> bytes:
+    """Multiply by key / 8. The scalar is a multiple of the cofactor, so no point reveals its low bits."""
+    kernel, coordinates = load_kernel(), convert_to_columns(elements)
+    quotient = np.frombuffer(_divide_key(tag_key, 64), "<u8")[:, None]
+    scalar = quotient << np.uint64(3)
+    scalar[1:] |= quotient[:-1] >> np.uint64(61)
+    products, validity = kernel.compute_signed_products(
+        coordinates, np.broadcast_to(scalar, coordinates.shape)
+    )
+    _check_validity(validity)
+    return _check_products(kernel, products)[: len(elements)]
 
 
-def blind_digests(public_key: bytes, digests: bytes) -> BlindedBatch:
-    return blind_inputs(public_key, digests, ELEMENT_BYTES)
+def blind_digests(public_key: bytes, digests: bytes, as_coordinates: bool = False) -> BlindedBatch:
+    return blind_inputs(public_key, digests, ELEMENT_BYTES, as_coordinates)
 
 
 def blind_inputs(
-    public_key: bytes, inputs: bytes, input_bytes: int, output_bytes: int = RECORD_KEY_BYTES
+    public_key: bytes,
+    inputs: bytes,
+    input_bytes: int,
+    as_coordinates: bool,
+    output_bytes: int = RECORD_KEY_BYTES,
 ) -> BlindedBatch:
     """Blind and Finalize of RFC 9497, section 3.3.1, for inputs of `input_bytes` each."""
     kernel = load_kernel()
@@ -96,24 +113,44 @@ def blind_inputs(
     points = np.hstack([points, kernel.combine_points(points, coefficients)])
     blinds = _draw_words(kernel.target.base_scalar_word_count, points.shape[1])
     blinded_points = kernel.add_base_multiples(points, blinds, _tabulate_base(kernel, GENERATOR, 1))
-    elements = convert_to_bytes(_encode_doubled_points(kernel, blinded_points))
-    unblinding_tables = _tabulate_base(kernel, public_key, pow(-2, -1, GROUP_ORDER))
+    encoding = (_encode_as_coordinates if as_coordinates else _encode_as_elements)(kernel, blinded_points)
+    unblinding_tables = _tabulate_base(kernel, public_key, pow(-encoding.key_divisor, -1, GROUP_ORDER))
 
     def finalize_answer(answer: bytes) -> bytes:
-        if len(answer) != len(elements):
-            raise InputError(f"the answer has {len(answer)} bytes, expected {len(elements)}")
-        halves = kernel.add_base_multiples(_decode_elements(kernel, answer), blinds, unblinding_tables)
-        sums = kernel.encode_doubled_points(kernel.combine_points(halves[:, :-GROUP_SIZE], coefficients))
-        encodings = kernel.encode_doubled_points(halves)
+        if len(answer) != len(encoding.elements):
+            raise InputError(f"the answer has {len(answer)} bytes, expected {len(encoding.elements)}")
+        products, validity = encoding.decode_answer(convert_to_columns(answer))
+        _check_validity(validity)
+        products = kernel.add_base_multiples(products, blinds, unblinding_tables)
+        sums = encoding.encode_results(kernel.combine_points(products[:, :-GROUP_SIZE], coefficients))
+        results = encoding.encode_results(products)
         # A service that guesses an input can unblind it to the identity. Another error would confirm that.
-        if not (encodings.any(axis=0).all() and np.array_equal(encodings[:, -GROUP_SIZE:], sums)):
+        if not (results.any(axis=0).all() and np.array_equal(results[:, -GROUP_SIZE:], sums)):
             raise InputError("the answer's check elements do not match its other elements")
-        unblinded_elements = ByteColumns(encodings[:, :-GROUP_SIZE].byteswap(), ELEMENT_BYTES)
+        unblinded_elements = ByteColumns(results[:, :-GROUP_SIZE].byteswap(), ELEMENT_BYTES)
         parts = input_bytes.to_bytes(2), messages, ELEMENT_BYTES.to_bytes(2), unblinded_elements, b"Finalize"
         outputs = kernel.compute_sha512(*parts).words[: output_bytes // 8, : len(inputs) // input_bytes]
         return convert_to_bytes(outputs.byteswap())
 
-    return BlindedBatch(elements, finalize_answer)
+    return BlindedBatch(encoding.elements, finalize_answer)
+
+
+class _Encoding(NamedTuple):
+    elements: bytes
+    decode_answer: Callable[[Words], tuple[Words, Words]]
+    key_divisor: int  # The answer's points are the blinded ones times key / key_divisor.
+    encode_results: Callable[[Words], Words]  # It multiplies by key_divisor.
+
+
+def _encode_as_elements(kernel: Kernel, points: Words) -> _Encoding:
+    elements = convert_to_bytes(kernel.encode_points(points))
+    return _Encoding(elements, kernel.decode_points, 1, kernel.encode_points)
+
+
+def _encode_as_coordinates(kernel: Kernel, points: Words) -> _Encoding:
+    coordinates, v_values = kernel.encode_coordinates(points)
+    decode_answer = functools.partial(kernel.decode_signed_products, v_values=v_values)
+    return _Encoding(convert_to_bytes(coordinates), decode_answer, 2, kernel.encode_doubled_points)
 
 
 def convert_inputs(inputs: bytes, input_bytes: int) -> ByteColumns:
@@ -130,26 +167,29 @@ def hash_to_points(kernel: Kernel, messages: ByteColumns) -> Words:
     return kernel.map_to_points(b_1.words.byteswap())
 
 
-def _encode_doubled_points(kernel: Kernel, points: Words) -> Words:
-    """For points that no peer can make the identity."""
-    encodings = kernel.encode_doubled_points(points)
-    if not encodings.any(axis=0).all():
+def _check_products(kernel: Kernel, products: Words) -> bytes:
+    if not products.any(axis=0).all():
         raise InvariantError(f"the {kernel.target.name} kernel computed a point that is not on the curve")
-    return encodings
+    return convert_to_bytes(products)
+
+
+def _check_validity(validity: Words) -> None:
+    if not validity.all():
+        raise InputError("elements has the identity or an invalid ristretto255 encoding")
 
 
 def _decode_elements(kernel: Kernel, elements: bytes) -> Words:
     points, validity = kernel.decode_points(convert_to_columns(elements))
-    if not validity.all():
-        raise InputError("elements has the identity or an invalid ristretto255 encoding")
+    _check_validity(validity)
     return points
 
 
-def _recode_half_key(tag_key: bytes) -> bytes:
-    """Return the windows b with 2b - (16^n - 1) = key / 2."""
-    return nacl.bindings.crypto_core_ed25519_scalar_add(
-        scale_key(tag_key), _encode_fraction(_WINDOW_OFFSET, 2)
-    )
+def _divide_key(tag_key: bytes, divisor: int) -> bytes:
+    """Python's integers are not constant-time, so libsodium's scalar arithmetic handles the key."""
+    key = nacl.bindings.crypto_core_ed25519_scalar_reduce(tag_key + bytes(ELEMENT_BYTES))
+    if secrets.compare_digest(key, bytes(ELEMENT_BYTES)):
+        raise TagKeyMismatchError("the ristretto255 tag key is zero")
+    return nacl.bindings.crypto_core_ed25519_scalar_mul(key, _encode_fraction(1, divisor))
 
 
 def _encode_fraction(numerator: int, denominator: int) -> bytes:

@@ -13,6 +13,7 @@ import numpy as np
 
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, TagKeyMismatchError
+from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.tags import decode_tags
 from bodega.runtime.tasks import unwrap_exception_group
@@ -47,6 +48,7 @@ class Tagger:
         self._batch_ended = ChangeSignal()
         self._start_lock = asyncio.Lock()  # Calls start their batches in turn, so that they end in order.
         self._has_started = False
+        self._sends_coordinates = True  # Until a service that evaluates with libsodium declines them.
         self._test_tag: bytes | None = None
 
     async def __aenter__(self) -> Self:
@@ -123,8 +125,13 @@ class Tagger:
     async def _tag_batch(self, digests: bytes, is_urgent: bool) -> bytes:
         loop = asyncio.get_running_loop()
         while True:
-            batch = await loop.run_in_executor(self._executor, self._blind_digests, digests)
-            process_name, answer = await self._key_client.evaluate_elements(batch.elements, is_urgent)
+            as_coordinates = self._sends_coordinates
+            batch = await loop.run_in_executor(self._executor, self._blind_digests, digests, as_coordinates)
+            request = EvaluateElements(batch.elements, as_coordinates)
+            process_name, answer = await self._key_client.evaluate_elements(request, is_urgent)
+            if as_coordinates and not answer:
+                self._sends_coordinates = False
+                continue
             try:
                 return await loop.run_in_executor(self._executor, self._finalize_answer, batch, answer)
             except InputError as error:
@@ -133,10 +140,11 @@ class Tagger:
                 )
                 self._key_client.exclude_process(process_name, TagKeyMismatchError(message))
 
-    def _blind_digests(self, digests: bytes) -> BlindedBatch:
+    def _blind_digests(self, digests: bytes, as_coordinates: bool) -> BlindedBatch:
         """The test record follows the texts. It checks this client's normalization and hashing too."""
         digests += compute_digests([encode_test_record(self._manifest.normalization)])
-        return load_suite(self._manifest.scheme).blind_digests(self._manifest.public_key, digests)
+        suite = load_suite(self._manifest.scheme)
+        return suite.blind_digests(self._manifest.public_key, digests, as_coordinates)
 
     def _finalize_answer(self, batch: BlindedBatch, answer: bytes) -> bytes:
         record_keys = batch.finalize_answer(answer)

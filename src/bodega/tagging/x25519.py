@@ -51,8 +51,7 @@ def evaluate_elements(tag_key: bytes, elements: bytes) -> bytes:
     return multiply_elements(tag_key * (len(elements) // ELEMENT_BYTES), elements)
 
 
-def scale_key(tag_key: bytes) -> bytes:
-    return tag_key
+evaluate_coordinates = evaluate_elements
 
 
 def map_digests(digests: bytes) -> bytes:
@@ -63,7 +62,7 @@ def map_digests(digests: bytes) -> bytes:
     return convert_to_bytes(load_kernel().map_to_coordinates(convert_to_columns(hashes)))[: len(hashes)]
 
 
-def blind_digests(public_key: bytes, digests: bytes) -> BlindedBatch:
+def blind_digests(public_key: bytes, digests: bytes, as_coordinates: bool = False) -> BlindedBatch:
     points = map_digests(digests) + GENERATOR
     element_count = 2 * len(points) // ELEMENT_BYTES
     order = np.argsort(np.frombuffer(secrets.token_bytes(8 * element_count), np.uint64))
@@ -108,10 +107,9 @@ def invert_scalars(scalars: Sequence[int]) -> list[int]:
 
 
 def _clamp_scalars(scalars: bytes) -> Words:
-    """The kernel does not read bit 255."""
     words = convert_to_columns(scalars)
     words[0] &= np.uint64(2**64 - _COFACTOR)
-    words[-1] |= np.uint64(2**62)
+    words[-1] = words[-1] & np.uint64(2**63 - 1) | np.uint64(2**62)
     return words
 
 

@@ -32,6 +32,13 @@ class Polynomial:
     def square(self):
         return self * self
 
+    def add_multiple(self, other, factor):
+        return self + other * factor
+
+    @property
+    def operand(self):
+        return self
+
     def is_zero(self):
         """Return the expression that the kernel compares with zero."""
         return self

@@ -16,7 +16,7 @@ import types
 import pytest
 import z3
 
-from bodega.tagging.kernel import double_limbs, doubles, ristretto, stages
+from bodega.tagging.kernel import double_limbs, doubles, montgomery, ristretto, stages
 from bodega.tagging.kernel.edwards import D, Point, double_point, extend_point
 from bodega.tagging.kernel.field import SQRT_M1, P
 from bodega.tagging.kernel.targets import AVX2, IFMA, PORTABLE, TARGETS
@@ -62,6 +62,7 @@ def prove_field_operations(field, target):
     wide, wider = (field.Element(backend.create_words(name, wide_bounds)) for name in "cd")
     x, y, u, v = (sum_limbs(element.limbs) for element in (a, b, wide, wider))
     cases = [(a * b, x * y), (a.square(), x * x), (a - b, x - y), (a + 5, x + 5), (-a, x * -1)]
+    cases.append((wide.add_multiple(b, 2**20 - 1), u + y * (2**20 - 1)))
     for result, expected in [*cases, (wide + wider, u + v), (wide - wider, u - v), (a * -7, x * -7)]:
         assert_equal(sum_limbs(result.operand.limbs), expected)
         assert all(map(operator.le, [limb.high for limb in result.operand.limbs], target.operand_bounds))
@@ -190,7 +191,28 @@ def prove_doubled_root(ristretto, target):
     assert_equal(reduce_by_curve(radicand - ristretto.compute_doubled_root(doubled).square() * (-1 - D)), 0)
 
 
+def prove_ladder_step(montgomery, target):
+    """Montgomery's formulas (1987) for the double of a point, and for a sum with a known difference."""
+    x, z, x2, z2, u = map(create_variable, ["x", "z", "x2", "z2", "u"])
+    a, b, c, d = montgomery.double_and_add(u, [x + z, x - z, x2 + z2, x2 - z2], x + z, x - z)
+    assert_equal(a + b, (x * x - z * z).square() * 2)
+    assert_equal(a - b, x * z * (x * x + x * z * 486662 + z * z) * 8)
+    assert_equal(c + d, (x * x2 - z * z2).square() * 8)
+    assert_equal(c - d, u * (x * z2 - z * x2).square() * 8)
+
+
+def prove_v_product(montgomery, target):
+    """By the chord rule, (v - v2)^2 = (A + u + u2 + u3) (u - u2)^2, where u3 is that of the sum."""
+    u, u2, u3 = map(create_variable, ["u", "u2", "u3"])
+    squares = [w * w * w + w * w * 486662 + w for w in (u, u2)]
+    assert_equal(montgomery.compute_v_squared(u), squares[0])
+    squared_difference = squares[0] + squares[1] - montgomery.compute_v_product(u, u2, u3)
+    assert_equal(squared_difference, (u + u2 + u3 + 486662) * (u - u2).square())
+
+
 PROOFS = {
+    prove_ladder_step: "montgomery",
+    prove_v_product: "montgomery",
     prove_field_operations: "field",
     prove_double_limbs: "double_limbs",
     prove_canonical_reduction: "field",
@@ -241,6 +263,9 @@ MUTANTS = [
     (prove_group_law, IFMA, "f=zz + zz - g", "f=zz - g"),
     (prove_group_law, IFMA, "t.square() * D", "t.square()"),
     (prove_doubled_root, IFMA, "(e * g).square() * (f * h)", "(e * f).square() * (g * h)"),
+    (prove_ladder_step, IFMA, "(A - 2) // 4", "(A + 2) // 4"),
+    (prove_ladder_step, IFMA, "d * a, c * b", "c * a, d * b"),
+    (prove_v_product, IFMA, "u_sum + 2 * A", "u_sum + A"),
 ]  # fmt: skip
 
 
@@ -332,4 +357,5 @@ def test_constants_satisfy_their_definitions():
     assert (D * 121666 + 121665) % P == (SQRT_M1**2 + 1) % P == 0
     assert (ristretto.SQRT_AD_MINUS_ONE**2 + D + 1) % P == 0
     assert ristretto.INVSQRT_A_MINUS_D**2 * (-1 - D) % P == 1
+    assert (montgomery.SQRT_MINUS_A_MINUS_2**2 + montgomery.A + 2) % P == 0
     assert pow(D, (P - 1) // 2, P) == P - 1  # So the group law is complete.

@@ -10,7 +10,7 @@ control flow therefore cannot depend on a secret. From the bottom up:
     field        GF(2^255 - 19)
     edwards      the group law, and multiplication by signed windows
     ristretto    RFC 9496
-    montgomery   RFC 7748, and Elligator 2
+    montgomery   the ladder of RFC 7748, the signs of its products, and Elligator 2
     sha512       FIPS 180-4
     stages       the exported functions: loops over the columns of arrays
     llvm_ir      the backend that writes IR; tests/tagging/proofs has backends that write formulas

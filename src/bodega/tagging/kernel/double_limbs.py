@@ -55,10 +55,19 @@ def sum_terms(a: list[Word], b: list[Word], terms: list[tuple[int, int, int]]) -
         columns.append(column)
     assert high is not None
     columns.append(make_constant(-high.form.center // _RADIX).add_product(high, inverse_radix))
-    factor, remainders, excesses = make_constant(FOLD_FACTOR), [], []
-    for low_column, high_column in zip(columns[:_LIMB_COUNT], columns[_LIMB_COUNT:], strict=True):
-        excesses.append(_round_negated(low_column.add_product_rounding(high_column, factor)))
-        remainders.append(excesses[-1].add_product(high_column, factor) + low_column)
+    return _carry_sum(columns[:_LIMB_COUNT], columns[_LIMB_COUNT:], FOLD_FACTOR)
+
+
+def add_multiple(a: list[Word], b: list[Word], factor: int) -> list[Word]:
+    return _carry_sum(list(map(Double.from_limb, a)), list(map(Double.from_limb, b)), factor)
+
+
+def _carry_sum(a: list[Double], b: list[Double], factor: int) -> list[Word]:
+    """Return a + factor * b. The sum of two limbs need not be a double: only its excess is taken from it."""
+    constant, remainders, excesses = Double.from_constant(a[0].bits.backend, factor), [], []
+    for addend, multiplicand in zip(a, b, strict=True):
+        excesses.append(_round_negated(addend.add_product_rounding(multiplicand, constant)))
+        remainders.append(excesses[-1].add_product(multiplicand, constant) + addend)
     return _add_carries(remainders, excesses)
 
 

@@ -50,6 +50,14 @@ class Element:
         limbs = self.operand.limbs + self._convert_operand(other).operand.limbs
         return Element(self.backend.call_function(multiply_limbs, limbs, 2 * self.target.operand_bounds))
 
+    def add_multiple(self, other: Element, factor: int) -> Element:
+        """Return self + factor * other, for a factor below 2^20."""
+        limbs = other.operand.limbs
+        if self.target.has_double_limbs:
+            return Element(double_limbs.add_multiple(self.operand.limbs, limbs, factor))
+        terms = [(index, 0, 1) for index in range(len(limbs))]
+        return self + Element(_sum_terms(limbs, [self.backend.make_constant(factor)], terms))
+
     def square(self) -> Element:
         return Element(
             self.backend.call_function(square_limbs, self.operand.limbs, self.target.operand_bounds)

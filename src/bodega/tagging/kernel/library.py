@@ -79,10 +79,7 @@ class Kernel:
 
     def encode_doubled_points(self, points: Words) -> Words:
         count = _count_columns((points, self._point_row_count))
-        encodings, scratch = (
-            _allocate(ENCODING_WORD_COUNT, count),
-            _allocate(6 * self.target.limb_count, count),
-        )
+        encodings, scratch = _allocate(ENCODING_WORD_COUNT, count), self._allocate_scratch(count)
         return self._run_stage(stages.encode_doubled_points, count, encodings, scratch, points)
 
     def map_to_points(self, uniform_words: Words) -> Words:
@@ -118,10 +115,32 @@ class Kernel:
         sums = _allocate(self._point_row_count, GROUP_SIZE)
         return self._run_stage(stages.combine_points, count, sums, points, coefficient_windows)
 
+    def encode_coordinates(self, points: Words) -> tuple[Words, Words]:
+        count = _count_columns((points, self._point_row_count))
+        outputs = _allocate(ENCODING_WORD_COUNT, count), _allocate(self.target.limb_count, count)
+        self._run_stage(stages.encode_coordinates, count, *outputs, self._allocate_scratch(count), points)
+        return outputs
+
     def multiply_coordinates(self, coordinates: Words, scalars: Words) -> Words:
-        count = _count_columns((coordinates, ENCODING_WORD_COUNT), (scalars, ENCODING_WORD_COUNT))
-        products = _allocate(*coordinates.shape)
-        return self._run_stage(stages.multiply_coordinates, count, products, coordinates, scalars)
+        states = self._run_ladders(coordinates, scalars)
+        return self._run_stage(stages.encode_products, states.shape[1], _allocate(*coordinates.shape), states)
+
+    def compute_signed_products(self, coordinates: Words, scalars: Words) -> tuple[Words, Words]:
+        """Return the products, and 1 for each valid coordinate."""
+        states = self._run_ladders(coordinates, scalars)
+        count = states.shape[1]
+        products, validity = _allocate(ENCODING_WORD_COUNT, count), _allocate(1, count)
+        scratch = self._allocate_scratch(count)
+        self._run_stage(
+            stages.encode_signed_products, count, products, validity, scratch, states, coordinates
+        )
+        return products, validity[0]
+
+    def decode_signed_products(self, products: Words, v_values: Words) -> tuple[Words, Words]:
+        count = _count_columns((products, ENCODING_WORD_COUNT), (v_values, self.target.limb_count))
+        points, validity = _allocate(self._point_row_count, count), _allocate(1, count)
+        self._run_stage(stages.decode_signed_products, count, points, validity, products, v_values)
+        return points, validity[0]
 
     def map_to_coordinates(self, hashes: Words) -> Words:
         count = _count_columns((hashes, ENCODING_WORD_COUNT))
@@ -156,6 +175,17 @@ class Kernel:
             count = _count_columns((block, sha512.BLOCK_WORD_COUNT))
             self._run_stage(stages.compress_blocks, count, states, states, block, _ROUND_CONSTANTS)
         return states
+
+    def _run_ladders(self, coordinates: Words, scalars: Words) -> Words:
+        """The scalars must be even."""
+        count = _count_columns((coordinates, ENCODING_WORD_COUNT), (scalars, ENCODING_WORD_COUNT))
+        swaps = scalars ^ scalars >> np.uint64(1)
+        swaps[:-1] ^= scalars[1:] << np.uint64(63)
+        states = _allocate(self._point_row_count, count)
+        return self._run_stage(stages.run_ladders, count, states, coordinates, swaps)
+
+    def _allocate_scratch(self, count: int) -> Words:
+        return _allocate(stages.SCRATCH_ELEMENT_COUNT * self.target.limb_count, count)
 
     def _run_stage(self, stage: Callable[..., None], count: int, *arrays: Words) -> Words:
         """Return the first array, which is an output."""

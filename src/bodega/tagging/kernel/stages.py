@@ -22,9 +22,10 @@ from bodega.tagging.kernel.edwards import (
 from bodega.tagging.kernel.field import ENCODING_WORD_COUNT, Element, repeat
 from bodega.tagging.kernel.llvm_ir import Array, Function, Index, Module
 from bodega.tagging.kernel.targets import GROUP_SIZE, Target
-from bodega.tagging.kernel.words import Word
+from bodega.tagging.kernel.words import BoundError, Word
 
 COEFFICIENT_WINDOW_COUNT = 8
+SCRATCH_ELEMENT_COUNT = 6
 
 
 def decode_points(count: Index, points: Array, validity: Array, encodings: Array) -> None:
@@ -44,30 +45,95 @@ def encode_points(count: Index, encodings: Array, points: Array) -> None:
 
 
 def encode_doubled_points(count: Index, encodings: Array, scratch: Array, points: Array) -> None:
-    """Encode twice each point, with one inversion per lane (Montgomery's trick).
+    """Encode twice each point.
 
     A result that is not on the curve is encoded as zero, and so is the identity, together with the other
     results of its lane. The caller must refuse a batch that has a zero.
     """
-    step = count.function.lane_count
 
-    def multiply_roots(index: Index, state: list[Element]) -> list[Element]:
-        doubled = double_point(_load_point(points.skip_columns(index * step)))
-        root = ristretto.compute_doubled_root(doubled)
-        scratch.skip_columns(index * step).store_elements([state[0], root, *doubled])
-        return [state[0] * root]
+    def double_column(column: Index) -> list[Element]:
+        doubled = double_point(_load_point(points.skip_columns(column)))
+        return [ristretto.compute_doubled_root(doubled), *doubled]
 
-    def encode_last_column(index: Index, state: list[Element]) -> list[Element]:
-        column = count - (index + 1) * step
-        earlier_roots, root, *doubled = scratch.skip_columns(column).load_elements(6)
+    def encode_column(column: Index, invsqrt: Element, *doubled: Element) -> None:
         point = extend_point(doubled)
-        words = ristretto.encode_point(point, invsqrt=state[0] * earlier_roots)
-        mask = edwards.is_on_curve(point).mask
+        words, mask = ristretto.encode_point(point, invsqrt), edwards.is_on_curve(point).mask
         encodings.skip_columns(column).store_words([word & mask for word in words])
-        return [state[0] * root]
 
-    [product] = repeat(count // step, multiply_roots, [field.make_constant(count.function, 1)])
-    repeat(count // step, encode_last_column, [field.invert(product) * ristretto.INVSQRT_A_MINUS_D])
+    _map_with_inverses(count, scratch, double_column, encode_column, ristretto.INVSQRT_A_MINUS_D)
+
+
+def encode_coordinates(
+    count: Index, coordinates: Array, v_values: Array, scratch: Array, points: Array
+) -> None:
+    """Return u and v of four times each element. That has prime order, whichever point represents it."""
+
+    def convert_column(column: Index) -> list[Element]:
+        doubled = extend_point(double_point(_load_point(points.skip_columns(column))))
+        u, v, denominator = montgomery.convert_from_edwards(double_point(doubled))
+        return [denominator, u, v]
+
+    def encode_column(column: Index, inverse: Element, u: Element, v: Element) -> None:
+        coordinates.skip_columns(column).store_words(field.pack_limbs((u * inverse).canonical_limbs))
+        v_values.skip_columns(column).store_elements([v * inverse])
+
+    _map_with_inverses(count, scratch, convert_column, encode_column)
+
+
+def run_ladders(count: Index, states: Array, coordinates: Array, swaps: Array) -> None:
+    def multiply_column(states: Array, coordinates: Array, swaps: Array) -> None:
+        u = field.unpack_words(coordinates.load_words(ENCODING_WORD_COUNT)).operand
+        states.store_elements(montgomery.multiply_by_ladder(u, lambda offset: swaps.load_bits(offset, 1)))
+
+    _map_columns(count, multiply_column, states, coordinates, swaps)
+
+
+def encode_signed_products(
+    count: Index, products: Array, validity: Array, scratch: Array, states: Array, coordinates: Array
+) -> None:
+    """Encode u of each ladder's product, and in the top bit the parity of 2 v v' of point and product.
+
+    A coordinate is valid if it is canonical and not of low order. If all are, a product is zero only if a
+    fault has taken it off the curve.
+    """
+
+    def validate_column(column: Index) -> list[Element]:
+        x, z, next_x, next_z = states.skip_columns(column).load_elements(4)
+        denominator = z * next_z
+        is_canonical = ristretto.is_canonical(
+            coordinates.skip_columns(column).load_words(ENCODING_WORD_COUNT)
+        )
+        validity.skip_columns(column).store_words([is_canonical & (denominator.is_zero() ^ 1)])
+        return [denominator, x * next_z, next_x * z]
+
+    def encode_column(column: Index, inverse: Element, x: Element, next_x: Element) -> None:
+        u = field.unpack_words(coordinates.skip_columns(column).load_words(ENCODING_WORD_COUNT))
+        product = x * inverse
+        v_product = montgomery.compute_v_product(u, product, next_x * inverse)
+        expected_square = montgomery.compute_v_squared(u) * montgomery.compute_v_squared(product)
+        mask = (-v_product.square()).add_multiple(expected_square, 4).is_zero().mask
+        words = field.pack_limbs(product.canonical_limbs)
+        words[-1] |= v_product.is_negative().shift_left_wrapping(63)
+        products.skip_columns(column).store_words([word & mask for word in words])
+
+    _map_with_inverses(count, scratch, validate_column, encode_column)
+
+
+def decode_signed_products(
+    count: Index, points: Array, validity: Array, products: Array, v_values: Array
+) -> None:
+    """Invert `encode_signed_products`, given v of each multiplied point. Twice a result is an element."""
+
+    def decode_column(points: Array, validity: Array, products: Array, v_values: Array) -> None:
+        *words, last_word = products.load_words(ENCODING_WORD_COUNT)
+        words.append(last_word & 2**63 - 1)
+        u, [other_v] = field.unpack_words(words), v_values.load_elements(1)
+        is_on_curve, v = field.compute_sqrt_ratio(montgomery.compute_v_squared(u), u.make_constant(1))
+        validity.store_words([ristretto.is_canonical(words) & is_on_curve & (v.is_zero() ^ 1)])
+        v = v.replace_if(((v + v) * other_v).is_negative() ^ (last_word >> 63), -v)
+        points.store_elements(extend_point(montgomery.convert_to_edwards(u, v)))
+
+    _map_columns(count, decode_column, points, validity, products, v_values)
 
 
 def map_to_points(count: Index, points: Array, uniform_words: Array) -> None:
@@ -174,15 +240,14 @@ def compress_blocks(count: Index, new_states: Array, states: Array, blocks: Arra
     _map_columns(count, compress_column, new_states, states, blocks)
 
 
-def multiply_coordinates(count: Index, products: Array, coordinates: Array, scalars: Array) -> None:
-    """X25519 of RFC 7748, for scalars that are already clamped."""
+def encode_products(count: Index, products: Array, states: Array) -> None:
+    """Encode u of each ladder's product, as X25519 does."""
 
-    def multiply_column(products: Array, coordinates: Array, scalars: Array) -> None:
-        u = field.unpack_words(coordinates.load_words(ENCODING_WORD_COUNT))
-        x, z = montgomery.multiply_by_ladder(u, lambda offset: scalars.load_bits(offset, 1))
+    def encode_column(products: Array, states: Array) -> None:
+        x, z = states.load_elements(2)
         products.store_words(field.pack_limbs((x * field.invert(z)).canonical_limbs))
 
-    _map_columns(count, multiply_column, products, coordinates, scalars)
+    _map_columns(count, encode_column, products, states)
 
 
 def map_to_coordinates(count: Index, coordinates: Array, hashes: Array) -> None:
@@ -207,7 +272,11 @@ STAGES: dict[Callable[..., None], int] = {
     add_base_multiples: 1,
     combine_points: 1,
     compress_blocks: 1,
-    multiply_coordinates: 1,
+    encode_coordinates: 1,
+    run_ladders: 1,
+    encode_signed_products: 1,
+    decode_signed_products: 2,
+    encode_products: 2,
     map_to_coordinates: 2,
 }
 
@@ -234,6 +303,38 @@ def _map_columns(count: Index | int, body: Callable[..., None], *arrays: Array) 
     function = arrays[0].function
     step = function.lane_count
     _run_loop(function, count // step, lambda index: body(*(a.skip_columns(index * step) for a in arrays)))
+
+
+def _map_with_inverses(
+    count: Index,
+    scratch: Array,
+    prepare_column: Callable[[Index], list[Element]],
+    finish_column: Callable[..., None],
+    numerator: int = 1,
+) -> None:
+    """Pass the results of `prepare_column` to `finish_column`, the first as `numerator` divided by it.
+
+    Each lane needs one inversion (Montgomery's trick), so one zero makes all quotients of its lane zero.
+    """
+    step, other_count = count.function.lane_count, 0
+
+    def multiply_denominators(index: Index, state: list[Element]) -> list[Element]:
+        nonlocal other_count
+        denominator, *others = prepare_column(index * step)
+        other_count = len(others)
+        if 2 + other_count > SCRATCH_ELEMENT_COUNT:
+            raise BoundError(f"{other_count=} does not fit in the scratch array")
+        scratch.skip_columns(index * step).store_elements([state[0], denominator, *others])
+        return [state[0] * denominator]
+
+    def finish_last_column(index: Index, state: list[Element]) -> list[Element]:
+        column = count - (index + 1) * step
+        earlier_product, denominator, *others = scratch.skip_columns(column).load_elements(2 + other_count)
+        finish_column(column, state[0] * earlier_product, *others)
+        return [state[0] * denominator]
+
+    [product] = repeat(count // step, multiply_denominators, [field.make_constant(count.function, 1)])
+    repeat(count // step, finish_last_column, [field.invert(product) * numerator])
 
 
 def _load_point(array: Array) -> Point:
