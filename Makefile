@@ -11,8 +11,10 @@ NODE_INSTALLED := examples/node-client/node_modules/.package-lock.json
 LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enrollment.py \
 	tests/cluster/test_monitoring.py tests/index tests/sources tests/transport \
 	tests/aggregation/test_tensors.py tests/tagging/test_suites.py
+LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
+	tests/integrations/test_huggingface.py tests/sources
 
-.PHONY: benchmark demo mutation test test-extras test-lowest lint environment
+.PHONY: benchmark demo mutation test test-extras test-latest test-lowest lint environment
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -41,6 +43,15 @@ test-lowest: $(INSTALLED)
 		-c .venv-lowest/constraints.txt .venv-lowest/*.whl $$(grep -E '^(pytest|hypothesis|rbcl|zstandard)' requirements-dev.txt)
 	cd .venv-lowest && bin/bodega demo
 	.venv-lowest/bin/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal $(LOWEST_TESTS)
+
+# The README's install, with the versions that pip resolves today. With CUDA's libraries that takes 6 GB.
+test-latest:
+	rm -rf .venv-latest
+	$(PYTHON) -m venv .venv-latest
+	.venv-latest/bin/pip install --quiet --disable-pip-version-check '.[huggingface]' \
+		$$(grep -E '^(pytest|hypothesis|zstandard)' requirements-dev.txt)
+	.venv-latest/bin/pytest -n auto --maxprocesses 4 --dist loadfile $(LATEST_TESTS)
+	rm -rf .venv-latest
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check
