@@ -38,7 +38,8 @@ export class Connection {
   #pendingCalls = new Map();
   #lastCallId = 0;
 
-  constructor(address, serverName, credentials) {
+  /** With `runId`, nothing is sent to a gateway of another run. */
+  constructor(address, serverName, credentials, runId) {
     const separatorIndex = address.lastIndexOf(":");
     this.#socket = tls.connect({
       host: address.slice(0, separatorIndex).replace(/^\[|\]$/g, ""),
@@ -48,6 +49,16 @@ export class Connection {
       ca: credentials.ca_certificate,
       cert: credentials.certificate,
       key: credentials.private_key,
+      ALPNProtocols: runId && [`bodega-run-${runId}`],
+    });
+    this.#socket.cork();
+    this.#socket.on("secureConnect", () => {
+      if (runId && !this.#socket.alpnProtocol) {
+        const message = `${address} does not serve run ${runId}; run "bodega refresh"`;
+        this.close(message, new CallError({ code: "tag_key_mismatch", message }));
+      } else {
+        this.#socket.uncork();
+      }
     });
     this.#socket.setNoDelay(true);
     this.#socket.on("data", (data) => this.#receiveData(data));

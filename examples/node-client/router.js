@@ -13,12 +13,14 @@ const RETRYABLE_CODES = new Set(["not_leader", "refused", "outcome_unknown", "un
 
 export class Router {
   #tlsCredentials;
+  #runId;
   #connections = new Map();
   #gatewayIndex = randomInt(2 ** 16);
   #isClosed = false;
 
   constructor(credentials) {
     this.#tlsCredentials = credentials.tls;
+    this.#runId = credentials.manifest.run_id;
     this.certificate = credentials.tls.certificate;
     this.topology = credentials.topology;
   }
@@ -74,7 +76,8 @@ export class Router {
     const address = process.member_address || process.address;
     const key = `${address} ${Boolean(addressee)}`;
     if (this.#connections.get(key)?.isClosed ?? true) {
-      this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials));
+      const runId = process.role === "key-service" ? undefined : this.#runId;
+      this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials, runId));
     }
     const timeoutSeconds = CALL_TIMEOUT_SECONDS + (request.wait_seconds ?? 0);
     const connection = this.#connections.get(key);

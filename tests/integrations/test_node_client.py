@@ -189,3 +189,11 @@ def test_node_client_alone_in_a_mean_run_gets_full_steps(tmp_path, start_new_clu
     with start_node_client(cluster, "node", format_lines(texts)) as process:
         assert process.wait(120) == 0, process.stderr.read()
     np.testing.assert_array_equal(asyncio.run(fetch_model(cluster))["counts"], count_characters(texts))
+
+
+def test_node_client_refuses_a_gateway_of_another_run(cluster, tmp_path):
+    run_id = cluster.add_member("node", path := tmp_path / "node.toml").manifest.run_id
+    path.write_text(path.read_text().replace(run_id, "earlier"))
+    (tmp_path / "node.jsonl").write_text('{"text": "a"}\n')
+    command = ["node", CLIENT_PATH / "train.js", path, tmp_path / "node.jsonl"]
+    assert "does not serve run earlier" in subprocess.run(command, capture_output=True, text=True).stderr
