@@ -4,6 +4,7 @@
 import asyncio
 import concurrent.futures
 import copy
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from flwr.serverapp.strategy import FedAdam, FedAvg
 from flwr.supercore.task_identity import TaskIdentity
 
 import bodega
+from bodega.client import update_encoding
 from bodega.cluster.model import fetch_model
 from bodega.integrations.flower import BodegaMod, BodegaStrategy, save_initial_arrays
 from tests.integrations.counting import RECORD_COUNT
@@ -163,6 +165,13 @@ def test_mismatched_apps_are_refused(counting_run, create_cluster, tmp_path, cap
     run_rounds(counting_run, grid, round_count=1)
     assert f"credentials are for run {other_credentials.manifest.run_id}" in grid.replies[0].error.reason
 
+    app_with_earlier_mod = ClientApp(
+        mods=[lambda message, context, call_next: call_next(message, context), mod]
+    )
+    app_with_earlier_mod.train()(train)
+    run_rounds(counting_run, grid := ThreadGrid(app_with_earlier_mod), round_count=1)
+    assert "must be the first" in grid.replies[0].error.reason
+
     with pytest.raises(bodega.InputError, match="FedAdam has its own aggregate_train"):
         BodegaStrategy(FedAdam(), counting_run.credentials)
     with pytest.raises(bodega.InputError, match=r"missing \['counts'\], unexpected \['0'\]"):
@@ -170,10 +179,15 @@ def test_mismatched_apps_are_refused(counting_run, create_cluster, tmp_path, cap
     assert counting_run.fetch_counts() == [0] * RECORD_COUNT
 
 
-def test_arrays_keep_their_order(tmp_path, start_new_cluster):
+def test_arrays_keep_their_order(tmp_path, start_new_cluster, monkeypatch):
     """safetensors sorts by dtype and name, which puts "10" before "2"."""
     initial_arrays = ArrayRecord([np.full(1, index, np.float32) for index in range(12)])
-    save_initial_arrays(initial_arrays, tmp_path / "initial.safetensors")
+    with pytest.raises(bodega.InputError, match="pass buffer_names"):
+        save_initial_arrays(initial_arrays, tmp_path / "initial.safetensors")
+    save_initial_arrays(initial_arrays, tmp_path / "initial.safetensors", buffer_names=["2", "3"])
+    monkeypatch.setattr(
+        update_encoding, "view_update", view_update := mock.Mock(wraps=update_encoding.view_update)
+    )
     cluster = start_new_cluster(model_path=tmp_path / "initial.safetensors")
     credentials = cluster.add_member("member", tmp_path / "member.toml")
     mod = BodegaMod(lambda _: bodega.Client(credentials, bodega.Texts(["text"]), tmp_path / "state"))
@@ -191,3 +205,4 @@ def test_arrays_keep_their_order(tmp_path, start_new_cluster):
     result = strategy.start(ThreadGrid(app, [1]), initial_arrays, num_rounds=1)
     assert np.concatenate(result.arrays.to_numpy_ndarrays()).tolist() == list(range(1, 13))
     assert asyncio.run(fetch_model(cluster))["10"] == 11
+    assert sorted(view_update.call_args.args[2]) == ["2", "3"]

@@ -12,9 +12,9 @@ from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import encode_delta
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
+from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
-    find_buffer_names,
     validate_update,
     view_tensors,
     view_update,
@@ -36,7 +36,11 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
     delta, salt = change.delta, secrets.token_bytes(_SALT_BYTES)
     update = view_update(delta, salt)
     validate_update(model.schema, update)
-    names = find_buffer_names(model.schema) if change.buffer_names is None else change.buffer_names
+    names = (
+        list_buffer_names(model.schema, manifest.model_metadata)
+        if change.buffer_names is None
+        else change.buffer_names
+    )
     if isinstance(names, str) or set(names) - model.schema.keys():
         raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
     names = [name for name in names if model.schema[name].dtype in FLOAT_DTYPE_NAMES]

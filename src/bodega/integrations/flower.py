@@ -6,26 +6,32 @@ the update is durable before it is accepted. Flower schedules the rounds; the cl
 
 import asyncio
 import contextlib
+import json
 import logging
 import os
-from collections.abc import Callable, Iterable
+import sys
+import traceback
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Any, cast
 
 import numpy as np
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord, RecordDict
+from flwr.client.mod.utils import make_ffn
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg, Result, Strategy
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS
 from bodega.client.blocking_client import Client
 from bodega.client.model_copy import fetch_model
+from bodega.client.model_files import write_model_file
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.task import Task
 from bodega.integrations.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, OutcomeUnknownError
-from bodega.protocol.tensors import Tensors, encode_tensors
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.tensors import Tensors, view_file
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 
@@ -35,9 +41,25 @@ logger = logging.getLogger(__name__)
 RECORD_KEY = "bodega"
 
 
-def save_initial_arrays(arrays: ArrayRecord, path: str | os.PathLike[str]) -> None:
-    """Write `arrays` as the file for `bodega init --model`."""
-    Path(path).write_bytes(encode_tensors({name: array.numpy() for name, array in arrays.items()}))
+def save_initial_arrays(
+    arrays: ArrayRecord, path: str | os.PathLike[str], *, buffer_names: Collection[str] | None = None
+) -> None:
+    """Write `arrays` as the file for `bodega init --model`.
+
+    `buffer_names` are the arrays that are statistics, besides those named like BatchNorm's. As trained
+    weights they would get momentum, which can make a variance negative.
+    """
+    tensors = {name: array.numpy() for name, array in arrays.items()}
+    vector_names = [name for name, tensor in tensors.items() if tensor.ndim == 1 and tensor.dtype.kind == "f"]
+    if buffer_names is None and sum(map(str.isdecimal, vector_names)) >= 2:
+        raise InputError(
+            "the arrays come from a list, so running means and variances cannot be recognized; build the "
+            "ArrayRecord from a state_dict, or pass buffer_names, such as ['2', '3'], or [] if there are none"
+        )
+    if unknown_names := set(buffer_names or ()) - tensors.keys():
+        raise InputError(f"buffer_names has {unknown_names}, which are not names of the arrays")
+    metadata = {BUFFER_NAMES_KEY: json.dumps(sorted(buffer_names))} if buffer_names else {}
+    write_model_file(Path(path), view_file(tensors, metadata))
 
 
 class BodegaMod:
@@ -65,6 +87,7 @@ class BodegaMod:
     ) -> Message:
         if message.metadata.message_type.partition(".")[0] != MessageType.TRAIN:
             return call_next(message, context)
+        _check_mod_is_first()
         instruction = message.content.config_records.get(RECORD_KEY)
         if instruction is None:
             raise InputError(
@@ -198,6 +221,16 @@ class BodegaStrategy(Strategy):
             ) from None
         finally:
             await router.close()
+
+
+def _check_mod_is_first() -> None:
+    """An earlier mod that clips the arrays or adds noise would run only after their submission."""
+    modules = [frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe())]
+    if modules.count(make_ffn.__module__) > 1:  # Flower calls each mod through a function of that module.
+        raise InputError(
+            "BodegaMod must be the first of the ClientApp's mods: it submits the arrays before an earlier "
+            "mod could change them"
+        )
 
 
 def _create_array_record(tensors: Tensors, names: list[str]) -> ArrayRecord:

@@ -9,16 +9,15 @@ import struct
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.quantization import count_blocks, quantize_values
-from bodega.protocol.tensors import count_tensor_bytes, find_buffer_names, get_dtype, view_bytes
+from bodega.protocol.tensors import count_tensor_bytes, get_dtype, view_bytes
 
 MIN_ENCODED_ELEMENTS = 4096  # Biases and normalization layers are sensitive, and have few of the bytes.
 
@@ -67,11 +66,10 @@ def encode_delta(
 
 def find_rounded_names(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> frozenset[str]:
     """Return the tensors that tasks download as BF16."""
-    buffer_names = msgspec.json.decode(manifest.model_metadata.get(BUFFER_NAMES_KEY, "[]"), type=set[str])
     names = (
         name for name, spec in schema.items() if describe_upload(spec, manifest.download_encoding) != spec
     )
-    return frozenset(names) - buffer_names - find_buffer_names(schema)
+    return frozenset(names).difference(list_buffer_names(schema, manifest.model_metadata))
 
 
 def encode_rounded_slice(

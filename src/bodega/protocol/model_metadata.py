@@ -2,8 +2,11 @@
 
 import base64
 import zlib
+from collections.abc import Iterable, Mapping
 
 import msgspec
+
+from bodega.protocol.tensors import find_buffer_names
 
 MODEL_METADATA_PREFIX = "bodega."
 # JSON: a pattern of the names of tensors that members do not exchange -> their hash.
@@ -16,6 +19,12 @@ ADAPTER_LAYOUT_KEY = "bodega.adapter_layout"  # An encoded AdapterLayout.
 # Written by release 0.2.0.
 FROZEN_HASH_KEY = "bodega.frozen_weights"  # One hash of all the tensors that members do not exchange.
 ADAPTER_SUFFIXES_KEY = "bodega.adapter_names"  # JSON: the end of a tensor's name -> its end in PEFT's file.
+
+
+def list_buffer_names(names: Iterable[str], metadata: Mapping[str, str]) -> list[str]:
+    """Return the tensors that the initial model declares as buffers, or that are named like statistics."""
+    declared_names = msgspec.json.decode(metadata.get(BUFFER_NAMES_KEY, "[]"), type=set[str])
+    return sorted(declared_names | find_buffer_names(names))
 
 
 class AdapterLayout(msgspec.Struct, frozen=True):
