@@ -109,3 +109,17 @@ def test_idle_preferred_leader_hands_over_and_does_not_take_over_again(flag):
     setattr(group["a"], flag, False)
     group.run_rounds("abc", group.settings.preferred_leader_ticks + 3)
     assert group["a"].leader is not None
+
+
+@pytest.mark.parametrize(("obstacle", "is_temporary"), [("cold_successor", False), ("backlog", True)])
+def test_return_to_the_preferred_leader_waits_for_its_caches_and_for_a_while_for_a_short_queue(
+    obstacle, is_temporary
+):
+    group = start_led_group()
+    for core in group.cores.values():
+        core.desired_voters = tuple("bac")
+    group["b"].is_prepared, group["a"].has_backlog = obstacle != "cold_successor", obstacle == "backlog"
+    group.run_rounds("abc", 3 * group.settings.preferred_leader_ticks)
+    assert group["a"].leader is not None
+    group.run_rounds("abc", 3 * group.settings.preferred_leader_ticks)
+    assert (group["b"].leader is not None) == is_temporary

@@ -20,6 +20,7 @@ from bodega.protocol.ledger_messages import (
     UpdateAccepted,
 )
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags, WaitUntilSaved
+from bodega.protocol.topology import Topology
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.waiting import ChangeSignal
@@ -50,6 +51,7 @@ class AdjustableDisk(Disk):
 
 class ScriptedLedger:
     def __init__(self):
+        self.topology = Topology(1, {}, {})  # It stands in for the router.
         self.events = []
         self.update_count = 0
         self._signal = ChangeSignal()

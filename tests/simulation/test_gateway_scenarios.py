@@ -251,7 +251,7 @@ def test_call_is_sent_once_however_long_the_gateway_reports_progress():
         del shard.handle_request
         assert sum(isinstance(call.request, LookUpTags) for call in cluster.recording.history) == 1
         assert member.router.gateways.current is first_link
-        assert sum(link.is_connected for link in member.router.gateways.links) <= 2  # With the standby.
+        assert sum(link.is_connected for link in member.router.gateways.links) <= 3  # With the standbys.
 
     check_scenario(run_faults)
 

@@ -221,7 +221,7 @@ def test_disk_that_is_slow_again_and_again_loses_its_leaderships_once():
     check_scenario(scenario)
 
 
-def test_groups_return_to_their_preferred_leader_one_at_a_time_with_loaded_filters():
+def test_successors_are_warm_and_groups_return_one_at_a_time_with_loaded_filters():
     async def scenario(cluster):
         await start_servers(cluster)
         replicas = cluster.router.topology.replicas
@@ -230,9 +230,14 @@ def test_groups_return_to_their_preferred_leader_one_at_a_time_with_loaded_filte
             group for group, voters in replicas.items() if voters[0] == server.name and group != LEDGER_GROUP
         ]
         client = start_client(
-            cluster, create_texts("record", 600), records_per_update=100, delay_seconds_per_record=0
+            cluster, create_texts("record", 600), records_per_update=25, delay_seconds_per_record=0.01
         )
         await cluster.wait_until(lambda: client.has_settled)
+        for group in groups:
+            shards = [get_host(cluster.servers[name]).get_state_machine(group) for name in replicas[group]]
+            metrics = [shard.get_metrics() for shard in shards]
+            assert all(values["done_index_run_count"] for values in metrics)
+            assert [values["done_index_filter_bytes"] > 0 for values in metrics] == [True, True, False]
         server.kill()
         await asyncio.sleep(2)
         server.start()
@@ -277,7 +282,7 @@ def test_failover_needs_no_handshake_and_the_steady_state_no_ping():
     async def scenario(cluster):
         member, pings = await ScriptedMember(cluster).open_session(), []
         gateways = member.router.gateways
-        await cluster.wait_until(lambda: sum(link.is_connected for link in gateways.links) == 2, 16)
+        await cluster.wait_until(lambda: sum(link.is_connected for link in gateways.links) == 3, 16)
         await asyncio.sleep(0.5)
         cluster.network.filter_frame = lambda source, _, frame: b"Ping" not in frame or pings.append(source)
         async with member.keep_renewing():

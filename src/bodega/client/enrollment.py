@@ -1,9 +1,7 @@
 """Creates a member's credentials file from a token, or points one at the cluster's current run."""
 
 import asyncio
-import contextlib
 import hashlib
-import itertools
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -20,7 +18,6 @@ from bodega.protocol.errors import (
     AccessDeniedError,
     InputError,
     OutcomeUnknownError,
-    RetryableError,
     TagKeyMismatchError,
 )
 from bodega.protocol.identity import TlsIdentity
@@ -28,11 +25,10 @@ from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
 from bodega.transport.certificates import check_identity, encode_private_key, load_private_key
-from bodega.transport.router import Router
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 
 _TIMEOUT_SECONDS = 30.0
-_RETRY_SECONDS = 0.25
 
 
 async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credentials:
@@ -97,17 +93,17 @@ async def _call_any_gateway(
 ) -> ResponseT:
     runtime = create_runtime(tls)
     check_identity(tls)
-    router = Router(runtime, Topology(0, {gateway.name: gateway for gateway in gateways}, {}))
-    cause = "the credentials name no gateway"
+    topology = Topology(0, {gateway.name: gateway for gateway in gateways}, {})
+    if not topology.processes:
+        raise OutcomeUnknownError(
+            "no gateway answered, so repeat this command later: the credentials name no gateway"
+        )
+    router = MemberRouter(runtime, topology)
     try:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
-                for name in itertools.cycle(router.topology.processes):
-                    try:
-                        return await router.call_process(name, request)
-                    except RetryableError as error:
-                        cause = str(error)
-                        await asyncio.sleep(_RETRY_SECONDS)
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            return await router.call_gateway(request)
+    except TimeoutError:
+        cause = router.last_error or "no connection was made"
+        raise OutcomeUnknownError(f"no gateway answered, so repeat this command later: {cause}") from None
     finally:
         await router.close()
-    raise OutcomeUnknownError(f"no gateway answered, so repeat this command later: {cause}")

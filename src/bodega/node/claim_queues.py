@@ -34,6 +34,9 @@ class ClaimQueues:
         self._credits.scheduler.record_claim(member_number, is_urgent)
         return self._shard_queues[shard]
 
+    def has_backlog(self) -> bool:
+        return any(queue.queued_cost for queue in self._shard_queues.values())
+
     def record_result(self, member_number: int, result: ClaimResult, now: float) -> None:
         if len(result.claim_ids) // 8 > _MIN_CONTESTED_FRACTION * len(result.states):
             self._loss_times[member_number] = now

@@ -58,6 +58,7 @@ class RegistryService:
             ),
             min_free_disk_bytes=context.config.get_settings("shard", ShardSettings).min_free_disk_bytes,
         )
+        self.host.has_backlog = self._claim_queues.has_backlog
         self._feed = FeedSubscription(
             context, lambda: len(context.router.topology.get_process_names(ProcessRole.REGISTRY))
         )

@@ -48,7 +48,7 @@ _MEMBER_FACING_ROLES = (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE)
 _SERVER_ROLES = frozenset({Role.NODE, Role.GATEWAY})
 _HOLD_RANGE_SECONDS = (20.0, 600.0)
 
-_SegmentCounts: TypeAlias = tuple[int, ...]  # Retransmitted; sent, those included.
+_SegmentCounts: TypeAlias = tuple[int, ...]  # Retransmitted after a loss; sent, those included.
 
 
 class DefectLatch:
@@ -171,8 +171,10 @@ class SelfCheck:
             samples.append((collections.Counter(), collections.Counter()))
             for transport, counts in totals.items():
                 for field, previous_count in enumerate(previous_totals.get(transport, counts)):
-                    samples[-1][field][nodes[transport]] += (counts[field] - previous_count) % 2**32
-            resent_count = sum(resent.total() for resent, _ in samples)
+                    samples[-1][field][nodes[transport]] += (
+                        counts[field] - previous_count + 2**31
+                    ) % 2**32 - 2**31
+            resent_count = max(0, sum(resent.total() for resent, _ in samples))
             sent_count = sum(sent.total() for _, sent in samples) if resent_count else 0
             self.metrics["tcp_retransmitted_fraction"] = resent_count / max(sent_count, _MIN_SEGMENT_COUNT)
             evidence = None
@@ -208,10 +210,12 @@ def describe_packet_loss(resent: collections.Counter[str], sent: collections.Cou
 
 
 def read_segment_counts(transports: Iterable[asyncio.Transport]) -> dict[asyncio.Transport, _SegmentCounts]:
-    counts = {}
+    counts: dict[asyncio.Transport, _SegmentCounts] = {}
     for transport in transports:
         with contextlib.suppress(OSError, struct.error):
             if tcp_socket := transport.get_extra_info("socket"):
                 info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-                counts[transport] = TCP_INFO.unpack(info)
+                resent_count, sent_count, duplicate_count = TCP_INFO.unpack(info)
+                # A saturated machine acknowledges late, which causes retransmissions without any loss.
+                counts[transport] = resent_count - duplicate_count, sent_count
     return counts

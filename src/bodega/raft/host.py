@@ -47,6 +47,7 @@ class ReplicaHost:
         min_free_disk_bytes: int = 0,
     ) -> None:
         """Below `min_free_disk_bytes` or with a defect, a replica leads only if no other voter is ready."""
+        self.has_backlog: Callable[[], bool] = lambda: False
         self.has_defect = False  # Such as a slow disk.
         self._is_low_on_space = self._is_degraded = False
         self._name = name
@@ -111,8 +112,10 @@ class ReplicaHost:
         for peer in list(self._heartbeats):
             self._send_messages(peer, [])
         heartbeats = self._heartbeats if tick_count % self._settings.heartbeat_ticks == 0 else None
+        has_backlog = self.has_backlog()
         for supervisor in self._supervisors.values():
             if supervisor.replica is not None:
+                supervisor.replica.core.has_backlog = has_backlog
                 supervisor.replica.handle_tick(tick_count, heartbeats)
 
     def set_group(

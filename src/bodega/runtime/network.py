@@ -9,7 +9,8 @@ from bodega.protocol.identity import Peer
 from bodega.protocol.topology import ProcessInfo
 
 ProtocolFactory = Callable[[], asyncio.Protocol]
-TCP_INFO = struct.Struct("100xI52xI")  # Linux's tcp_info: tcpi_total_retrans and tcpi_data_segs_out.
+# Linux's tcp_info: tcpi_total_retrans, tcpi_data_segs_out and tcpi_dsack_dups.
+TCP_INFO = struct.Struct("100xI52xI56xI")
 
 
 class Listener(Protocol):

@@ -112,6 +112,10 @@ class ClaimTable:
     def row_count(self) -> int:
         return self._table.row_count + self._unmoved_row_count
 
+    def adopt_table(self, table: RowTable | None) -> None:
+        """Let `restore_claims` use `table`, whose pages are allocated already, if it is large enough."""
+        self._spare_table = table
+
     async def restore_claims(self) -> None:
         """Add the open claims and the unflushed done tags. No command may be applied meanwhile."""
         claims = [claim for session in self._state.sessions.values() for claim in session.claims]

@@ -37,6 +37,7 @@ from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import decode_command
 from bodega.shard.storage import ShardStorage
+from bodega.shard.successor_cache import SuccessorCache
 from bodega.shard.takeovers import TakeoverSamples
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.service import ServiceContext
@@ -79,6 +80,7 @@ class ShardService:
         self._storage = storage
         self._subscription = subscription
         self._leader: ShardLeader | None = None
+        self._successor_cache = SuccessorCache(context, shard, storage)
         self._takeovers = TakeoverSamples()
         self._counters = collections.Counter(dict.fromkeys(_COUNTER_NAMES, 0))
 
@@ -145,6 +147,8 @@ class ShardService:
         return self._storage.is_checkpoint_due(log_byte_count)
 
     async def save_checkpoint(self) -> int:
+        if self._leader is None:
+            await self._successor_cache.refresh_cache()
         return await self._storage.save_checkpoint()
 
     async def export_snapshot(self, directory: Path) -> int:
@@ -180,6 +184,7 @@ class ShardService:
             self._counters,
             self._subscription,
         )
+        self._leader.claim_table.adopt_table(self._successor_cache.take_table())
         self._context.groups_changed.notify_waiters()
         try:
             with unwrap_exception_group():

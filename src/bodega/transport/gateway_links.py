@@ -4,7 +4,7 @@ The member stays with a gateway until that one fails, reports a defect, or is si
 Silence alone moves nothing, because on a slow or lossy link every gateway is silent.
 
 A failure moves thousands of members at once, and a TLS handshake costs as much as 15 claims. So each member
-keeps one idle *standby* connection to a second gateway, and a failover needs no handshake. The handshakes
+keeps idle *standby* connections to two other gateways, and a failover needs no handshake. The handshakes
 that restore the usual state follow at random times: a connection for bulk transfers, a new standby, and the
 return to the first choice, without which failures would leave all members on one gateway.
 """
@@ -27,6 +27,7 @@ _SILENCE_SECONDS = 1.0  # A working gateway answers a call, or reports progress 
 _MAINTENANCE_DELAY_RANGE_SECONDS = (2.0, 15.0)
 # Bounds a member's connections while every gateway reports a defect or reaches no leader.
 _MAX_ASKED_GATEWAY_COUNT = 4
+_STANDBY_COUNT = 2  # If two zones are cut off from each other, only the third reaches all leaders.
 _MAX_HANDSHAKE_COUNT = 2  # The loser of two becomes the standby, so neither is wasted.
 # Optional handshakes wait up to this multiple of the time for which the first one queued at the gateway.
 _HANDSHAKE_BACKOFF_FACTOR = 40
@@ -126,6 +127,15 @@ class GatewayLinks:
         """Index 0 is the gateway in use. Higher ones cycle through it and the best few others."""
         index %= min(len(self.links), _MAX_ASKED_GATEWAY_COUNT)
         return self._rank_other_links()[index - 1] if index else self.current
+
+    def choose_untried_link(self, tried_links: list[GatewayLink]) -> GatewayLink:
+        """Return the best gateway for a call that `tried_links` could not serve. It may clear that list."""
+        if len(tried_links) >= min(len(self.links), _MAX_ASKED_GATEWAY_COUNT):
+            tried_links.clear()
+        if self.current not in tried_links:
+            return self.current
+        links = [link for link in self._rank_other_links() if link not in tried_links]
+        return min(links, key=lambda link: (self._health.is_suspect(link.name), not link.is_connected))
 
     def get_channel(self, link: GatewayLink, is_bulk: bool, is_large: bool = True) -> Channel:
         """Bulk calls share the main connection if they are small, or while handshakes are costly."""
@@ -267,6 +277,7 @@ class GatewayLinks:
         """Ping the others in staggered, overlapping attempts (RFC 8305), and return the first that is fit."""
         loop, old_link = asyncio.get_running_loop(), self.current
         candidates = self._rank_other_links()[: None if is_silent else _MAX_ASKED_GATEWAY_COUNT - 1]
+        standbys = [link for link in candidates if link.is_connected]
         stagger_seconds = min(CHECK_INTERVAL_SECONDS, _SILENCE_SECONDS / len(self.links))
         start_time, last_receive_time = loop.time(), old_link.receive_time
         end_time = start_time + _SILENCE_SECONDS
@@ -277,7 +288,12 @@ class GatewayLinks:
             return old_link is self.current and bool(is_unfit)
 
         while is_search_needed() and (candidates or loop.time() < end_time):
-            if candidates and (candidates[0].is_connected or self._may_open_connection(loop.time())):
+            # A standby that is slow to answer is probably busy with the members who have just moved to it.
+            is_standby_awaited = loop.time() - start_time < _SILENCE_SECONDS and any(
+                link in standbys for link in pings.values()
+            )
+            may_connect = not is_standby_awaited and self._may_open_connection(loop.time())
+            if candidates and (candidates[0].is_connected or may_connect):
                 if (link := candidates.pop(0)) in self.links:
                     pings[self._ping_link(link)] = link
                 end_time = loop.time() + _SILENCE_SECONDS
@@ -327,7 +343,7 @@ class GatewayLinks:
             )
 
     def _maintain_links(self) -> None:
-        """Repeats until the first choice is in use and a standby is connected. Then no ping is sent."""
+        """Repeats until the first choice is in use and the standbys are connected. Then no ping is sent."""
         now, self._maintenance_timer = asyncio.get_running_loop().time(), None
         self._has_connected |= self.current.is_connected
         if self._are_handshakes_queued(now):
@@ -344,18 +360,19 @@ class GatewayLinks:
                 self._health.record_failure(link.name)
                 if not link.is_in_handshake:
                     link.close(OutcomeUnknownError(f"{link.process.name} does not respond"))
-        standby, first_link = self.get_link(1), self._first_link
+        first_link = self._first_link
         if first_link is not None and first_link in self.links[1:]:
             self._ping_link(first_link).add_done_callback(functools.partial(self._return_to_link, first_link))
             self._schedule_maintenance()
-        if standby is not first_link and not standby.is_connected:
-            self._ping_link(standby)
-            self._schedule_maintenance()
+        for standby in self._rank_other_links()[:_STANDBY_COUNT]:
+            if standby is not first_link and not standby.is_connected:
+                self._ping_link(standby)
+                self._schedule_maintenance()
         if self.current.report.defects:
             self._start_search(is_silent=False)
             self._schedule_maintenance()
         else:
-            for link in self._rank_other_links()[_MAX_HANDSHAKE_COUNT:]:
+            for link in self._rank_other_links()[_STANDBY_COUNT:]:
                 if link is not first_link and not any(c.has_calls for c in link.channels.values()):
                     link.close(OutcomeUnknownError(f"the connection to {link.process.name} is not needed"))
 

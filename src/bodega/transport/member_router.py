@@ -72,24 +72,23 @@ class MemberRouter(Router):
         The gateway in use has `link_index` 0. A higher one starts with one of the next gateways.
         """
         loop = asyncio.get_running_loop()
-        needed_time, first_link = loop.time() + slack_seconds, self.gateways.current
+        needed_time = loop.time() + slack_seconds
+        tried_links: list[GatewayLink] = []
 
         async def make_attempt() -> list[ResponseT]:
-            nonlocal first_link, link_index
+            nonlocal link_index
             if self._is_closed:
                 return []
-            if first_link is not self.gateways.current:
-                first_link, link_index = self.gateways.current, 0
-            link = self.gateways.get_link(link_index)
+            gateways = self.gateways
+            link = gateways.get_link(link_index) if link_index else gateways.choose_untried_link(tried_links)
+            link_index, was_current = 0, link is gateways.current
             try:
                 return [await self._start_gateway_call(link, request, needed_time - loop.time())]
             except RetryableError as error:
                 self.last_error = error
                 # A partial partition may leave no gateway that reaches all leaders.
-                if isinstance(error, UnreachableError) or not (
-                    link is first_link or error.retry_after_seconds
-                ):
-                    link_index += 1
+                if isinstance(error, UnreachableError) or not (was_current or error.retry_after_seconds):
+                    tried_links.append(link)
                 raise
 
         if not (responses := await retry_call(self.runtime.random, make_attempt)):

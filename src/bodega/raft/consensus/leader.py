@@ -22,6 +22,8 @@ from bodega.raft.messages import (
 
 # A follower is caught up if it holds what was committed this many ticks ago.
 _CATCH_UP_TICKS = 4
+# A backlog postpones the return to the preferred leader, but not for ever: the imbalance may be its cause.
+_BACKLOG_WAIT_FACTOR = 5
 _MAX_DEFERRED_BYTES = 512 * 1024
 
 
@@ -343,10 +345,11 @@ class Leader:
             if name not in desired_voters:
                 self.start_transfer(candidates=desired_voters)
         preferred = self.followers.get(desired_voters[0])
+        wait_factor = _BACKLOG_WAIT_FACTOR if self._state.has_backlog else 1
         if (
             preferred is not None
             and preferred.readiness is Readiness.READY
-            and preferred.ready_ticks >= self._settings.preferred_leader_ticks
+            and preferred.ready_ticks >= wait_factor * self._settings.preferred_leader_ticks
         ):
             self.start_transfer(candidates=desired_voters[:1])
 

@@ -29,6 +29,7 @@ class ReplicaState:
         self.is_state_machine_open = False
         self.is_retiring = False
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
+        self.has_backlog = False  # Requests queue at this process, and a transfer would fail them.
         self.is_prepared = True  # To take over as the preferred leader.
 
         self._write_ticks: int | None = None  # Age of the outstanding write.

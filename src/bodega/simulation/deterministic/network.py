@@ -123,7 +123,7 @@ class _Transport(asyncio.Transport):
 
     def getsockopt(self, level: int, option: int, byte_count: int) -> bytes:
         """Answer a request for TCP_INFO, with one segment per frame."""
-        return TCP_INFO.pack(self._resent_count, self._sent_count)
+        return TCP_INFO.pack(self._resent_count, self._sent_count, 0)
 
     def get_write_buffer_size(self) -> int:
         return 0
