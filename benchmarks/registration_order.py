@@ -24,6 +24,7 @@ import numpy as np
 from bodega import AsyncClient
 from bodega.client.enrollment import refresh_credentials
 from bodega.client.pipeline import registrar
+from bodega.client.pipeline.backlog import Backlog
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
@@ -42,11 +43,14 @@ async def estimate_indexes(path: Path, record_count: int) -> np.ndarray:
         return RegisterTags(shard, tags)
 
     await refresh_credentials(path.with_suffix(".toml"))
-    with mock.patch.object(registrar, "RegisterTags", record_request):
+    with (
+        mock.patch.object(registrar, "RegisterTags", record_request),
+        mock.patch.object(Backlog, "add_tags", autospec=True, side_effect=Backlog.add_tags) as add_tags,
+    ):
         async with AsyncClient(path.with_suffix(".toml"), [path.with_suffix(".jsonl")], path) as client:
             while client.get_statistics().registered_record_count < record_count:
                 await asyncio.sleep(0.1)
-            source_tags = np.concatenate([tags[:, 0] async for tags in client._engine.corpus.iter_tags()])
+    source_tags = np.concatenate([call.args[1][:, 0] for call in add_tags.call_args_list])
     shard_tags = [np.concatenate(parts) for parts in requests.values()]
     estimates = np.concatenate([np.linspace(0, record_count, len(tags), False) for tags in shard_tags])
     return estimates[np.concatenate(shard_tags).argsort()][source_tags.argsort().argsort()]

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import itertools
+import threading
 
 import numpy as np
 import safetensors.numpy
 
 import bodega
+from bodega.client.session import Session
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.model import fetch_model
@@ -51,16 +53,30 @@ class CountingRun:
     def fetch_counts(self):
         return (self._counting_cluster.fetch_counts() - self._initial_counts).tolist()
 
-    def expire_session(self, task):
-        """Close the session from outside, and wait until its client knows."""
+    def expire_session(self, task, has_rival=True):
+        """Close the session from outside, and wait until its client has tried to recover the task.
+
+        With `has_rival`, another session holds the task's records during that attempt.
+        """
+        may_resume = threading.Event()
+        task._loop.call_soon_threadsafe(may_resume.wait, 60)
+        tags = np.concatenate(task._state.records.split_entries())["tag"]
+        session_id = task.session_id
 
         async def close_session():
             router = MemberRouter(create_runtime(self.credentials.tls), self.credentials.topology)
-            await router.call_leader(CloseSession(task.session_id))
+            await router.call_leader(CloseSession(session_id))
+            async with Session(router, self.credentials.manifest.tags.test_tag) as rival:
+                if has_rival:
+                    await rival.claim(0, tags)
+                may_resume.set()
+                await asyncio.to_thread(
+                    wait_until, lambda: not task.is_lease_valid or task.session_id != session_id
+                )
+                assert await asyncio.to_thread(task.wait_for_lease) is not has_rival
             await router.close()
 
         asyncio.run(close_session())
-        wait_until(lambda: not task.is_lease_valid)
 
 
 @contextlib.contextmanager

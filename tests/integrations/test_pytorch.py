@@ -255,6 +255,22 @@ def test_partly_trained_record_is_refused_unless_the_lease_is_lost(counting_run)
     assert counting_run.fetch_counts() == [0] * RECORD_COUNT
 
 
+def test_partly_trained_record_is_completed_in_a_new_session(counting_run):
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        load_weights(task, model)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        dataset = TaskDataset(task, split_row=lambda row: [row["id"]] * 2)
+        for step_index, batches in enumerate(iter_steps(dataset, optimizer, batch_size=3)):
+            compute_gradients(model, batches)
+            optimizer.step()
+            if step_index == 0:
+                counting_run.expire_session(task, has_rival=False)
+        assert submit_weights(task, model).accepted
+    assert counting_run.fetch_counts() == [2] * RECORD_COUNT
+
+
 def test_step_at_learning_rate_zero_is_refused(counting_run):
     model = CountingModel()
     with counting_run.create_client() as client:
