@@ -25,7 +25,7 @@ export class Session {
 
   static async open(router, manifest) {
     const testTag = Buffer.from(manifest.tags.test_tag, "base64");
-    const request = { type: "OpenSession", test_tag: testTag, opening_id: randomInt(1, 2 ** 48) };
+    const request = { type: "OpenSession", test_tag: testTag, opening_id: BigInt(randomInt(1, 2 ** 48)) };
     request.certificate = router.certificate;
     const sentAt = performance.now();
     const response = await router.callGateway(request);
