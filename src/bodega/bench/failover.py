@@ -176,7 +176,9 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
         figures = await population.finish_load([], {kind: n for kind, n in mismatches.items() if n})
     # A fault's phase lasts until the next one, so it includes the return of the node and of its leaderships.
     stalls = {
-        f"{phase}_stall_seconds": max(probe_stalls[phase], population.compute_stall_seconds(Interval(*times)))
+        f"{phase}_stall_seconds": max(
+            probe_stalls[phase], population.compute_stall_seconds(Interval(*times), start_times["reconnect"])
+        )
         for phase, times in zip(start_times, itertools.pairwise(start_times.values()), strict=False)
     }
     # Only the probe stays connected. The other sessions' wait is `reconnect_seconds`.

@@ -197,11 +197,14 @@ class Population:
             **figures,
         }
 
-    def compute_stall_seconds(self, interval: Interval) -> float:
-        """After `finish_load`, return the longest claim or submission that overlaps `interval`."""
+    def compute_stall_seconds(self, interval: Interval, cutoff_time: float) -> float:
+        """After `finish_load`, return the longest claim or submission that overlaps `interval`.
+
+        A wait counts only up to `cutoff_time`.
+        """
         start_times, latencies = self._waits.T
         overlaps = (start_times < interval.end_time) & (start_times + latencies >= interval.start_time)
-        return float(latencies[overlaps].max(initial=0.0))
+        return float(np.minimum(latencies, cutoff_time - start_times)[overlaps].max(initial=0.0))
 
     def _compute_worker_rate(self, peak_fraction: float) -> float:
         return peak_fraction * self._peak_rate / self._options.claim_size / len(self.workers)
