@@ -11,7 +11,7 @@ import pytest
 from bodega.gateway import forwarding, notices
 from bodega.protocol import limits
 from bodega.protocol.errors import InputError, OutcomeUnknownError, RequestRefusedError
-from bodega.protocol.gateway_messages import PingGateway, WatchRecords
+from bodega.protocol.gateway_messages import WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags
 from bodega.protocol.topology import ProcessRole
@@ -189,7 +189,7 @@ def test_damaged_frames_are_answered_and_stop_no_process():
             kind, data = generator.choice(frames)
             data = bytearray(data)
             data[generator.randrange(len(data))] = generator.randrange(256)
-            call = start_raw_call(channel, PingGateway(), generator.choice([kind, *range(7), 8]), b"", data)
+            call = start_raw_call(channel, Ping(), generator.choice([kind, *range(7), 8]), b"", data)
             # A valid reply is of another type than this call's, so only its arrival is recorded.
             channel._calls[channel._last_call_id] = ReplyRecorder(call)
             assert "server error" not in repr(await asyncio.wait_for(call, 40))

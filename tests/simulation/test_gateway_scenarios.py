@@ -87,8 +87,8 @@ def test_member_returns_to_its_first_gateway():
     check_scenario(run_faults)
 
 
-@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(4, 1), (1000, 2)])
-def test_slow_reconnection_causes_another_handshake_only_after_five_seconds(
+@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(8, 1), (1000, 2)])
+def test_slow_reconnection_causes_another_handshake_only_after_ten_seconds(
     handshake_seconds, expected_dial_count
 ):
     async def run_faults(cluster):
@@ -103,7 +103,7 @@ def test_slow_reconnection_causes_another_handshake_only_after_five_seconds(
 
         network.connect = connect_slowly
         member.router.gateways.close(OutcomeUnknownError("the member's network was reset"))
-        await asyncio.wait_for(member.open_session(), 6)
+        await asyncio.wait_for(member.open_session(), 12)
         assert len(dials) == expected_dial_count
         await member.router.close()
 

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.protocol.gateway_messages import PingGateway
+from bodega.protocol.health_messages import HealthReport, Ping
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.topology import ProcessRole, Topology
@@ -22,10 +22,6 @@ from bodega.transport.tls import create_runtime, split_address
 from tests.transport.loopback import AUTHORITY, MEMBER, create_peer_runtime, describe_process, serve_handlers
 
 
-async def answer_ping(peer, request):
-    return peer.member_number
-
-
 async def echo_elements(peer, request):
     return request.elements
 
@@ -33,14 +29,14 @@ async def echo_elements(peer, request):
 @contextlib.asynccontextmanager
 async def serve_gateway():
     gateway = describe_process("server-1", ProcessRole.GATEWAY)
-    async with serve_handlers(gateway, {PingGateway: answer_ping}, Role.GATEWAY):
+    async with serve_handlers(gateway, {}, Role.GATEWAY):
         yield gateway
 
 
 async def ping_gateway(gateway, runtime=None):
     router = MemberRouter(runtime or create_peer_runtime(MEMBER), Topology(1, {gateway.name: gateway}, {}))
     try:
-        return await asyncio.wait_for(router.call_gateway(PingGateway()), 60)
+        return await asyncio.wait_for(router.call_gateway(Ping()), 60)
     finally:
         await router.close()
 
@@ -76,7 +72,7 @@ def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
             monkeypatch.setenv("https_proxy", f"http://user:secret%E2%82%AC@127.0.0.1:{port}")
             published = msgspec.structs.replace(gateway, member_address="registry.test:443")
             if status == 200:
-                assert await ping_gateway(published) == MEMBER.member_number
+                assert await ping_gateway(published) == HealthReport()
             else:
                 with pytest.raises(AccessDeniedError, match=r"HTTPS_PROXY.*407") as refusal:
                     await ping_gateway(published)
@@ -96,7 +92,7 @@ def test_malformed_proxy_is_named_unless_no_proxy_covers_the_host(monkeypatch):
                 await ping_gateway(gateway)
             for no_proxy in ["127.0.0.1", gateway.address, "::1/128, 127.0.0.0/30"]:
                 monkeypatch.setenv("no_proxy", no_proxy)
-                assert await ping_gateway(gateway) == MEMBER.member_number
+                assert await ping_gateway(gateway) == HealthReport()
 
     asyncio.run(run_scenario())
 
@@ -119,7 +115,7 @@ def test_socks5h_proxy_resolves_the_name_or_refuses_the_password(monkeypatch, pa
             return await ping_gateway(msgspec.structs.replace(gateway, member_address="registry.test:443"))
 
     if password == "right":
-        assert asyncio.run(run_scenario()) == MEMBER.member_number
+        assert asyncio.run(run_scenario()) == HealthReport()
     else:
         with pytest.raises(AccessDeniedError, match="authentication failure"):
             asyncio.run(run_scenario())
@@ -156,7 +152,7 @@ def test_gateway_cannot_pass_for_its_node():
             registry = msgspec.structs.replace(gateway, role=ProcessRole.REGISTRY)
             router = Router(create_peer_runtime(Peer(Role.NODE, "other")), Topology(1, {"r": registry}, {}))
             with pytest.raises(AccessDeniedError, match="is not server-1"):
-                await router.call_process("r", PingGateway(), 60)
+                await router.call_process("r", Ping(), 60)
             await router.close()
 
     asyncio.run(run_scenario())
@@ -174,7 +170,7 @@ def test_second_address_is_used_if_the_first_drops_packets():
                 mock.patch("socket.getaddrinfo", return_value=addresses),
             ):
                 named = msgspec.structs.replace(gateway, address=f"server.test:{port}")
-                assert await ping_gateway(named) == MEMBER.member_number
+                assert await ping_gateway(named) == HealthReport()
 
     asyncio.run(run_scenario())
 

@@ -22,7 +22,7 @@ from bodega.bench.testbed import Testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.client.session import Session
 from bodega.protocol.errors import OutcomeUnknownError, RetryableError, SessionExpiredError
-from bodega.protocol.gateway_messages import PingGateway
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_tasks
@@ -48,7 +48,7 @@ class Interval(NamedTuple):
 async def connect_router(router: MemberRouter, process_names: list[str]) -> None:
     """Open the connection for claims, and the one for bulk transfers if there are `process_names`."""
     await asyncio.gather(
-        router.call_gateway(PingGateway()),
+        router.call_gateway(Ping()),
         *(router.call_process(name, GetTopology(), _CONNECT_TIMEOUT_SECONDS) for name in process_names[:1]),
     )
 

@@ -7,8 +7,8 @@ from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.gateway.routes import RouteReporter
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
-from bodega.protocol.errors import BodegaError, UnreachableError
-from bodega.protocol.gateway_messages import PingGateway, WatchGroups, WatchRecords
+from bodega.protocol.errors import BodegaError
+from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
@@ -43,7 +43,6 @@ class GatewayService:
 
     def get_handlers(self) -> Handlers:
         return {
-            PingGateway: self._answer_ping,
             WatchRecords: self._notices.watch_records,
             DescribeRun: self._describe_run,
             EnrollMember: self._enroll_member,
@@ -107,8 +106,3 @@ class GatewayService:
 
     async def _enroll_member(self, peer: Peer, request: EnrollMember) -> str:
         return await self._router.call_leader(CertifyMember(peer, request), CALL_TIMEOUT_SECONDS)
-
-    async def _answer_ping(self, peer: Peer, request: PingGateway) -> int:
-        if self._leaders.is_isolated():
-            raise UnreachableError("this gateway reaches no leader")
-        return self._router.topology.version

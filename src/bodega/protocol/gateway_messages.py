@@ -12,12 +12,6 @@ from bodega.protocol.shard_messages import FreedTags
 ClaimIds: TypeAlias = Annotated[list[tuple[Count, bytes]], msgspec.Meta(max_length=MAX_SHARD_COUNT)]
 
 
-class PingGateway(Request[int]):
-    """Return the version of the gateway's topology."""
-
-    roles = MEMBERS
-
-
 class RecordNotices(msgspec.Struct):
     topology_version: int
     ended_claim_ids: dict[int, list[int]] = {}  # By shard.
