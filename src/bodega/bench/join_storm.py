@@ -67,6 +67,8 @@ async def measure_join_storm(
             figures[f"{name}_min_joiner_tags_per_second"] = min(rates)
             figures[f"{name}_max_joiner_tags_per_second"] = max(rates)
             figures[f"{name}_max_registry_memory_mb"] = memory_bytes / 1e6
+        with population.measure_interval("quiet_again"):  # The bystanders had not begun to submit before.
+            await asyncio.sleep(options.duration_seconds)
         figures["aggressive_joiner_tags_per_second"] = results[-1].tag_count / options.duration_seconds
         figures["aggressive_joiner_refusal_count"] = results[-1].refusal_count
         figures["false_shared_count"] = sum(result.false_shared_count for result in results)

@@ -205,8 +205,9 @@ class Forwarder:
         self._calls.setdefault(connection, {})[call] = None
         self._held_byte_count += len(frame)
         self._held_call_counts[connection] += 1
-        if envelope.type == "ClaimTags":
-            self._scheduler.record_claim(connection.peer.member_number, not slack_seconds)
+        if envelope.type in ("ClaimTags", "RenewSession"):
+            is_urgent = envelope.type == "ClaimTags" and not slack_seconds
+            self._scheduler.record_claim(connection.peer.member_number, is_urgent)
         elif envelope.type == "RequestCredit":
             call.is_credit, call.bulk_byte_count = True, envelope.byte_count
         is_small = len(frame) <= _MAX_BATCHED_BYTES and not (call.is_credit or envelope.type in _LOOKUP_TYPES)

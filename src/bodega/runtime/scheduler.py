@@ -23,6 +23,7 @@ _MIN_PAUSE_SECONDS = 0.001  # The resolution of timers.
 _PROBE_INTERVAL_SECONDS = 0.01
 _RATE_GAIN = 0.05  # The relative increase of the rate after a probe without any delay.
 _MAX_RELATIVE_EXCESS = 4.0  # One long pause of the process must not stop the bulk work.
+_SUSTAINED_EXCESS_FACTOR = 3  # Probes are rare while the loop is far behind, so each then counts more.
 # The target for the loop's mean delay when hardly any active member has bulk work, and when all have.
 _MIN_DELAY_SECONDS, _MAX_DELAY_SECONDS = 0.0015, 0.012
 _DELAY_EXPONENT = 4  # Of the fraction of members with bulk work. While half have, the others are protected.
@@ -72,9 +73,10 @@ class Scheduler:
         self._bulk_members = _RecentMembers()
         self._resume_time = -math.inf  # When the rate allows the next step.
         self._was_rate_limited = False  # Since the last probe.
-        self._is_probing = False
+        self._is_probing = self._was_far_late = False
 
     def record_claim(self, member_number: int, is_urgent: bool) -> None:
+        """A renewal counts as a claim that is not urgent."""
         self._claim_time = asyncio.get_running_loop().time()
         if is_urgent and member_number not in self._bulk_members:
             self._bystanders.add_members((member_number,), self._claim_time)
@@ -164,7 +166,10 @@ class Scheduler:
             )
             added_seconds = self._recent_claim_seconds - self._quiet_claim_seconds
             ratio = max(ratio, added_seconds / tolerance_seconds)
-        excess = min(ratio - 1, _MAX_RELATIVE_EXCESS)
+        excess = min(
+            ratio - 1, _MAX_RELATIVE_EXCESS * (_SUSTAINED_EXCESS_FACTOR if self._was_far_late else 1)
+        )
+        self._was_far_late = excess >= _MAX_RELATIVE_EXCESS
         if excess > 0 or self._was_rate_limited:
             rate = self.bytes_per_second * math.exp(-_RATE_GAIN * excess)
             self.bytes_per_second = max(rate, _MIN_BYTES_PER_SECOND)

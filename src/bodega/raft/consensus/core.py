@@ -150,7 +150,9 @@ class RaftCore(ReplicaState):
         self.durable_term = self._written_term
         self.log.durable_index = self.log.written_index
         self._has_mark_changed = True
-        self.log.evict_entries(self.settings.entry_cache_bytes)
+        followers = self.leader.followers.values() if self.leader is not None else ()
+        last_unneeded_index = min([self.applied_index, *[progress.match_index for progress in followers]])
+        self.log.evict_entries(self.settings.entry_cache_bytes, last_unneeded_index)
         if self._messages_awaiting_sync and self.durable_term == self.term:
             self._messages += [(peer, message) for (peer, _), message in self._messages_awaiting_sync.items()]
             self._messages_awaiting_sync.clear()

@@ -116,8 +116,12 @@ class Log:
         self.written_index = min(self.written_index, index)
         self.durable_index = min(self.durable_index, index)
 
-    def evict_entries(self, cache_bytes: int) -> None:
-        last_evicted_index = min(self.durable_index, self.find_suffix_start(cache_bytes))
+    def evict_entries(self, cache_bytes: int, last_unneeded_index: int = 0) -> None:
+        """Entries up to `last_unneeded_index` could serve only a new leader, so fewer of them are kept."""
+        last_unneeded_index = min(last_unneeded_index, self.find_suffix_start(cache_bytes // 16))
+        last_evicted_index = min(
+            self.durable_index, max(last_unneeded_index, self.find_suffix_start(cache_bytes))
+        )
         del self._cached_entries[: max(0, len(self._cached_entries) - (self.last_index - last_evicted_index))]
 
     def evict_loaded_range(self) -> None:

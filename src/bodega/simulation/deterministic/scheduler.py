@@ -76,6 +76,7 @@ class ProcessLoop(asyncio.BaseEventLoop):
         super().__init__()
         self.name = name
         self.callback_seconds = scheduler.callback_seconds
+        self.frame_seconds = self.byte_seconds = 0.0  # The CPU time of receiving a frame, and per byte of it.
         self.thread_stall_end = 0.0  # No worker thread finishes before this scheduler time.
         self.is_dead = False  # It only releases its resources, so its errors do not count.
         self.tasks: dict[asyncio.Task[Any], None] = {}
@@ -95,6 +96,10 @@ class ProcessLoop(asyncio.BaseEventLoop):
     def is_impaired(self) -> bool:
         is_slowed = self.callback_seconds > self._scheduler.callback_seconds
         return self._is_paused or is_slowed or self._scheduler.now < self.thread_stall_end
+
+    def charge_frame(self, byte_count: int) -> None:
+        """Add the CPU time of a received frame to the running callback."""
+        self._busy_end += self.frame_seconds + byte_count * self.byte_seconds
 
     def pause(self) -> None:
         self._is_paused = True
