@@ -36,6 +36,8 @@ class VirtualNetwork:
         self.blocked_links: set[tuple[str, str]] = set()  # (source, destination) by certificate name.
         # By certificate name: the fraction of its packets that are lost, and that TCP then sends again.
         self.packet_loss: dict[str, float] = {}
+        self.bytes_per_second: dict[str, float] = {}  # By certificate name, in each direction.
+        self.transfer_end_times: dict[tuple[str, bool], float] = {}  # By name and by whether it sends.
         # Sees (source, destination, frame), and drops the frame by returning False.
         self.filter_frame: Callable[[str, str, bytes], bool] = lambda source, destination, frame: True
         self.counters: collections.Counter[str] = collections.Counter()
@@ -43,6 +45,15 @@ class VirtualNetwork:
 
     def draw_latency(self) -> float:
         return self.scheduler.random.expovariate(1 / self.conditions.mean_latency_seconds)
+
+    def queue_transfer(self, source: str, destination: str, byte_count: int) -> float:
+        """Return how long a frame waits for and occupies the slow links at its two ends."""
+        end_time = self.scheduler.now
+        for key in ((source, True), (destination, False)):
+            if rate := self.bytes_per_second.get(key[0]):
+                end_time = max(end_time, self.transfer_end_times.get(key, 0.0)) + byte_count / rate
+                self.transfer_end_times[key] = end_time
+        return end_time - self.scheduler.now
 
     def draw_fault(self, name: str, probability: float) -> bool:
         is_drawn = bool(probability) and self.scheduler.random.random() < probability
@@ -143,7 +154,7 @@ class _Transport(asyncio.Transport):
         elif network.draw_fault("frame reordered", conditions.reorder_probability):
             self._send_late(frame)
         elif not network.draw_fault("frame lost", conditions.loss_probability):
-            self._send_in_order(self.remote.receive_frame, frame)
+            self._send_in_order(self.remote.receive_frame, frame, network.queue_transfer(*link, len(frame)))
             is_request = HEADER.unpack_from(frame)[2] == FrameKind.REQUEST
             if not is_request and network.draw_fault("frame duplicated", conditions.duplicate_probability):
                 self._send_late(frame)
@@ -164,14 +175,17 @@ class _Transport(asyncio.Transport):
         if self.is_closing():
             self._send_reset()
         else:
+            self.endpoint.loop.charge_frame(len(frame))
             self.protocol.data_received(frame)
 
     def _send_reset(self) -> None:
         if (self.endpoint.peer.name, self.remote.endpoint.peer.name) not in self._network.blocked_links:
             self._send_in_order(self.remote.shut_down, False)
 
-    def _send_in_order(self, callback: Callable[[Any], None], argument: object) -> None:
-        arrival_time = self._network.scheduler.now + self._network.draw_latency()
+    def _send_in_order(
+        self, callback: Callable[[Any], None], argument: object, transfer_seconds: float = 0.0
+    ) -> None:
+        arrival_time = self._network.scheduler.now + transfer_seconds + self._network.draw_latency()
         if Role.MEMBER in (self.endpoint.peer.role, self.remote.endpoint.peer.role):
             arrival_time += self._network.conditions.member_delay_seconds
         source, loss_count = self.endpoint.peer.name, 0
