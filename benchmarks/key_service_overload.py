@@ -122,7 +122,7 @@ def measure_overload(cluster, name, service, options):
     products = ristretto255.evaluate_coordinates(tag_key, elements)
     asyncio.run(fetch_metrics(cluster, name))
     process_count = min(len(os.sched_getaffinity(0)), options.members)
-    start_time = time.monotonic() + 4 + 0.003 * options.members / process_count
+    start_time = time.monotonic() + 5 + 0.02 * options.members / process_count
     window_start, window_end = start_time + options.join_seconds, start_time + options.seconds
     with concurrent.futures.ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
         shares = [range(index + 1, options.members + 1, process_count) for index in range(process_count)]
