@@ -2,6 +2,8 @@
 
 import ctypes
 import datetime
+import gc
+import weakref
 
 import msgspec
 import pytest
@@ -40,6 +42,20 @@ def test_documented_loop_trains_each_record_once(cluster, create_member, tmp_pat
     assert list_sessions(cluster, credentials) == []
     with pytest.raises(bodega.InputError, match="closed"):
         next(client.iter_tasks())
+
+
+def test_finished_task_is_freed_without_the_garbage_collector(cluster, create_member, request):
+    """It holds texts and a model, and a training loop allocates too few objects to start a collection."""
+    credentials, data = create_member("a", range(100))
+    references = []
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    with expect_trained_once(cluster, data), bodega.Client(credentials, data) as client:
+        for task in client.iter_tasks(20):
+            references += [weakref.ref(task._state), weakref.ref(task._state.records)]
+            task.submit(train_task(client, task))
+        assert len(references) >= 10
+        assert not any(reference() for reference in references[:-4])
 
 
 def test_background_submission_copies_and_validates_before_it_returns(cluster, create_member):

@@ -133,7 +133,7 @@ class TaskRecords:
         self.owner_pid = os.getpid()
         self.token_count: int | None = None  # None unless the trainer has stated any.
         self._update_id = update_id
-        self._report_progress = report_progress
+        self.report_progress = report_progress
         self._entries = bytearray()
         self._marks = bytearray()  # One Mark per record that has been handed out.
         self._chunk: RecordBatch | None = None
@@ -216,7 +216,7 @@ class TaskRecords:
         if not self.is_sealed:
             has_step = self._unfinished_batches.pop(batch) != count_optimizer_steps()
             if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if has_step else _FINISH_TABLE):
-                self._report_progress()
+                self.report_progress()
 
     def check_unambiguous(self, has_optimizer: Callable[[], bool], has_lost_lease: bool) -> None:
         """Raise InputError unless it is known, for each record, whether the delta contains it."""
@@ -239,7 +239,7 @@ class TaskRecords:
         self._check_markable()
         table = _create_mark_table(set(Mark) - {Mark.DECLINED}, mark)
         if self._translate_marks(batch, table) and mark != Mark.UNTRAINED:
-            self._report_progress()
+            self.report_progress()
 
     def mark_records(self, task_indexes: Iterable[int], mark: Mark) -> None:
         self._check_markable()
@@ -248,7 +248,7 @@ class TaskRecords:
             if not 0 <= index < self.handed_count:
                 raise InputError(f"task index {index} is not among the {self.handed_count} records yielded")
         if any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes):
-            self._report_progress()
+            self.report_progress()
         for index in indexes:
             self._marks[index] = mark
 

@@ -36,7 +36,7 @@ class TaskClaims:
         self, update_id: str, claimer: Claimer, manifest: RunManifest, on_recovery: Callable[[], None]
     ) -> None:
         self.claimer = claimer
-        self.records = TaskRecords(update_id, lambda: self.session.report_progress())
+        self.records = TaskRecords(update_id, claimer.session.report_progress)
         self.is_verdict_pending = False
         self.is_lost = False  # Its session has ended, and no other will hold its records for it.
         self.is_finished = False
@@ -54,6 +54,7 @@ class TaskClaims:
     def finish_task(self, is_accepted: bool) -> None:
         """Queue the records again, except for the declined ones and those of an accepted update."""
         self.is_finished = True
+        self._on_recovery = lambda: None  # Otherwise a reference cycle would keep the task's texts and model.
         if self._owns_entries:
             trained, declined, untrained = self.records.split_entries()
             self.claimer.record_declined(len(declined))
@@ -74,6 +75,7 @@ class TaskClaims:
                 self.records.set_offsets(task_indexes, entries["offset"])
                 self.claimer, self._owns_entries = claimer, True
                 logger.info("the new session holds the task's %d records again", len(entries))
+                self.records.report_progress = claimer.session.report_progress
                 self._on_recovery()
         finally:
             if not self._owns_entries:
