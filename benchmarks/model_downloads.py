@@ -44,8 +44,8 @@ async def download_models(config, numbers, start_time):
     byte_counts = dict.fromkeys(numbers, 0)
 
     async def download_repeatedly(number, router, version):
-        parts = zip(version.weight_locations, version.slices, strict=True)
-        ranges = [ByteRange(location, 0, part.byte_count) for location, part in parts]
+        parts = zip(version.rounded_locations, version.slices, strict=True)
+        ranges = [ByteRange(location, 0, part.rounded.byte_count) for location, part in parts]
         while True:
             async for chunk in BlobReader(router).iter_chunks(ranges):
                 byte_counts[number] += len(chunk.data)
@@ -109,6 +109,7 @@ async def measure_cluster(arguments, cluster):
             byte_counts = np.concatenate(await asyncio.gather(*downloads))
     await router.close()
     result["megabytes_per_second"] = round(byte_counts.sum() / PHASE_SECONDS / 1e6)
+    result["million_parameters_per_second"] = result["megabytes_per_second"] // 2
     result["members_without_a_chunk"] = int((byte_counts == 0).sum())
     return result
 

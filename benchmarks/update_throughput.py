@@ -1,9 +1,10 @@
 """Parameters per second into the model of a `mean` run, and the servers' cost, with the production client.
 
-    python benchmarks/update_throughput.py --parameters 12000000 --members 96 --processes 12
+    python benchmarks/update_throughput.py --parameters 12000000
 
-Each member submits one record per task, without training and without further downloads. All send the same
-delta, so each large tensor must end as a multiple of it; a small tensor of ones gives the factor.
+Some members submit one record per task, without training and without further downloads. The others only hold
+a task, as most do at any moment of a real run; their number sets how often versions are due. All send the
+same delta, so each large tensor must end as a multiple of it; a small tensor of ones gives the factor.
 For separate machines, pass --write-model's file to `bodega init --machines ... --shards 1`, start the nodes,
 and run this with --cluster. CPU time, memory and disk are then not reported.
 """
@@ -15,6 +16,7 @@ import concurrent.futures
 import contextlib
 import json
 import multiprocessing
+import resource
 import subprocess
 import sys
 import tempfile
@@ -50,7 +52,7 @@ def create_delta(parameter_count):
     return tensors | {"ones": np.full(4, STEP, np.float32)}
 
 
-async def run_members(arguments, paths, barrier):
+async def run_members(arguments, paths, training_paths, barrier):
     """Return the duration of each submission after the members' first."""
     delta, durations = create_delta(arguments.parameters), []
     ready, started = asyncio.Barrier(len(paths)), asyncio.Event()
@@ -76,11 +78,20 @@ async def run_members(arguments, paths, barrier):
                 if time.monotonic() > end_time:
                     break
 
-    await asyncio.gather(*map(run_member, paths))
+    async def start_task(path):
+        client = bodega.AsyncClient(path, bodega.Texts([path.stem]), state_directory=path.with_suffix(""))
+        tasks = (await clients.enter_async_context(client)).iter_tasks(max_records=1)
+        await anext(await clients.enter_async_context(contextlib.aclosing(tasks)))
+
+    async with contextlib.AsyncExitStack() as clients:
+        await asyncio.gather(*map(start_task, training_paths))
+        await asyncio.gather(*map(run_member, paths))
+        await asyncio.to_thread(lambda: (barrier.wait(), barrier.wait()))
     return durations
 
 
 def run_member_process(*arguments):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     return uvloop.run(run_members(*arguments))
 
 
@@ -118,25 +129,36 @@ def check_model(arguments, cluster_path, directory):
 
 def measure_cluster(arguments, cluster_path, directory, processes):
     cluster = ClusterDirectory(cluster_path)
-    paths = [directory / f"member-{index}.toml" for index in range(arguments.members)]
+    paths = [
+        directory / f"member-{index}.toml" for index in range(arguments.members + arguments.training_members)
+    ]
     for path in paths:
         cluster.add_member(path.stem, path)
+    paths, training_paths = paths[: arguments.members], paths[arguments.members :]
     context, count = multiprocessing.get_context("spawn"), arguments.processes
     peak_disk_bytes, peak_mebibytes = 0, collections.Counter()
     with context.Manager() as manager, concurrent.futures.ProcessPoolExecutor(count, context) as pool:
         barrier = manager.Barrier(count + 1, timeout=600)
-        loads = [pool.submit(run_member_process, arguments, paths[i::count], barrier) for i in range(count)]
+        loads = [
+            pool.submit(run_member_process, arguments, paths[i::count], training_paths[i::count], barrier)
+            for i in range(count)
+        ]
         barrier.wait()
         first_model = asyncio.run(wait_for_aggregation(cluster_path))
         start_time, start_cpu_seconds = time.monotonic(), read_cpu_seconds(processes)
         barrier.wait()
-        while concurrent.futures.wait(loads, 1.0).not_done:
+        while barrier.n_waiting < count and not concurrent.futures.wait(loads, 0.25).done:
             peak_disk_bytes = max(peak_disk_bytes, count_stored_bytes(cluster_path))
             for role, process in processes:
                 peak_mebibytes[role] = max(peak_mebibytes[role], process.memory_info().rss >> 20)
-        durations = [seconds for load in loads for seconds in load.result()]
+        for load in concurrent.futures.wait(loads, 0).done:
+            barrier.abort()
+            load.result()
+        barrier.wait()
         last_model = asyncio.run(wait_for_aggregation(cluster_path))
         seconds, cpu_seconds = time.monotonic() - start_time, read_cpu_seconds(processes) - start_cpu_seconds
+        barrier.wait()
+        durations = [duration for load in loads for duration in load.result()]
     check_model(arguments, cluster_path, directory)
     update_count = last_model.last_update_number - first_model.last_update_number
     million_count = update_count * arguments.parameters / 1e6
@@ -157,8 +179,9 @@ def measure_cluster(arguments, cluster_path, directory, processes):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--parameters", type=int, default=12_000_000)
-    parser.add_argument("--members", type=int, default=96)
-    parser.add_argument("--processes", type=int, default=12)
+    parser.add_argument("--members", type=int, default=64, help="that submit without a pause")
+    parser.add_argument("--training-members", type=int, default=936, help="that stay in their first task")
+    parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--write-model", type=Path, metavar="FILE", help="only write the initial model")
     parser.add_argument("--cluster", type=Path, metavar="DIR", help="a running cluster without updates")

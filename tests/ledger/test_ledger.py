@@ -17,6 +17,7 @@ from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.ledger.service import LedgerService
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
+from bodega.protocol.aggregator_messages import FoldedSlice
 from bodega.protocol.blobs import UploadedBlob, format_model_blob_name, format_update_blob_name
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.history import START_MARK
@@ -259,7 +260,9 @@ def test_feed_keeps_each_shards_events_until_it_has_asked_past_them(with_ledger)
 def test_second_publication_of_a_version_loses(with_ledger):
     async def run_scenario(ledger, session_id):
         async def publish_version(version, last_update_number):
-            request = create_publication(version, last_update_number, [upload_slice(version)], [None])
+            request = create_publication(
+                version, last_update_number, [FoldedSlice(upload_slice(version), None, None)]
+            )
             return await ledger.call(request, NODE)
 
         await ledger.call(build_update(session_id, "a", 0, 1))
@@ -342,13 +345,24 @@ def test_repeated_update_id_gets_the_first_verdict_in_any_order(with_ledger):
 def test_master_weights_need_a_majority_of_stores(with_ledger):
     async def run_scenario(ledger, session_id):
         weights = [upload_slice(0), upload_slice(0, b"e" * 32)]
-        request = create_publication(0, 0, weights, [None, upload_slice(0, b"m" * 32, STORES[:1])])
+        request = create_publication(
+            0,
+            0,
+            [
+                FoldedSlice(weights[0], None, None),
+                FoldedSlice(weights[1], upload_slice(0, b"m" * 32, STORES[:1]), None),
+            ],
+        )
         with pytest.raises(errors.ConflictError, match="no quorum"):
             await ledger.call(request, NODE)
         request.blob_receipts[-1] = upload_slice(0, b"m" * 32).receipts
         with pytest.raises(errors.InputError, match="not those of its stores"):
             await ledger.call(request, NODE)
-        request = create_publication(0, 0, weights, [None, upload_slice(0, b"m" * 32)])
+        request = create_publication(
+            0,
+            0,
+            [FoldedSlice(weights[0], None, None), FoldedSlice(weights[1], upload_slice(0, b"m" * 32), None)],
+        )
         assert await ledger.call(request, NODE) == request.model
 
     with_ledger(run_scenario)

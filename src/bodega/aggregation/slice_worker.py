@@ -26,7 +26,8 @@ from bodega.transport.uploads import upload_blob
 
 SLICES_PER_WORKER = 2  # At a time, so that one is folded while the other waits for the stores.
 
-_PREFETCHED_BATCH_COUNT = 2
+_PREFETCHED_BYTES = 16 * 2**20  # Of updates, per slice, but at least two batches.
+_MAX_PREFETCHED_BATCHES = 16
 _MAX_CACHE_BYTES = 256 * 2**20
 
 
@@ -47,6 +48,10 @@ class SliceWorker:
         self._rounded_names = find_rounded_names(self.layout.schema, context.config.manifest)
         update_byte_count = estimate_update_bytes(context.config.model_schema)
         self._batch_size = compute_batch_size(update_byte_count) if len(self.layout.slices) == 1 else 1
+        upload_byte_count = estimate_update_bytes(self.layout.schema, context.config.manifest.upload_encoding)
+        batch_byte_count = self._batch_size * upload_byte_count // len(self.layout.slices)
+        self._prefetch_count = min(max(2, _PREFETCHED_BYTES // batch_byte_count), _MAX_PREFETCHED_BATCHES)
+        self._node = context.config.name
         self._slots = asyncio.Semaphore(SLICES_PER_WORKER)
         # The last results, by slice index. They are usually the base of the next version.
         self._cache: dict[int, _CachedSlice] = {}
@@ -107,9 +112,7 @@ class SliceWorker:
         reads: collections.deque[asyncio.Task[list[SliceUpdate]]] = collections.deque()
         try:
             for batch_index, batch in enumerate(batches):
-                for next_batch in batches[
-                    batch_index + len(reads) : batch_index + 1 + _PREFETCHED_BATCH_COUNT
-                ]:
+                for next_batch in batches[batch_index + len(reads) : batch_index + 1 + self._prefetch_count]:
                     reads.append(asyncio.create_task(self._read_updates(updates[next_batch], index)))
                 await asyncio.to_thread(accumulator.add_updates, await reads.popleft(), weights[batch])
         finally:
@@ -146,7 +149,9 @@ class SliceWorker:
 
     async def _upload_blob(self, version: int, kind: BlobKind, data: BlobData) -> UploadedBlob:
         digest = await compute_digest(data)
-        return await upload_blob(self._router, format_model_blob_name(version, digest, kind), data, digest)
+        return await upload_blob(
+            self._router, format_model_blob_name(version, digest, kind), data, digest, self._node
+        )
 
     def _map_initial_model(self) -> Tensors:
         """The mapping ends with the last view, so its pages do not add up over the slices."""

@@ -23,6 +23,7 @@ _HALF_BLOCK = BLOCK_ELEMENTS // 2
 _PIECE_BLOCKS = 1024  # Keeps temporary arrays in the L2 cache.
 _PIECE_ELEMENTS = _PIECE_BLOCKS * BLOCK_ELEMENTS
 _MIN_SCALE = np.finfo(np.float32).tiny
+_MAX_MAGNITUDE = np.float32(float.fromhex("0x1.fffff8p127"))  # Keeps the largest code times the scale finite.
 
 
 class QuantizedRange(NamedTuple):
@@ -54,9 +55,9 @@ def quantize_values(values: NDArray[Any], dtype_name: str, random: np.random.Gen
         rows = piece.reshape(-1, BLOCK_ELEMENTS)
         # Magnitudes order like their bit patterns, and NumPy reduces integers faster.
         magnitudes = (rows.view(np.int32) & 0x7FFFFFFF).max(axis=1).view(np.float32)
-        # Rounding down keeps `max_code` times the scale finite.
-        scales = np.nextafter(magnitudes / np.float32(max_code), np.float32(0))
-        positions = rows / np.maximum(scales, _MIN_SCALE)[:, None]
+        scales = np.minimum(magnitudes, _MAX_MAGNITUDE) / np.float32(max_code)
+        # With the next smaller divisor, the largest value of a block always gets `max_code`.
+        positions = rows / np.maximum(np.nextafter(scales, np.float32(0)), _MIN_SCALE)[:, None]
         noise_start = random.integers(noise_count)
         positions += noise[noise_start : noise_start + piece.size].reshape(rows.shape)
         np.floor(positions, out=positions)

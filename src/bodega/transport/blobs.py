@@ -41,9 +41,9 @@ async def compute_digest(data: BlobData) -> bytes:
     return hash_blob(data) if len(data) <= MAX_BLOB_CHUNK_BYTES else await asyncio.to_thread(hash_blob, data)
 
 
-def rank_by_distance(router: Router, stores: Iterable[str]) -> list[str]:
-    """Put first the stores on the machine of a member's gateway, whose bytes cross no further network."""
-    node = router.gateways.current.process.node if isinstance(router, MemberRouter) else None
+def rank_by_distance(router: Router, stores: Iterable[str], node: str = "") -> list[str]:
+    """Put first the stores on `node` or beside a member's gateway, which saves crossing the network."""
+    node = router.gateways.current.process.node if isinstance(router, MemberRouter) else node
     processes = router.topology.processes
     return sorted(stores, key=lambda store: store not in processes or processes[store].node != node)
 

@@ -36,11 +36,11 @@ _windows: weakref.WeakKeyDictionary[Router, ChunkWindow] = weakref.WeakKeyDictio
 
 
 async def upload_blob(
-    router: Router, blob_name: str, data: BlobData, digest: bytes | None = None
+    router: Router, blob_name: str, data: BlobData, digest: bytes | None = None, node: str = ""
 ) -> UploadedBlob:
     """Return once the ledger's quorum of stores holds it. Outages and refusals are retried for ever."""
     digest = digest or await compute_digest(data)
-    progress = await Upload(router, blob_name, digest, data).run()
+    progress = await Upload(router, blob_name, digest, data, node=node).run()
     return UploadedBlob(digest, len(data), progress.receipts)
 
 
@@ -98,6 +98,7 @@ class Upload:
         data: BlobData,
         acceptance: AcceptUpdate | None = None,
         slack_seconds: float = 0.0,
+        node: str = "",
     ) -> None:
         if not len(data):
             raise InputError(f"blob {blob_name} is empty")
@@ -110,6 +111,7 @@ class Upload:
         self._acceptance = acceptance
         self._slack_seconds = slack_seconds  # Of the first call.
         self._window = _windows.get(router) or _windows.setdefault(router, ChunkWindow())
+        self._node = node  # Of a server.
         self._is_retry = False
         self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
         self._may_restart = True  # At a store that has no part of the blob.
@@ -149,7 +151,7 @@ class Upload:
         if not (stores := router.topology.active_stores):
             raise InputError("the cluster has no update store")
         if len(self._data) > MAX_BLOB_CHUNK_BYTES:
-            stores = rank_by_distance(router, router.topology.rank_stores(self._blob_name))
+            stores = rank_by_distance(router, router.topology.rank_stores(self._blob_name), self._node)
         else:
             index = zlib.crc32(self._blob_name.encode()) % len(stores)
             start = index // BLOB_REPLICA_COUNT * BLOB_REPLICA_COUNT
