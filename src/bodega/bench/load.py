@@ -128,7 +128,11 @@ class _LoadSession:
                     await self._prepare_batches(result)
                 if (start_time := await schedule.wait_for_arrival()) is None:
                     break
+                send_time = time.monotonic()
                 await self._claim_records(*self._batches.popleft(), result)
+                if time.monotonic() - send_time > self._options.client.stall_seconds:
+                    # A client then turns to the next shard. Otherwise all would gather at the slowest one.
+                    self._drawn_count += -self._drawn_count % _RECORDS_PER_SHARD_VISIT
                 result.claim_start_times.append(start_time)
                 result.claim_latencies.append(time.monotonic() - start_time)
                 if self._granted_count >= min_record_count:
