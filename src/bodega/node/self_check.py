@@ -22,7 +22,8 @@ from bodega.protocol.topology import ProcessRole
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.network import TCP_INFO
 from bodega.runtime.tasks import cancel_futures
-from bodega.transport.health import HealthTable
+from bodega.transport.framing import FramedConnection
+from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 from bodega.transport.server import ServerConnection
 from bodega.transport.service import ServiceContext
 
@@ -187,16 +188,20 @@ class SelfCheck:
         """Return the connections to other nodes, with each node's name.
 
         The machine's own counters would not do: local traffic dilutes them, and members' links raise them.
+        Silent nodes are left out, because a partition also causes retransmissions.
         """
-        links = [(channel.transport, channel.process.node) for channel in self._router.list_channels()]
+        links: list[tuple[FramedConnection, str]]
+        links = [(channel, channel.process.node) for channel in self._router.list_channels()]
         if self._process.role not in _MEMBER_FACING_ROLES:
-            links += [
-                (c.transport, c.peer.name) for c in self._list_connections() if c.peer.role in _SERVER_ROLES
-            ]
+            links += [(c, c.peer.name) for c in self._list_connections() if c.peer.role in _SERVER_ROLES]
+        min_time = self._loop.time() - BATCH_INTERVAL_SECONDS - CHECK_INTERVAL_SECONDS
+        nodes = {node for connection, node in links if connection.receive_time >= min_time} - {
+            self._process.node
+        }
         open_links = [
-            (transport, node)
-            for transport, node in links
-            if transport is not None and node != self._process.node and not transport.is_closing()
+            (connection.transport, node)
+            for connection, node in links
+            if connection.transport is not None and node in nodes and not connection.transport.is_closing()
         ]
         return dict(open_links[:: math.ceil(len(open_links) / _MAX_SAMPLED_CONNECTIONS) or 1])
 
