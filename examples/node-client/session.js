@@ -127,12 +127,12 @@ export class Session {
   async #renewLease() {
     const sentAt = performance.now();
     const request = { type: "RenewSession", session_id: this.#id, progress: this.#progress };
-    request.send_time_ms = Math.ceil(this.#ledgerOffsetMs + MAX_CLOCK_RATIO * sentAt);
+    request.send_time_ms = BigInt(Math.ceil(this.#ledgerOffsetMs + MAX_CLOCK_RATIO * sentAt));
     this.#confirmLease(await this.#router.callGateway(request), sentAt);
   }
 
   #confirmLease(response, sentAt) {
-    this.#ledgerOffsetMs = Math.min(this.#ledgerOffsetMs, response.ledger_time_ms - MAX_CLOCK_RATIO * sentAt);
+    this.#ledgerOffsetMs = Math.min(this.#ledgerOffsetMs, Number(response.ledger_time_ms) - MAX_CLOCK_RATIO * sentAt);
     this.#leaseDeadline = Math.max(this.#leaseDeadline, sentAt + response.lease_seconds * 1000);
   }
 }
