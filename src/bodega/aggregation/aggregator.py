@@ -30,7 +30,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, Lis
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.topology import ProcessRole
-from bodega.transport.accepted_updates import list_updates
+from bodega.transport.accepted_updates import call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
@@ -94,13 +94,13 @@ class Aggregator:
     async def run(self) -> None:
         self._is_active = self._is_active and not await self._is_peer_active()
         while True:
-            self._newest_version = version = await self._router.call_leader(GetModelVersion())
+            self._newest_version = version = await call_ledger(self._router, GetModelVersion())
             try:
                 if self._is_active or await self._wait_as_standby(version):
                     await self._publish_versions()
             except (NotFoundError, CorruptionError) as error:
                 # Stores delete what another aggregator has published. Otherwise wait: skipping is never safe.
-                if await self._router.call_leader(GetModelVersion()) != self._newest_version:
+                if await call_ledger(self._router, GetModelVersion()) != self._newest_version:
                     self._become_standby()
                     continue
                 if not self._is_blocked:
@@ -142,7 +142,7 @@ class Aggregator:
             return False
         await asyncio.sleep(self._settings.takeover_seconds * self._random.uniform(1, 1.25))
         self._is_active = (
-            await self._router.call_leader(GetModelVersion()) == version and not await self._is_peer_active()
+            await call_ledger(self._router, GetModelVersion()) == version and not await self._is_peer_active()
         )
         return self._is_active
 
@@ -180,7 +180,7 @@ class Aggregator:
             updates[-1].update_number if updates else 0,
             slices,
         )
-        self._newest_version = await self._router.call_leader(request, RECEIPT_TIMEOUT_SECONDS)
+        self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)
         if self._newest_version != request.model:
             self._become_standby()
             return
@@ -213,9 +213,9 @@ class Aggregator:
         self._expect_progress(wait_seconds)
         request = ListUpdates(last_number - 1, 1, min(wait_seconds, MAX_WAIT_SECONDS), ends_on_demand=True)
         try:
-            await self._router.call_leader(request, request.wait_seconds + _RETRY_SECONDS)
+            await call_ledger(self._router, request, request.wait_seconds + _RETRY_SECONDS)
         except OutcomeUnknownError:  # Find the new leader without a long poll, which would wait again.
-            await self._router.call_leader(GetModelVersion())
+            await call_ledger(self._router, GetModelVersion())
 
     def _expect_progress(self, seconds: float) -> None:
         self._progress_deadline = (

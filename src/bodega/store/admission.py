@@ -7,6 +7,7 @@ from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.settings import StoreSettings
+from bodega.transport.accepted_updates import call_ledger
 from bodega.transport.service import ServiceContext
 
 _OWNER_TIMEOUT_SECONDS = 1.0
@@ -64,8 +65,8 @@ class Admission:
         owners = self._collector.session_owners
         if session_id not in owners:
             self._check_ledger_contact()
-            owners[session_id] = await self._router.call_leader(
-                GetSessionOwner(session_id), _OWNER_TIMEOUT_SECONDS
+            owners[session_id] = await call_ledger(
+                self._router, GetSessionOwner(session_id), _OWNER_TIMEOUT_SECONDS
             )
         if owners[session_id] != peer.member_number:
             raise AccessDeniedError(f"session {session_id} does not belong to member {peer.name!r}")

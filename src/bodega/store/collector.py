@@ -20,7 +20,7 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.partial_upload import PartialUpload
 from bodega.store.settings import StoreSettings
-from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, list_updates
+from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -101,7 +101,8 @@ class Collector:
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *uploading_ids, *idle_ids]))
         download_names, self.download_names = sorted(self.download_names), set()
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
-        retention = await self._router.call_leader(
+        retention = await call_ledger(
+            self._router,
             GetBlobRetention(
                 session_ids,
                 self._listed_session_id,
@@ -109,7 +110,7 @@ class Collector:
                 self.incarnation,
                 download_names,
                 max(self.retained_models, default=-1),
-            )
+            ),
         )
         self._contact_deadline = math.inf
         self.session_owners.update(retention.session_owners)
