@@ -58,7 +58,7 @@ class Action(msgspec.Struct):
     first_index: int = 0
     record_count: int = 0
     seconds: float = 0.0
-    first_own_index: int | None = None  # Of as many other records, which are shuffled in among `records`.
+    first_own_index: int | None = None  # Of as many other records, which alternate with `records`.
 
 
 class ClientState(msgspec.Struct, array_like=True):
@@ -154,8 +154,9 @@ class _Contender(Session):
                 own_entries = dict(_create_entries(action.first_own_index, action.record_count, shard_count))
             for shard, entries in _create_entries(action.first_index, action.record_count, shard_count):
                 if action.first_own_index is not None:
-                    entries = np.concatenate([entries, own_entries.pop(shard, entries[:0])])
-                    entries = entries.take(entries["tag"][:, 0].argsort())
+                    parts = entries, own_entries.pop(shard, entries[:0])
+                    positions = np.concatenate([np.linspace(0, 1, len(part)) for part in parts])
+                    entries = np.concatenate(parts).take(positions.argsort())
                 self._backlog.append_entries(Stage.UNIQUE, shard, entries)
             for shard, entries in own_entries.items():
                 self._backlog.append_entries(Stage.UNIQUE, shard, entries)

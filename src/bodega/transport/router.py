@@ -234,6 +234,13 @@ class Router:
     def list_channels(self) -> list[Channel]:
         return list(self._channels.values())
 
+    def has_queued_call(self, request_type: type[Request[Any]], min_seconds: float) -> bool:
+        """Return whether a server has confirmed such a call over `min_seconds` after its start."""
+        return any(
+            call.request_type is request_type and call.progress_time - attempt.start_time > min_seconds
+            for call, attempt in self._attempts.items()
+        )
+
     def get_channel(self, process_name: str) -> Channel:
         channel = self._channels.get(process_name)
         if channel is None or channel.is_closed:

@@ -19,9 +19,6 @@ from bodega.transport.router import Router
 _PARTIAL_REQUESTS_PER_SECOND = 2.0
 _PARTIAL_REQUEST_BURST_PER_SHARD = 2
 _TAGS_PER_STALL_TIMEOUT = 4096  # A large request waits for its disk reads, which is no outage.
-# Nor is a wait for credit. If such calls stalled, an overload would make every member call every shard.
-_STALL_LATENCY_FACTOR = 3
-_MAX_LATENCY_SECONDS = 60.0
 _FIRST_REQUEST_TAG_COUNT = 4000  # It needs no credit, so training starts however many members are joining.
 _SLACK_SECONDS = 5.0  # Of all requests but the one that a trainer short of records waits for.
 
@@ -38,7 +35,6 @@ class Registrar:
         self._settings = settings
         self._is_idle = np.ones(backlog.shard_count, np.bool_)
         self._max_token_count = self._token_count = _PARTIAL_REQUEST_BURST_PER_SHARD * backlog.shard_count
-        self._latency_seconds = 0.0  # Of the last answered call with slack.
         self._urgent_call: ShardCall | None = None
         self.calls = ShardCalls(backlog.shard_count, backlog.changed.notify_waiters)
 
@@ -55,7 +51,11 @@ class Registrar:
                 tasks.create_task(self._admit_shared_records())
                 tasks.create_task(self._refill_tokens())
                 while True:
-                    await backlog.changed.wait_until(lambda: self._choose_shard() is not None)
+                    # Nothing signals that a queued call's shard has failed.
+                    timeout_seconds = _SLACK_SECONDS if self.calls.calls else None
+                    await backlog.changed.wait_until(
+                        lambda: self._choose_shard() is not None, timeout_seconds
+                    )
                     while (shard := self._choose_shard()) is not None:
                         tasks.create_task(self._register_entries(*self._prepare_call(shard)))
         finally:
@@ -70,10 +70,7 @@ class Registrar:
         else:
             entries = backlog.pop_entries(Stage.UNREGISTERED, shard, settings.register_tag_count)
         self._token_count = max(0, self._token_count - 1)
-        stall_factor = 1 + len(entries) // _TAGS_PER_STALL_TIMEOUT
-        stall_seconds = max(
-            settings.stall_seconds * stall_factor, _STALL_LATENCY_FACTOR * self._latency_seconds
-        )
+        stall_seconds = settings.stall_seconds * (1 + len(entries) // _TAGS_PER_STALL_TIMEOUT)
         call = self.calls.add_call(shard, entries, stall_seconds)
         if self._is_short_of_records() and self._urgent_call not in self.calls.calls:
             self._urgent_call = call
@@ -96,12 +93,17 @@ class Registrar:
         counts = self._backlog.total_counts
         return counts[Stage.UNIQUE] + counts[Stage.SHARED] < 2 * self._settings.claim_tag_count
 
+    def _has_enough_calls(self) -> bool:
+        """Stalled calls do not count, unless some wait for credit: all members would call every shard."""
+        max_count = self._settings.max_registrations_in_flight
+        return self.calls.active_call_count >= max_count or (
+            len(self.calls.calls) >= max_count
+            and self._router.has_queued_call(RegisterTags, self._settings.stall_seconds)
+        )
+
     def _choose_shard(self) -> int | None:
         backlog, settings = self._backlog, self._settings
-        if (
-            not backlog.total_counts[Stage.UNREGISTERED]
-            or self.calls.active_call_count >= settings.max_registrations_in_flight
-        ):
+        if not backlog.total_counts[Stage.UNREGISTERED] or self._has_enough_calls():
             return None
         counts = backlog.counts[Stage.UNREGISTERED] * self._is_idle
         shard = int(counts.argmax())
@@ -121,11 +123,7 @@ class Registrar:
         backlog, shard, entries = self._backlog, call.shard, call.entries
         order = sort_by_tag(entries)
         request = RegisterTags(shard, entries["tag"].take(order, axis=0).tobytes())
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
         result = await self._router.call_leader(request, slack_seconds=slack_seconds)
-        if slack_seconds:
-            self._latency_seconds = min(loop.time() - start_time, _MAX_LATENCY_SECONDS)
         self._history.observe_mark(result.mark)
         self.calls.remove_call(call)
         self._is_idle[shard] = True
