@@ -5,6 +5,7 @@ import pytest
 
 from bodega.client import model_cache
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+from bodega.client.update_encoding import WeightChange
 from bodega.protocol.ledger_messages import GetModelVersion, ReportTask
 from bodega.protocol.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
@@ -165,3 +166,27 @@ async def test_tasks_of_a_mean_run_are_reported(harness):
         (task.update_id, 30),
         (task.update_id, 0),
     ]
+
+
+@pytest.mark.parametrize(("is_overlapped", "expected_age_seconds"), [(False, 0.0), (True, 0.6)])
+@simulate()
+async def test_trainer_that_reads_ahead_prefetches_only_if_it_overlaps_uploads(
+    harness, monkeypatch, is_overlapped, expected_age_seconds
+):
+    fetch_model, request_times, version_ages = model_cache.fetch_model, [], []
+
+    async def record_request(*arguments):
+        request_times.append(harness.get_time())
+        return await fetch_model(*arguments[:4])
+
+    monkeypatch.setattr(model_cache, "fetch_model", record_request)
+    async with harness.create_client(create_texts(60)) as client:
+        async for task in client.iter_tasks(10):
+            await task.load_model()
+            version_ages.append(harness.get_time() - request_times[-1])
+            (batch,) = [batch async for batch in task.iter_batches(10, auto_mark=False)]
+            await asyncio.sleep(20.0)
+            task.mark_trained(batch.task_indexes)
+            change = WeightChange(harness.compute_delta(batch.texts), None, may_change=is_overlapped)
+            await (task._state.start_submission if is_overlapped else task._state.submit)(change)
+    assert np.mean(version_ages[2:]) == pytest.approx(expected_age_seconds, abs=0.25)

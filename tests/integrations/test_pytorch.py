@@ -15,7 +15,6 @@ import safetensors.torch
 import torch
 
 import bodega
-from bodega.client.model_cache import ModelCache
 from bodega.client.session import Session
 from bodega.cluster.model import fetch_model
 from bodega.integrations.pytorch import (
@@ -380,7 +379,6 @@ def test_next_task_trains_while_an_upload_is_pending(counting_run, monkeypatch):
         return await submit_update(*arguments, **options)
 
     monkeypatch.setattr(Session, "submit", delay_upload)
-    monkeypatch.setattr(ModelCache, "report_task_progress", (fractions := []).append)
     model, futures = CountingModel(), []
     with counting_run.create_client() as client:
         for task in client.iter_tasks(16):
@@ -394,4 +392,3 @@ def test_next_task_trains_while_an_upload_is_pending(counting_run, monkeypatch):
             futures.append(submit_weights(task, model, wait=False))
     assert sum(future.result().record_count for future in futures) == RECORD_COUNT
     assert counting_run.fetch_counts() == ONCE_EACH
-    assert set(fractions) == {0}  # Reading ahead is no progress, or it would cancel the model's prefetch.

@@ -22,7 +22,9 @@ _MAX_CONCURRENT_SHARE = 0.1
 _MIN_OVERLAPPED_SECONDS = 0.03  # A shorter download is not worth starting from an older version.
 # If tasks are long, a download starts this long, plus the duration of the last, before the next is expected.
 _PREFETCH_LEAD_SECONDS = 2.0
-_PREFETCH_SLACK_SECONDS = _PREFETCH_LEAD_SECONDS / 2
+# An overlapped upload adds to an update's staleness, so the lead is then at most this part of a task
+# (journal/overlapped-transfers.md).
+_MAX_OVERLAPPED_LEAD_FRACTION = 0.03
 _MIN_PREFETCH_TASK_SECONDS = 10.0
 _MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more asks for the version again.
 
@@ -37,6 +39,7 @@ class ModelCache:
         self.model: Model | None = None  # The newest one downloaded.
         # The next task waits for this client's updates, so nothing is prefetched.
         self.is_sequential = aggregation == Aggregation.MEAN
+        self.is_upload_overlapped = False  # The last task was submitted with `submit_in_background`.
         self._router = router
         self._directory = directory
         self._min_update_number = 0  # The next task's version must contain it.
@@ -65,7 +68,7 @@ class ModelCache:
         return model
 
     def report_task_progress(self, fraction: float) -> None:
-        """Predict the end of the running task from the `fraction` of its records that were yielded."""
+        """Predict the end of the running task from the `fraction` of its records that were trained."""
         self._task_fraction = fraction
         if fraction and self._was_task_full and self._expiry_time == -math.inf:
             self._schedule_prefetch((asyncio.get_running_loop().time() - self._task_start_time) / fraction)
@@ -83,7 +86,7 @@ class ModelCache:
         if self.is_sequential or start_time <= self._expiry_time or not is_download_slow:
             yield
             return
-        self._schedule_prefetch(0.0)
+        self.cancel_scheduled_prefetch()
         self._start_prefetch(expected_time=math.inf)
         prefetch = self._prefetch
         try:
@@ -98,31 +101,36 @@ class ModelCache:
             if self.is_sequential:
                 self._min_update_number = max(self._min_update_number, verdict.update_number)
 
-    def _schedule_prefetch(self, task_seconds: float) -> None:
+    def cancel_scheduled_prefetch(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
+
+    def _schedule_prefetch(self, task_seconds: float) -> None:
+        self.cancel_scheduled_prefetch()
         if task_seconds >= _MIN_PREFETCH_TASK_SECONDS and not self.is_sequential:
             self._timer = self._router.start_background_task(self._prefetch_before_task_end(task_seconds))
 
     async def _prefetch_before_task_end(self, task_seconds: float) -> None:
         loop = asyncio.get_running_loop()
-        # This may exceed task_seconds. The next task then waits, or versions would be several tasks old.
-        lead_seconds = _PREFETCH_LEAD_SECONDS + self._download_seconds
-        await asyncio.sleep(self._task_start_time + task_seconds - lead_seconds - loop.time())
-        self._start_prefetch(loop.time() + lead_seconds)
+        lead_seconds, download_seconds = _PREFETCH_LEAD_SECONDS, self._download_seconds
+        if self.is_upload_overlapped:
+            lead_seconds = min(lead_seconds, _MAX_OVERLAPPED_LEAD_FRACTION * task_seconds)
+        # The two may exceed task_seconds. The next task then waits, or versions would be several tasks old.
+        await asyncio.sleep(
+            self._task_start_time + task_seconds - lead_seconds - download_seconds - loop.time()
+        )
+        self._start_prefetch(loop.time() + _PREFETCH_LEAD_SECONDS + download_seconds, lead_seconds / 2)
 
-    def _start_prefetch(self, expected_time: float) -> None:
+    def _start_prefetch(self, expected_time: float, slack_seconds: float = 0.0) -> None:
         self._expected_time, self._expiry_time = expected_time, expected_time + _MAX_TASK_DELAY_SECONDS
         if self._prefetch is None or self._prefetch.done():
-            self._prefetch = self._router.start_background_task(self._prefetch_model())
+            self._prefetch = self._router.start_background_task(self._prefetch_model(slack_seconds))
 
-    async def _prefetch_model(self) -> None:
+    async def _prefetch_model(self, slack_seconds: float) -> None:
         self._has_prefetch_failed = False
         try:
-            await self._download_newest_model(
-                _PREFETCH_SLACK_SECONDS if self._expected_time < math.inf else 0.0
-            )
+            await self._download_newest_model(slack_seconds)
         except BodegaError:
             self._has_prefetch_failed = True  # The task's own download reports the error.
 
@@ -131,7 +139,7 @@ class ModelCache:
         now, prefetch = asyncio.get_running_loop().time(), self._prefetch
         is_usable = now <= self._expiry_time and not self.is_sequential
         self._expiry_time = -math.inf
-        self._schedule_prefetch(0.0)
+        self.cancel_scheduled_prefetch()
         if prefetch is None:
             return None
         if not is_usable:

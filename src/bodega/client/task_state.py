@@ -97,9 +97,7 @@ class TaskState:
     async def wait_for_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch, or None at the end of the task."""
         if self.model is not None:
-            # A trainer that marks its own records may read all of them before its first step.
-            count = self.records.handed_count if auto_mark else self.records.trained_count
-            self._engine.models.report_task_progress(count / self._max_records)
+            self._report_progress(auto_mark)
         batch, session = None, None
         while await self._wait_until_trainable():
             if session is self.session:  # A recovery drops the records that were taken before it.
@@ -153,6 +151,7 @@ class TaskState:
                 )
             self._seal_records()
             self._is_encoded = False
+            self._engine.models.is_upload_overlapped = change.may_change
             self._submission = self._engine.start_submission(self._submit_change(change))
         submission = self._submission
         await self._engine.changed.wait_until(lambda: self._is_encoded or submission.done())
@@ -186,6 +185,15 @@ class TaskState:
         self._is_exhausted = False
         self._engine.recovered_record_count += self.records.trained_count
         self._engine.report_task(self.session, self.update_id, self._task_number, self._max_records)
+
+    def _report_progress(self, auto_mark: bool) -> None:
+        """A trainer that marks its own records may read all of them before its first step."""
+        models = self._engine.models
+        if auto_mark or models.is_upload_overlapped:
+            count = self.records.handed_count if auto_mark else self.records.trained_count
+            models.report_task_progress(count / self._max_records)
+        else:  # A download during the submission, for which the trainer waits anyway, gets a newer version.
+            models.cancel_scheduled_prefetch()
 
     def _seal_records(self) -> None:
         engine, records = self._engine, self.records

@@ -57,7 +57,9 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
     """Submit the change of `model` since `load_weights`.
 
     With `wait=False` the upload overlaps the next task, and the result is the future of
-    `Task.submit_in_background`, or None on ranks other than 0.
+    `Task.submit_in_background`, or None on ranks other than 0. That saves the transfers' time, but is off
+    by default because the update is staler, which costs loss at equal records. Use it when time, rather
+    than data, limits the run (journal/overlapped-transfers.md).
     """
     task = as_distributed_task(task)
     if task.ranks.count > 1:
