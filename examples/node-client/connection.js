@@ -5,7 +5,7 @@ import { decode, encode } from "@msgpack/msgpack";
 
 const HEADER_BYTES = 10;
 const PROTOCOL_VERSION = 3;
-const FrameKind = { request: 0, response: 1, error: 2, addressedRequest: 4, progress: 6 };
+const FrameKind = { request: 0, response: 1, error: 2, addressedRequest: 4, progress: 6, health: 8 };
 // Without this option, integers above 2^53 would lose their low bits.
 const CODEC_OPTIONS = { useBigInt64: true };
 
@@ -113,7 +113,7 @@ export class Connection {
       const message = `the server's protocol version is ${frame[4]}, expected ${PROTOCOL_VERSION}`;
       return this.close(message, new CallError({ code: "format_version", message }));
     }
-    if (frame[5] === FrameKind.progress) return;
+    if (frame[5] === FrameKind.progress || frame[5] === FrameKind.health) return;
     const callId = frame.readUInt32LE(6);
     const value = decode(frame.subarray(HEADER_BYTES), CODEC_OPTIONS);
     if (callId === 0) this.close(value.message, new CallError(value));
