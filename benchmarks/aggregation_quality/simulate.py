@@ -5,6 +5,7 @@ A discrete-event simulation drives the ledger's weighting and the aggregator's f
 
 import argparse
 import bisect
+import collections
 import heapq
 import json
 import math
@@ -103,6 +104,7 @@ class AsynchronousRun:
         self.updates = [None]  # By update number.
         self.versions = [(-math.inf, 0, 0, problem.initial_weights)]  # Time, updates, records and weights.
         self.issued_count = 0
+        self.member_row_counts = collections.Counter()
         self.must_wait = {}  # By member: whether it waits for its own update, as the client does.
 
     def iter_versions(self):
@@ -139,6 +141,10 @@ class AsynchronousRun:
             4.0 ** (member % 3 - 1) if arguments.scenario == "mixed" else self.count_rows_per_record(member)
         )
         row_count = min(int(size * arguments.task_records), len(self.rows) - self.issued_count)
+        if arguments.scenario == "long":  # Each member has rows of its own.
+            own_count = len(self.rows) // 2 // (1 if member == 1 else arguments.members - 1)
+            row_count = min(row_count, own_count - self.member_row_counts[member])
+            self.member_row_counts[member] += row_count
         if not row_count:
             return
         self.issued_count += row_count
