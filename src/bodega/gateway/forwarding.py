@@ -14,6 +14,7 @@ from typing import TypeAlias
 import msgspec
 
 from bodega.gateway.batching import RequestBatcher
+from bodega.gateway.chunk_cache import ChunkCache
 from bodega.gateway.leaders import LeaderTable
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -104,7 +105,7 @@ class _Call:
             "destination",
         ),
         *("forwarder", "member_call_id", "progress_time", "report_time"),
-        *("needed_time", "timeout_seconds", "upstream_call_id", "wait_seconds"),
+        *("needed_time", "timeout_seconds", "upstream_call_id", "cache_key", "wait_seconds"),
     )
 
     def __init__(
@@ -131,10 +132,13 @@ class _Call:
         self.bulk_byte_count = 0  # Of the credit or the chunk that it asks for.
         self.channel: Channel | None = None
         self.upstream_call_id = 0
+        self.cache_key = b""  # The encoded request, if it reads a chunk.
         self.is_credit = False
         self.wait_seconds = 0.0  # How long the destination may hold it on purpose.
 
     def receive_reply(self, kind: int, body: memoryview) -> None:
+        if self.cache_key and kind == FrameKind.RESPONSE:
+            self.forwarder.chunks.add_reply(self.cache_key, body, self.connection.loop.time())
         reply_frame = join_frame(kind, self.member_call_id, b"", body)
         if self.is_credit and kind == FrameKind.RESPONSE:
             self.forwarder.schedule_grant(self, reply_frame)
@@ -157,6 +161,7 @@ class Forwarder:
         self, router: Router, leaders: LeaderTable, scheduler: Scheduler, local_types: frozenset[str]
     ) -> None:
         """Requests whose type is in `local_types` are left to the gateway's own handlers."""
+        self.chunks = ChunkCache()
         self._scheduler = scheduler
         self._router = router
         self._leaders = leaders
@@ -208,6 +213,8 @@ class Forwarder:
         if envelope.type in ("ClaimTags", "RenewSession"):
             is_urgent = envelope.type == "ClaimTags" and not slack_seconds
             self._scheduler.record_claim(connection.peer.member_number, is_urgent)
+        elif envelope.type == "ReadChunk":
+            call.cache_key = bytes(body)
         elif envelope.type == "RequestCredit":
             call.is_credit, call.bulk_byte_count = True, envelope.byte_count
         is_small = len(frame) <= _MAX_BATCHED_BYTES and not (call.is_credit or envelope.type in _LOOKUP_TYPES)
@@ -268,11 +275,13 @@ class Forwarder:
         while True:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             self._check_calls(self._loop.time())
+            self.chunks.evict_entries(self._loop.time())
 
     def get_metrics(self) -> dict[str, float]:
         return {
             "forwarded_requests_total": self._forwarded_count,
             "refused_requests_total": self._refused_count,
+            "cached_replies_total": self.chunks.hit_count,
             "held_request_bytes": self._held_byte_count,
         }
 
@@ -305,6 +314,9 @@ class Forwarder:
         destination = call.destination
         if call.connection.transport is None or call.body is None:
             self.finish_call(call, None)
+            return
+        if call.cache_key and (reply := self.chunks.find_reply(call.cache_key)):
+            self.finish_call(call, join_frame(FrameKind.RESPONSE, call.member_call_id, b"", reply))
             return
         name = self._leaders.get_leader(destination.name) if destination.is_group else destination.name
         if name is None:
