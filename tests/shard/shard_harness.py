@@ -54,6 +54,8 @@ class ScriptedLedger:
         self.topology = Topology(1, {}, {})  # It stands in for the router.
         self.events = []
         self.update_count = 0
+        self.topology = types.SimpleNamespace(replicas={"ledger": []})
+        self.health = types.SimpleNamespace(is_suspect=bool)
         self._signal = ChangeSignal()
 
     def append_event(self, event):

@@ -9,8 +9,8 @@ import pytest
 from bodega.protocol.errors import RequestRefusedError, SessionExpiredError
 from bodega.protocol.ledger_messages import SessionExpired, SessionOpened, UpdateAccepted
 from bodega.protocol.shard_messages import TagState
-from bodega.shard import feed
-from tests.shard.shard_harness import run_scenario, wait_until
+from bodega.shard import feed, feed_subscription
+from tests.shard.shard_harness import run_ready_tasks, run_scenario, wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -95,5 +95,22 @@ def test_full_buffer_stops_reading_until_the_log_takes_it(tmp_path, monkeypatch)
             assert harness.leader._leader.feed.get_cursor() is None
         harness.ledger.append_event(SessionOpened(3, 3))
         await wait_until(lambda: harness.leader.get_metrics()["session_count"] == 3)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_claims_with_slack_wait_for_the_next_read_and_urgent_ones_do_not(tmp_path, monkeypatch):
+    monkeypatch.setattr(feed_subscription, "_MAX_CLAIM_DELAY_SECONDS", 3600.0)
+    monkeypatch.setattr(feed_subscription, "compute_batch_delay", lambda _: 3600.0)
+
+    async def scenario(harness):
+        await harness.open_session()
+        await run_ready_tasks()
+        now = asyncio.get_running_loop().time()
+        waits = [asyncio.create_task(harness.subscription.wait_for_batch(now + s)) for s in (0, 60, 600)]
+        await run_ready_tasks()
+        assert [wait.done() for wait in waits] == [True, False, False]
+        await harness.open_session()
+        await asyncio.gather(*waits)
 
     run_scenario(tmp_path, scenario)

@@ -33,6 +33,7 @@ from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.settings import ShardSettings
+from bodega.transport.call_times import get_call_times
 from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
@@ -109,7 +110,7 @@ class RegistryService:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_topology())
-            tasks.create_task(self.host.run())
+            tasks.create_task(self.host.run(self._context.runtime.get_unix_time))
             tasks.create_task(self._feed.run())
             tasks.create_task(self._topology_controller.run())
 
@@ -153,12 +154,13 @@ class RegistryService:
 
     async def _read_events(self, peer: Peer, request: ReadEvents) -> Any:
         leader = self.host.get_leader(LEDGER_GROUP)
-        if request.is_relayed or leader is None or leader == self._context.process_name:
+        if not request.may_relay or leader is None or leader == self._context.process_name:
             return await self._call_group(peer, request)
-        request.is_relayed = True
+        request.may_relay = False
         return await self._context.router.call_process(leader, request, _RELAY_TIMEOUT_SECONDS)
 
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
+        await self._feed.wait_for_batch(get_call_times().needed_time)
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         result = await self._call_group(peer, request)

@@ -401,15 +401,12 @@ class FeedReply(msgspec.Struct, array_like=True):
 
 
 class ReadEvents(LedgerRequest[FeedReply]):
-    """Return the next events of several shards. Only the expiry of a session ends the wait early.
-
-    A follower of the ledger relays it to its leader, which the caller may be unable to reach.
-    """
+    """Return the next events of several shards. Only the expiry of a session ends the wait early."""
 
     roles = NODES
     cursors: list[FeedCursor]
     wait_seconds: WaitSeconds
-    is_relayed: bool = False
+    may_relay: bool = False  # A follower then asks its leader, which the caller may be unable to reach.
 
 
 # Control

@@ -72,23 +72,31 @@ class ReplicaHost:
             tuple[int, str, list[tuple[str, AnyMessage]], list[tuple[str, Heartbeat]]]
         )
 
-    async def run(self) -> None:
-        """Run until cancelled. Raises FormatVersionError if a newer release wrote a group's data."""
-        loop, tick_seconds, tick_count = asyncio.get_running_loop(), self._settings.tick_seconds, 0
+    async def run(self, get_unix_time: Callable[[], float] = lambda: 0.0) -> None:
+        """Run until cancelled. Raises FormatVersionError if a newer release wrote a group's data.
+
+        Processes whose clocks agree tick together, so a heartbeat arrives while its receiver is awake.
+        """
+        loop, tick_seconds = asyncio.get_running_loop(), self._settings.tick_seconds
         with contextlib.suppress(OSError):  # Each replica reports that it cannot keep its mark.
             await run_blocking(self._disk.delete_orphaned_pages)
         with unwrap_exception_group():
             async with asyncio.TaskGroup() as self._tasks:
                 try:
                     self._start_supervisors()
-                    tick_time = loop.time()  # When the last tick was due.
+                    self._check_free_space()
+                    whole_ticks, phase_seconds = divmod(get_unix_time(), tick_seconds)
+                    # The last tick, and when it was due.
+                    tick_count, tick_time = int(whole_ticks), loop.time() - phase_seconds
                     while True:
                         await asyncio.sleep(max(0.0, tick_time + tick_seconds - loop.time()))
                         # A busy process makes up missed ticks, or its elections would be late. It makes
                         # up only a few, because a paused process must not time out its peers.
-                        tick_time = max(tick_time, loop.time() - _MAX_TICKS_PER_WAKEUP * tick_seconds)
-                        for _ in range(max(1, int((loop.time() - tick_time) / tick_seconds))):
-                            tick_time += tick_seconds
+                        due_count = max(1, int((loop.time() - tick_time) / tick_seconds))
+                        tick_time += due_count * tick_seconds
+                        # Counting the others keeps the heartbeats in step with the other processes.
+                        tick_count += max(0, due_count - _MAX_TICKS_PER_WAKEUP)
+                        for _ in range(min(due_count, _MAX_TICKS_PER_WAKEUP)):
                             tick_count += 1
                             self._handle_tick(tick_count)
                 finally:

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 _ACCEPTANCE_DELAY_SECONDS = BATCH_INTERVAL_SECONDS / 2
 _MAX_DELAY_SECONDS = 15.0  # Of events that change no tag. The ledger retains them until they are saved.
 _MAX_ROUND_AGE_SECONDS = 2.0  # A shard without a round for this long expects none.
+_BUSY_ROUND_GAP_SECONDS = 0.02  # After so recent a round, even awaited events wait this long for the next.
 _MAX_BUFFER_BYTES = 2**18  # Plus one batch.
 
 
@@ -109,7 +110,12 @@ class ShardFeed:
         logger.error("shard %d is inconsistent with the ledger: %s", self.shard, self.inconsistency)
 
     def propose_due_events(self) -> None:
-        if self._waiter_count or self._byte_count >= _MAX_BUFFER_BYTES or self._loop.time() >= self._due_time:
+        now = self._loop.time()
+        if self._byte_count >= _MAX_BUFFER_BYTES or now >= self._due_time:
+            self._propose_events()
+        elif self._waiter_count and now < self._round_time + _BUSY_ROUND_GAP_SECONDS:
+            self._loop.call_later(_BUSY_ROUND_GAP_SECONDS, self._propose_events)
+        elif self._waiter_count:
             self._propose_events()
 
     def join_round(self) -> None:

@@ -2,6 +2,9 @@
 
 One long poll is outstanding at a time. The ledger ends it at once for an expiry, and otherwise after the
 common batch interval. If a request needs an event sooner, the poll is replaced by one that does not wait.
+
+Claims with slack wait for the end of that poll. So the claims from all gateways and the events of an interval
+make one log write per shard, and one message per peer for all shards.
 """
 
 import asyncio
@@ -11,6 +14,7 @@ from collections.abc import Callable, Iterator
 
 from bodega.protocol.errors import BodegaError, decode_error
 from bodega.protocol.ledger_messages import EventBatch, FeedReply, ReadEvents
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.feed import ShardFeed
@@ -18,9 +22,10 @@ from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
 
-# A poll ends this long after the batch interval. By then the interval's updates are accepted, and its claims
-# have taken the earlier events along.
+# A poll ends this long after the batch interval, when the interval's claims and updates have arrived.
 _BATCH_OFFSET_SECONDS = 0.05
+_MAX_CLAIM_DELAY_SECONDS = 2 * _BATCH_OFFSET_SECONDS  # If the ledger is late, or the clocks disagree.
+_MIN_CLAIM_SLACK_SECONDS = 0.5
 _MIN_READ_INTERVAL_SECONDS = 0.05
 _MAX_READS_PER_SECOND = 1000.0  # Of all processes together, which share the ledger's one core.
 _HEDGE_DELAY_SECONDS = 0.25  # Registries are few, so they can look for a new leader sooner than members do.
@@ -36,6 +41,7 @@ class FeedSubscription:
         self._is_read_urgent = False
         self._poll_scope: asyncio.Timeout | None = None  # Of the outstanding poll, if that waits.
         self._is_stale = False
+        self._batch_due: asyncio.Event | None = None  # While claims wait for it.
 
     @contextlib.contextmanager
     def subscribe_feed(self, feed: ShardFeed) -> Iterator[None]:
@@ -54,6 +60,15 @@ class FeedSubscription:
             self._poll_scope.reschedule(asyncio.get_running_loop().time())
             self._poll_scope = None
 
+    async def wait_for_batch(self, needed_time: float) -> None:
+        """Delay a claim whose answer is not needed before `needed_time`."""
+        loop = asyncio.get_running_loop()
+        if needed_time - loop.time() >= _MIN_CLAIM_SLACK_SECONDS:
+            if self._batch_due is None or self._batch_due.is_set():
+                self._batch_due = asyncio.Event()
+                loop.call_later(_MAX_CLAIM_DELAY_SECONDS, self._batch_due.set)
+            await self._batch_due.wait()
+
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
         while True:
@@ -70,6 +85,11 @@ class FeedSubscription:
                 continue
             finally:
                 self._poll_scope = None
+            if self._batch_due is not None:
+                self._batch_due.set()
+                self._batch_due = None
+                for _ in range(2):  # The claims reach their shards' batchers, which then evaluate them.
+                    await asyncio.sleep(0)
             for feed in self._feeds.values():
                 feed.propose_due_events()
             interval_seconds = max(
@@ -79,9 +99,11 @@ class FeedSubscription:
 
     async def _read_events(self, wait_seconds: float) -> None:
         cursors = {feed: cursor for feed in self._feeds.values() if (cursor := feed.get_cursor())}
+        router = self._context.router
+        may_relay = any(map(router.health.is_suspect, router.topology.replicas[LEDGER_GROUP]))
         try:
-            reply: FeedReply = await self._context.router.call_leader(
-                ReadEvents(list(cursors.values()), wait_seconds),
+            reply: FeedReply = await router.call_leader(
+                ReadEvents(list(cursors.values()), wait_seconds, may_relay or self._is_stale),
                 wait_seconds + _TIMEOUT_SECONDS,
                 _HEDGE_DELAY_SECONDS,
             )
