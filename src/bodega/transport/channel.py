@@ -166,7 +166,6 @@ class Channel(FramedConnection):
         kind: FrameKind,
         prefix: bytes,
         body: bytes | memoryview,
-        max_delay_seconds: float = 0.0,
         *,
         slack_seconds: float = 0.0,
         timeout_seconds: float = limits.CALL_TIMEOUT_SECONDS,
@@ -187,7 +186,7 @@ class Channel(FramedConnection):
                 return call_id
             self._uncredited_byte_counts[call_id] = len(body)
             self._uncredited_byte_count += len(body)
-        self._send_request(call_id, frame, max_delay_seconds)
+        self._send_request(call_id, frame)
         return call_id
 
     def forget_call(self, call_id: int, sends_cancel: bool = False) -> None:
@@ -277,11 +276,11 @@ class Channel(FramedConnection):
         self._calls[call_id] = call
         return call_id
 
-    def _send_request(self, call_id: int, frame: bytes | bytearray, max_delay_seconds: float = 0.0) -> None:
+    def _send_request(self, call_id: int, frame: bytes | bytearray) -> None:
         if self.transport is None:
             self._unsent_frames[call_id] = frame
         else:
-            self.write_frame(frame, max_delay_seconds)
+            self.write_frame(frame)
 
     def _record_progress(self, call_ids: list[int] | None) -> None:
         if call_ids is None:

@@ -154,16 +154,11 @@ class FramedConnection(asyncio.Protocol):
     def send_frame(self, kind: FrameKind, call_id: int, body: object) -> None:
         self.write_frame(encode_frame(kind, call_id, body))
 
-    def write_frame(self, frame: bytes | bytearray, max_delay_seconds: float = 0.0) -> None:
-        """The frames of one iteration of the event loop share a system call, most of a small frame's cost.
-
-        With `max_delay_seconds`, the frame waits for a later one to share with.
-        """
+    def write_frame(self, frame: bytes | bytearray) -> None:
+        """The frames of one event loop iteration share a system call, most of a small frame's cost."""
         if self.transport is None:
             return
-        if max_delay_seconds and not self._queued_frames:
-            self.loop.call_later(max_delay_seconds, self.flush_frames)
-        elif not max_delay_seconds and not self._is_flush_scheduled:
+        if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self.loop.call_soon(self.flush_frames)
         self._queued_frames.append(frame)
