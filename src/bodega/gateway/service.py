@@ -1,4 +1,4 @@
-"""A gateway: members' TLS, routing to leaders, the fair queue and notices. It stores nothing."""
+"""A gateway: members' TLS, routing to leaders and notices. It stores nothing."""
 
 import asyncio
 
