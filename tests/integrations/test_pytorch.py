@@ -321,6 +321,8 @@ def test_buffers_of_modules_without_parameters_are_exchanged_or_frozen(start_new
         norms = [torch.nn.BatchNorm1d(3, affine=False) for _ in range(2)]
         model = torch.nn.Sequential(torch.nn.Linear(1, 3), norms[0], norms[1].eval())
         model.register_buffer("mask", torch.full([2], -torch.inf))
+        model.register_buffer("finite_mask", torch.full([2, 2], torch.finfo().min).triu())
+        model.register_buffer("positions", torch.arange(3))
         return model
 
     def train_task(task):

@@ -16,6 +16,7 @@ from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
 
 _FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 _INTEGER_DTYPES = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8)
+_MAX_MASK_VALUE = -9e3  # Transformers have used -1e4, which BF16 rounds up.
 
 
 def save_initial_model(
@@ -50,18 +51,21 @@ def save_initial_model(
 
 
 def _list_variable_buffers(tensors: NamedTensors, frozen_patterns: Collection[str]) -> set[str]:
-    """A buffer without a delta, such as a mask of booleans or infinities, is taken for a constant."""
     names = {name for name, tensor in tensors.items() if is_buffer(tensor)}
     frozen_names: set[str] = set()
     for pattern in [frozen_patterns] if isinstance(frozen_patterns, str) else frozen_patterns:
         if not (matches := fnmatch.filter(names, pattern)):
             raise InputError(f"frozen_buffers has {pattern!r}, which matches no persistent buffer")
         frozen_names.update(matches)
-    return {
-        name
-        for name in names - frozen_names
-        if tensors[name].dtype in _FLOAT_DTYPES + _INTEGER_DTYPES and tensors[name].isfinite().all()
-    }
+    return {name for name in names - frozen_names if not _is_constant(tensors[name])}
+
+
+def _is_constant(buffer: torch.Tensor) -> bool:
+    """Booleans and infinities have no delta, and an attention mask would dominate the norm of the buffers."""
+    if buffer.dtype not in _FLOAT_DTYPES:
+        return buffer.dtype not in _INTEGER_DTYPES
+    is_mask = buffer.any() and ((buffer == 0) | (buffer <= _MAX_MASK_VALUE)).all()
+    return bool(is_mask or not buffer.isfinite().all())
 
 
 def _check_adapter_is_complete(parameter_names: set[str], buffer_names: set[str]) -> None:
