@@ -38,6 +38,8 @@ Two races were found by reading. Records that are being registered again are in 
 instead of deferred if a search has passed meanwhile. And the leader's table has uncommitted grants, so it waits for their commit
 before it drops a tag from the list.
 
+The first filter was wrong for a member with several processes: [watched-claims.md](watched-claims.md#a-members-own-freed-tags).
+
 ## What it costs, and what it gives
 
 [The figures](#cost-of-the-polls-in-version-010) are for one leader and one client. The
