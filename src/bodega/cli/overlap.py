@@ -22,12 +22,14 @@ from bodega.client.queries import register_tags
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.shard_messages import Sharing
+from bodega.protocol.tags import TAG_BYTES, decode_tags
 
 logger = logging.getLogger(__name__)
 
 _STATE_NAMES = {state.value: state.name.lower() for state in Sharing}
 _LISTING_RECORD_COUNT = 65_536
 _PROGRESS_SECONDS = 5.0
+_SORTED_RECORD_COUNT = 2**20  # These are registered together, which hides their order from the registry.
 
 
 class _ListedRecord(msgspec.Struct, gc=False):
@@ -76,13 +78,18 @@ def report_overlap(
             contextlib.aclosing(member.corpus.iter_tags()) as windows,
             log_outages(member.router, member.tagger),
         ):
+            shard_count, pending_tags = member_credentials.manifest.shard_count, bytearray()
             async for tags in windows:
-                states += (
-                    await register_tags(member.router, member_credentials.manifest.shard_count, tags)
-                ).data
+                pending_tags += tags.tobytes()
+                if len(pending_tags) >= _SORTED_RECORD_COUNT * TAG_BYTES:
+                    states += (
+                        await register_tags(member.router, shard_count, decode_tags(bytes(pending_tags)))
+                    ).data
+                    pending_tags.clear()
                 if loop.time() > progress_time:
                     progress_time = loop.time() + _PROGRESS_SECONDS
-                    logger.info("registered %s records", f"{len(states):,}")
+                    logger.info("tagged %s records", f"{len(states) + len(pending_tags) // TAG_BYTES:,}")
+            states += (await register_tags(member.router, shard_count, decode_tags(bytes(pending_tags)))).data
             counts = {
                 "record_count": len(states),
                 "distinct_record_count": await asyncio.to_thread(member.corpus.count_distinct_records),
