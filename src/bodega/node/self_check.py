@@ -29,9 +29,9 @@ from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
 
-# Batch intervals between two probes of the disk. An update waits for its store's disk, whereas a Raft group
-# commits without that of one replica. The other roles only report the figure.
-_PROBE_PERIODS = {ProcessRole.STORE: 1, ProcessRole.REGISTRY: 4}
+# Batch intervals between two probes of the disk. An update waits for several syncs of its stores, and a node
+# has fewer stores than registries. The other roles only report the figure.
+_PROBE_PERIODS = {ProcessRole.STORE: 1, ProcessRole.REGISTRY: 2}
 _DEFAULT_PROBE_PERIOD = 8
 _SLOW_SYNC_SECONDS = 0.25
 _SLOW_SYNC_FACTOR = 4  # Of the median of the other nodes, whose disks have the same load.

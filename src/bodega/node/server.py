@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
 from bodega.node.control import follow_control_state, load_control_state
+from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
 from bodega.node.self_check import SelfCheck
 from bodega.protocol.config import NodeConfig
@@ -82,6 +83,8 @@ class ServerProcess:
                 tasks.create_task(follow_control_state(router, self._control_path, self._apply_control_state))
                 tasks.create_task(self._self_check.run())
                 tasks.create_task(self._publish_reports())
+                if self.info.role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):
+                    tasks.create_task(follow_gateway_reports(router, self.info))
         finally:
             await router.close()
 

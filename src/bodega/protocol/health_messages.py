@@ -11,8 +11,8 @@ from bodega.protocol.request import GATEWAYS, NODES, Request
 class Defect(enum.StrEnum):
     """Why a process that still answers should be used only if no other can do its work."""
 
-    SLOW_DISK = "slow_disk"
-    PACKET_LOSS = "packet_loss"  # It applies to every process of the node.
+    SLOW_DISK = "slow_disk"  # Like the next one, it applies to every process of the node.
+    PACKET_LOSS = "packet_loss"
     NO_ROUTE = "no_route"  # A gateway is cut off from a leader or from all stores.
 
 

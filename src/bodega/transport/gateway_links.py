@@ -224,7 +224,7 @@ class GatewayLinks:
             self._apply_report()
 
     def _apply_report(self) -> None:
-        self._health.record_gateway_suspects(self.current.report.suspects)
+        self._health.record_gateway_suspects("current", self.current.report.suspects)
         if self.current.report.defects:
             self._start_search(is_silent=False)
 

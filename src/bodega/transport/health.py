@@ -3,7 +3,7 @@
 A peer is suspect for one of three reasons:
 - It has failed: it is silent or refuses connections (peer_monitor.py), or a store has refused a call.
 - It reports a defect of its own, such as a slow disk (node/self_check.py).
-- This process is a member, and its gateway suspects the store.
+- It is a store, and a gateway of this process suspects it (gateway/routes.py).
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.waiting import ChangeSignal
 
 CHECK_INTERVAL_SECONDS = 0.25  # Of every periodic check of calls and peers.
-_FAILURE_MEMORY_SECONDS = 10.0
+FAILURE_MEMORY_SECONDS = 10.0
 _PING_TIMEOUT_RANGE_SECONDS = (0.5, 4.0)
 
 
@@ -29,7 +29,8 @@ class HealthTable:
         self._failures: dict[str, asyncio.TimerHandle] = {}  # Each timer forgets its peer's last failure.
         self._latencies: dict[str, float] = {}  # Of each peer's last reply.
         self._defects: dict[str, tuple[Defect, ...]] = {}  # Only of the peers that report any.
-        self._lossy_nodes: set[str] = set()
+        self._defective_nodes: set[str] = set()
+        self._suspects_by_gateway: dict[str, tuple[str, ...]] = {}
         self._gateway_suspects: frozenset[str] = frozenset()
 
     def record_reply(self, name: str, latency_seconds: float) -> None:
@@ -45,17 +46,20 @@ class HealthTable:
         else:
             self.changed.notify_waiters()
         loop = asyncio.get_running_loop()
-        self._failures[name] = loop.call_later(_FAILURE_MEMORY_SECONDS, self._forget_failure, name)
+        self._failures[name] = loop.call_later(FAILURE_MEMORY_SECONDS, self._forget_failure, name)
 
     def record_defects(self, name: str, defects: tuple[Defect, ...]) -> None:
         if defects != self._defects.get(name, ()):
             self._defects = {n: d for n, d in (self._defects | {name: defects}).items() if d}
-            lossy_names = (n for n, d in self._defects.items() if Defect.PACKET_LOSS in d)
-            self._lossy_nodes = {process.node for process in self._list_processes(lossy_names)}
+            names = (n for n, d in self._defects.items() if d != (Defect.NO_ROUTE,))
+            self._defective_nodes = {process.node for process in self._list_processes(names)}
             self.changed.notify_waiters()
 
-    def record_gateway_suspects(self, names: Iterable[str]) -> None:
-        if (suspects := frozenset(names)) != self._gateway_suspects:
+    def record_gateway_suspects(self, gateway: str, names: tuple[str, ...]) -> None:
+        self._suspects_by_gateway[gateway] = names
+        if (
+            suspects := frozenset[str]().union(*self._suspects_by_gateway.values())
+        ) != self._gateway_suspects:
             self._gateway_suspects = suspects
             self.changed.notify_waiters()
 
@@ -77,8 +81,8 @@ class HealthTable:
         """Tell whether the peer itself, another process of its node or the gateway advises against it."""
         if name in self._defects or name in self._gateway_suspects:
             return True
-        process = self._get_process(name) if self._lossy_nodes else None
-        return process is not None and process.node in self._lossy_nodes
+        process = self._get_process(name) if self._defective_nodes else None
+        return process is not None and process.node in self._defective_nodes
 
     def get_ping_timeout(self, name: str) -> float:
         """It doubles with each late reply, so that a busy or distant peer is not taken for a dead one."""
@@ -96,9 +100,10 @@ class HealthTable:
         failed_nodes = {process.node for process in failed_processes}
         failed_zones = {process.zone for process in failed_processes}
 
-        def compute_rank(name: str) -> tuple[float, bool, bool, bool]:
+        def compute_rank(name: str) -> tuple[bool, float, bool, bool, bool]:
             process = self._get_process(name)
             return (
+                name in self._gateway_suspects,  # A failure of a store may be a mere refusal.
                 self._failures[name].when() if name in self._failures else -math.inf,
                 self.is_suspect(name),
                 process is not None and process.node in failed_nodes,

@@ -36,8 +36,9 @@ class PeerMonitor:
             if now - max(due_time, channel.receive_time) >= CHECK_INTERVAL_SECONDS:
                 self.start_probe(name)
             return False
-        silent_seconds = now - max(send_time, channel.receive_time)
-        return self._health.has_failed(name) and silent_seconds >= self._health.get_ping_timeout(name)
+        # The failure may be an old refusal, so the peer must also be silent, and have had time for this call.
+        is_silent = now - channel.receive_time >= self._health.get_ping_timeout(name)
+        return self._health.has_failed(name) and is_silent and now - send_time >= CHECK_INTERVAL_SECONDS
 
     def start_probe(self, name: str) -> None:
         """Ping the peer until it is heard from, and keep the table up to date meanwhile."""

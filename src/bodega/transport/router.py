@@ -21,6 +21,7 @@ from bodega.protocol.errors import (
     RequestRefusedError,
     RetryableError,
 )
+from bodega.protocol.health_messages import HealthReport
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.store_messages import FindBlobs
@@ -258,7 +259,12 @@ class Router:
 
     def _handle_change(self, channel: Channel) -> None:
         name = channel.process.name
-        self.health.record_defects(name, () if channel.is_closed else channel.report.defects)
+        report = HealthReport() if channel.is_closed else channel.report
+        self.health.record_defects(name, report.defects)
+        if channel.process.role == ProcessRole.GATEWAY:
+            self.health.record_gateway_suspects(name, report.suspects)
+            for store in report.suspects:  # If it is dead, a call to it as a last resort then fails sooner.
+                self._monitor.start_probe(store)
         if channel.is_closed and channel.has_calls and not self._is_closed:
             self._handle_lost_connection(name)
 

@@ -119,7 +119,7 @@ class RpcServer:
         """Writing to thousands of members takes long, so idle ones get new suspects at their next call."""
         has_new_defects, self.report = report.defects != self.report.defects, report
         for connection in self.connections:
-            if has_new_defects or connection.call_count:
+            if has_new_defects or connection.call_count or connection.peer.role != Role.MEMBER:
                 connection.send_report()
 
     async def _answer_ping(self, peer: Peer, request: Ping) -> HealthReport:
