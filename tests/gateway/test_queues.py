@@ -33,7 +33,7 @@ def test_highest_term_leads_until_its_process_is_lost():
         table.record_events("a", GroupEvents({}, {}))
         table.record_loss("b")
         assert changes == ["a", "b", None]
-        await asyncio.sleep(2)
+        await asyncio.sleep(4)
         assert not table.is_unreachable("ledger")
         await asyncio.sleep(0.5)
         assert table.is_unreachable("ledger")

@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterable
 from bodega.protocol.gateway_messages import GroupEvents
 from bodega.runtime.waiting import ChangeSignal
 
-# Without evidence that this gateway is cut off, a request waits this long for an election.
-_UNREACHABLE_SECONDS = 2.25
+# Without evidence that this gateway is cut off, a request waits this long for an election. Afterwards
+# its member tries other gateways, which costs seconds if they are dead or need a handshake.
+_UNREACHABLE_SECONDS = 4.25
 
 
 class LeaderTable:

@@ -61,7 +61,7 @@ class PeerMonitor:
                     await asyncio.wait([ping], timeout=timeout_seconds / 2)
                 if ping.done() and ping.exception() is None:
                     health.record_defects(name, ping.result().defects)
-                is_heard = ping.done() or channel.receive_time > send_time
+                is_heard = ping.done() or channel.receive_time > max(send_time, channel.connect_time)
             finally:
                 cancel_futures([ping])
             if is_heard and not channel.is_closed:
