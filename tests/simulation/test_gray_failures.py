@@ -8,6 +8,7 @@ import pytest
 
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.session import Session
+from bodega.node.self_check import describe_packet_loss
 from bodega.protocol.tags import compute_shards
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import LEDGER_GROUP
@@ -201,6 +202,14 @@ def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect():
             cluster.clear_faults()
 
     check_scenario(scenario)
+
+
+def test_packet_loss_is_reported_only_if_most_answering_nodes_have_it():
+    resent = collections.Counter(a=20, b=20, silent=50)
+    assert "40 of 300" in describe_packet_loss(resent, dict.fromkeys("abc", 100))
+    assert describe_packet_loss(resent, dict.fromkeys("abcd", 100)) is None
+    assert describe_packet_loss(resent, {"a": 100}) is None
+    assert describe_packet_loss(resent, dict.fromkeys("ab", 1000)) is None
 
 
 def test_disk_that_is_slow_again_and_again_loses_its_leaderships_once():

@@ -181,7 +181,10 @@ class SelfCheck:
             evidence = None
             if resent_count >= _MIN_RESENT_COUNT:
                 window = zip(*list(samples)[-_LOSS_WINDOW_INTERVALS:], strict=True)
-                evidence = describe_packet_loss(*(sum(counts, collections.Counter()) for counts in window))
+                resent, sent = (sum(counts, collections.Counter[str]()) for counts in window)
+                evidence = describe_packet_loss(
+                    resent, {node: sent[node] for node in nodes.values() if sent[node]}
+                )
             latch.record_sample(self._loop.time(), evidence)
 
     def _list_server_transports(self) -> dict[asyncio.Transport, str]:
@@ -206,12 +209,13 @@ class SelfCheck:
         return dict(open_links[:: math.ceil(len(open_links) / _MAX_SAMPLED_CONNECTIONS) or 1])
 
 
-def describe_packet_loss(resent: collections.Counter[str], sent: collections.Counter[str]) -> str | None:
+def describe_packet_loss(resent: collections.Counter[str], sent: dict[str, int]) -> str | None:
     """Return None unless the links to most nodes lose packets. One lossy link may be its peer's fault."""
-    lossy_nodes = [node for node, count in sent.items() if resent[node] >= _LOSS_FRACTION * count > 0]
-    if 2 * len(lossy_nodes) <= max(2, len(sent)) or resent.total() < _MIN_RESENT_COUNT:
+    lossy_nodes = [node for node, count in sent.items() if resent[node] >= _LOSS_FRACTION * count]
+    resent_count = sum(resent[node] for node in sent)
+    if 2 * len(lossy_nodes) <= max(2, len(sent)) or resent_count < _MIN_RESENT_COUNT:
         return None
-    return f"{resent.total()} of {sent.total()} TCP segments to {len(sent)} nodes were retransmissions"
+    return f"{resent_count} of {sum(sent.values())} TCP segments to {len(sent)} nodes were retransmissions"
 
 
 def read_segment_counts(transports: Iterable[asyncio.Transport]) -> dict[asyncio.Transport, _SegmentCounts]:
