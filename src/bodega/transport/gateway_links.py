@@ -98,6 +98,7 @@ class GatewayLinks:
         self._maintenance_timer: asyncio.TimerHandle | None = None
         self._needs_maintenance = True
         self._has_connected = False
+        self._standby_time = -math.inf  # Until then, no standby is opened.
         self._handshake_backoff_fraction = runtime.random.random()
         self._sharing_end_time = -math.inf  # Until then, no bulk connection is opened.
         self.update_topology(topology)
@@ -151,6 +152,12 @@ class GatewayLinks:
             if self._sharing_end_time == -math.inf:  # Otherwise the call does not wait for the handshake.
                 return channel
         return link.get_channel(is_bulk=False)
+
+    def postpone_standbys(self) -> None:
+        """In a mass join, standbys would triple the handshakes. Only the first call has an effect."""
+        if self._standby_time == -math.inf:
+            delay_seconds = self._handshake_backoff_fraction * IDLE_TIMEOUT_SECONDS
+            self._standby_time = asyncio.get_running_loop().time() + delay_seconds
 
     def select_link(self, link: GatewayLink) -> None:
         if link in self.links[1:]:
@@ -366,7 +373,8 @@ class GatewayLinks:
             self._schedule_maintenance()
         for standby in self._rank_other_links()[:_STANDBY_COUNT]:
             if standby is not first_link and not standby.is_connected:
-                self._ping_link(standby)
+                if now >= self._standby_time:
+                    self._ping_link(standby)
                 self._schedule_maintenance()
         if self.current.report.defects:
             self._start_search(is_silent=False)

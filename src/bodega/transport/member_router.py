@@ -131,6 +131,8 @@ class MemberRouter(Router):
     ) -> asyncio.Future[ResponseT]:
         if self._is_closed:
             return self._refuse_call(link.process.name)
+        if request.is_bulk and slack_seconds > 0:  # A registration: this member is joining.
+            self.gateways.postpone_standbys()
         channel = self.gateways.get_channel(link, request.is_bulk, _is_large(request))
         return self._start_attempt(channel, link.process, request, b"", slack_seconds)
 
