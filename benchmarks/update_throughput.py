@@ -58,7 +58,7 @@ async def run_members(arguments, paths, training_paths, barrier):
     ready, started = asyncio.Barrier(len(paths)), asyncio.Event()
 
     async def run_member(path):
-        source = bodega.Texts([f"{path.stem} {index}" for index in range(2000)])
+        source = bodega.Texts([f"{path} {index}" for index in range(2000)])
         end_time = None
         async with bodega.AsyncClient(path, source, state_directory=path.with_suffix("")) as client:
             async for task in client.iter_tasks(max_records=1):
@@ -79,7 +79,7 @@ async def run_members(arguments, paths, training_paths, barrier):
                     break
 
     async def start_task(path):
-        client = bodega.AsyncClient(path, bodega.Texts([path.stem]), state_directory=path.with_suffix(""))
+        client = bodega.AsyncClient(path, bodega.Texts([str(path)]), state_directory=path.with_suffix(""))
         tasks = (await clients.enter_async_context(client)).iter_tasks(max_records=1)
         await anext(await clients.enter_async_context(contextlib.aclosing(tasks)))
 
