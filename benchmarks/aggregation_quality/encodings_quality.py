@@ -18,6 +18,7 @@ import problems
 import simulate
 import torch
 
+from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
 from bodega.protocol.quantization import dequantize_blocks, quantize_values
 
 MODEL_NAME = "distilbert/distilgpt2"
@@ -65,9 +66,10 @@ def create_language_problem(name, data_directory, record_count):
 
 
 class EncodedProblem:
-    """Trains from the weights as downloaded, and adds the delta as uploaded. No tensor is too small."""
+    """Trains from the weights as downloaded, and adds the delta as uploaded."""
 
-    def __init__(self, problem, variant, seed):
+    def __init__(self, problem, variant, seed, min_element_count):
+        self.min_element_count = min_element_count
         self.problem, self.random = problem, np.random.default_rng(seed)
         self.upload_encoding, self.download_encoding = variant.split("/")
         self.initial_weights, self.buffer_names = problem.initial_weights, problem.buffer_names
@@ -76,6 +78,7 @@ class EncodedProblem:
         names = [
             n for n, values in weights.items() if values.dtype.kind == "f" and n not in self.buffer_names
         ]
+        names = [name for name in names if weights[name].size >= self.min_element_count]
         base = weights | {name: self.round_values(weights[name], self.download_encoding) for name in names}
         result = self.problem.train_weights(base, rows)
         for name in names:
@@ -100,7 +103,9 @@ def measure_loss(case, variant, seed, data_directory):
     create_problem = create_language_problem if name in LANGUAGE_PROBLEMS else problems.create_problem
     problem = create_problem(name, data_directory, int(record_count))
     rows = problem.rows[np.random.default_rng(seed).permutation(len(problem.rows))]
-    run = simulate.AsynchronousRun(EncodedProblem(problem, variant, seed), rows, arguments)
+    # The small problems would otherwise stay exact.
+    min_element_count = MIN_ENCODED_ELEMENTS if name in LANGUAGE_PROBLEMS else 0
+    run = simulate.AsynchronousRun(EncodedProblem(problem, variant, seed, min_element_count), rows, arguments)
     for weights in run.iter_versions():  # noqa: B007
         pass
     return problem.compute_loss(weights), run.weights[-1].round_index

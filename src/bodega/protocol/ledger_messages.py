@@ -253,11 +253,13 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
     @functools.cached_property
     def state_locations(self) -> list[BlobLocation | None]:
-        kind = (
-            BlobKind.MODEL if len(self.digest) == SHA256_BYTES else BlobKind.STATE
-        )  # Both changed in 0.3.0.
+        def choose_kind(digest: bytes) -> BlobKind:  # Release 0.3.0 changed both the name and the digest.
+            return BlobKind.MODEL if len(digest) == SHA256_BYTES else BlobKind.STATE
+
         return [
-            self._locate_blob(part.state_digest, part.state_stores, kind) if part.state_digest else None
+            self._locate_blob(part.state_digest, part.state_stores, choose_kind(part.state_digest))
+            if part.state_digest
+            else None
             for part in self._get_slices()
         ]
 
