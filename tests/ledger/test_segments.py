@@ -152,6 +152,18 @@ def test_full_disk_only_postpones_sealing(tmp_path):
     asyncio.run(run_scenario())
 
 
+def test_merge_does_not_fill_the_disk(tmp_path, monkeypatch):
+    async def run_scenario():
+        async with load_database(tmp_path) as (database, live):
+            await save_rows(database, live, 35)
+            for free_bytes, run_count in ((1000, 16), (1024, 2)):
+                monkeypatch.setattr(FaultyDisk, "get_free_bytes", lambda *_, result=free_bytes: result)
+                await database.seal_rows()
+                assert len(database.segments.manifest.key_runs) == run_count
+
+    asyncio.run(run_scenario())
+
+
 def test_any_damaged_byte_or_missing_file_is_corruption(tmp_path):
     async def run_scenario():
         async with load_database(tmp_path) as (database, live):

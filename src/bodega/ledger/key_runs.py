@@ -33,6 +33,11 @@ class KeyRun(msgspec.Struct, array_like=True, frozen=True):
         return f"history-keys-{self.first_number:012d}-{self.update_count}"
 
     @property
+    def byte_count(self) -> int:
+        """Of its pairs."""
+        return 16 * self.update_count
+
+    @property
     def bucket_count(self) -> int:
         return 1 << max(0, self.update_count.bit_length() - 1 - _BUCKET_BIT_COUNT)
 

@@ -7,6 +7,7 @@ once the database has saved a manifest that names it; any other is a leftover.
 
 import asyncio
 import contextlib
+import errno
 import math
 import zlib
 from collections.abc import Callable, Iterable, Sequence
@@ -185,6 +186,11 @@ class Segments:
         runs = self.manifest.key_runs
         if (output := key_runs.plan_merge(runs)) is None:
             return None
+        # The largest merges write gigabytes, and filling the disk would stop the other groups on it.
+        if (free_bytes := self._disk.get_free_bytes(self._directory)) < 2 * output.byte_count:
+            raise OSError(
+                errno.ENOSPC, f"merging {output.byte_count} bytes of keys needs more than {free_bytes=}"
+            )
         batches = key_runs.iter_merged_buckets(self._directory, runs[-MERGE_FAN_IN:], output)
         await self._write_file(output.file_name, output.bucket_count, batches)
         return msgspec.structs.replace(self.manifest, key_runs=(*runs[:-MERGE_FAN_IN], output))
