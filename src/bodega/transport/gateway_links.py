@@ -319,7 +319,9 @@ class GatewayLinks:
         """When thousands reconnect their handshakes queue for seconds, and more would only delay all."""
         open_times = [link.channels[False].open_time for link in self.links if link.is_in_handshake]
         # A paused gateway also accepts connections, and a session must open within 2 s.
-        timeout_seconds = 2 * CALL_TIMEOUT_SECONDS if self._has_connected else _SILENCE_SECONDS
+        timeout_seconds = (
+            2 * CALL_TIMEOUT_SECONDS if self._has_connected else _SILENCE_SECONDS / max(1, len(open_times))
+        )
         recent_count = sum(now - open_time < timeout_seconds for open_time in open_times)
         return recent_count < (1 if self.current.is_in_handshake else _MAX_HANDSHAKE_COUNT)
 
