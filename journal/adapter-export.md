@@ -29,7 +29,7 @@ saved tensor's hash names its source. Addresses would not do, since PEFT clones 
 A trainable tensor that is not saved, or a saved one without a source, is refused. The one exception is the prompt encoder, which export runs with
 PEFT's own class; `save_initial_model` compares that result with the saved one.
 
-All 28 configurations now pass, and so do the 38 of `tests/integrations/test_adapter_matrix.py`. There the operator, the member and the reader each build
+All 28 configurations now pass, and so do the 39 of `tests/integrations/test_adapter_matrix.py`. There the operator, the member and the reader each build
 their model without a common seed, which is what exposes a missing random tensor.
 
 One thing cannot be observed this way: an initialization that changes the base weights. Those that PEFT cannot repeat on load are refused by name.
