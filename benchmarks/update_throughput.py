@@ -29,8 +29,12 @@ import uvloop
 from safetensors.numpy import load_file, save_file
 
 import bodega
+from bodega.client.opening import load_credentials
+from bodega.client.session import Session
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion
+from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion, ReportTask
+from bodega.transport.member_router import MemberRouter
+from bodega.transport.tls import create_runtime
 
 TENSOR_ELEMENTS = 1_000_000
 STEP = 2.0**-12
@@ -79,9 +83,11 @@ async def run_members(arguments, paths, training_paths, barrier):
                     break
 
     async def start_task(path):
-        client = bodega.AsyncClient(path, bodega.Texts([str(path)]), state_directory=path.with_suffix(""))
-        tasks = (await clients.enter_async_context(client)).iter_tasks(max_records=1)
-        await anext(await clients.enter_async_context(contextlib.aclosing(tasks)))
+        credentials = load_credentials(path)
+        router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
+        clients.push_async_callback(router.close)
+        session = await clients.enter_async_context(Session(router, credentials.manifest.tags.test_tag))
+        await router.call_leader(ReportTask(session.session_id, "training", 1, 1))
 
     async with contextlib.AsyncExitStack() as clients:
         await asyncio.gather(*map(start_task, training_paths))
