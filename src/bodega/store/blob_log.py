@@ -1,12 +1,15 @@
 """Group commit of single-chunk blobs to append-only segments: one write and one fsync per batch."""
 
 import asyncio
+import bisect
 import contextlib
+import itertools
 import logging
 import os
 from pathlib import Path
 from typing import NamedTuple
 
+from bodega.protocol.store_messages import MAX_BATCH_BYTES
 from bodega.runtime.disk import Disk
 from bodega.store.blob_format import BlobInfo, StoredBlob, compute_checksum, encode_record_prefix
 from bodega.store.blob_index import BlobIndex
@@ -59,8 +62,11 @@ class BlobLog:
     async def run(self) -> None:
         while True:
             await self._has_work.wait()
-            self._has_work.clear()
-            batch, self._queue = self._queue, []
+            stop_offsets = list(itertools.accumulate(len(append.data) for append in self._queue))
+            batch_size = bisect.bisect_right(stop_offsets, MAX_BATCH_BYTES)
+            batch, self._queue = self._queue[:batch_size], self._queue[batch_size:]
+            if not (is_full := bool(self._queue)):
+                self._has_work.clear()
             failure = await self._commit_batch(batch)
             for append in batch:
                 if append.committed.done():
@@ -69,7 +75,8 @@ class BlobLog:
                     append.committed.set_result(None)
                 else:
                     append.committed.set_exception(failure)
-            await delay_next_batch(len(batch) + len(self._queue), self._settings)
+            if not is_full:
+                await delay_next_batch(len(batch) + len(self._queue), self._settings)
 
     async def _commit_batch(self, batch: list[_Append]) -> OSError | None:
         if self.active_path is None or self.active_path is self._damaged_path:

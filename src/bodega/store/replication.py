@@ -6,8 +6,10 @@ another store. It is cancelled once its uploader has stopped asking.
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
+from collections.abc import Iterator
 
 from bodega.protocol.blobs import BlobReceipt
 from bodega.protocol.errors import BodegaError, RequestRefusedError
@@ -25,7 +27,7 @@ from bodega.transport.uploads import choose_first_offset, send_chunks
 
 _MAX_LAG_CHUNKS = 8
 _MAX_PEER_COUNT = 4
-_UPLOADER_TIMEOUT_SECONDS = 10.0  # A chunk takes 8.4 s at 1 Mbit/s.
+_UPLOADER_TIMEOUT_SECONDS = 10.0
 _RETRY_SECONDS = 0.1
 
 
@@ -34,7 +36,8 @@ class Replication:
     info: BlobInfo
     is_retry: bool  # A peer may have the blob already.
     suspects: tuple[str, ...]  # The uploader's. Otherwise each store would wait for its own timeout in turn.
-    request_time: float = 0.0  # Of the uploader's last request.
+    request_time: float = 0.0  # When the uploader's last request ended.
+    request_count: int = 0  # In progress.
     task: asyncio.Task[None] | None = None
     peer: str = ""
     peer_offset: int = 0
@@ -57,17 +60,25 @@ class Replicator:
             await asyncio.sleep(_UPLOADER_TIMEOUT_SECONDS / 2)
             min_time = asyncio.get_running_loop().time() - _UPLOADER_TIMEOUT_SECONDS
             for replication in list(self.replications.values()):
-                if replication.request_time < min_time:
+                info = replication.info
+                # The uploader of a partial copy may be waiting for credit. The collector ends that upload.
+                is_partial = (info.key, info.byte_count) in self._storage.partial_uploads
+                if replication.request_time < min_time and not (replication.request_count or is_partial):
                     self._remove_replication(replication)
 
-    def follow_blob(self, info: BlobInfo, chunk: UploadChunk) -> Replication:
+    @contextlib.contextmanager
+    def follow_blob(self, info: BlobInfo, chunk: UploadChunk) -> Iterator[Replication]:
         """Replicate the local copy as it grows, unless that is already under way."""
         replication = self.replications.get(info.key)
         if replication is None:
             replication = self.replications[info.key] = Replication(info, not chunk.data, chunk.suspects)
             replication.task = self._router.start_background_task(self._run_replication(replication))
-        replication.request_time = asyncio.get_running_loop().time()
-        return replication
+        replication.request_count += 1
+        try:
+            yield replication
+        finally:
+            replication.request_count -= 1
+            replication.request_time = asyncio.get_running_loop().time()
 
     async def wait_for_peer(
         self, replication: Replication, offset: int, timeout_seconds: float

@@ -23,7 +23,8 @@ from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.replication import Replicator
-from bodega.transport.call_times import check_call_expiry
+from bodega.transport.call_times import check_call_expiry, current_progress_reporter
+from bodega.transport.framing import MIN_PROGRESS_INTERVAL_SECONDS
 from bodega.transport.service import ServiceContext
 
 _REPLICA_WAIT_SECONDS = 2.0
@@ -53,6 +54,8 @@ class UploadReceiver:
         self._admission = admission
         self._replicator = replicator
         self._check_loaded = check_loaded
+        self._progress_reporters: dict[Awaitable[int], Callable[[], None]] = {}  # By unfinished write.
+        self._report_time = 0.0
         context.credits.buffer.capacity = _CREDIT_BYTES
         context.credits.bulk_queue.capacity = _RUNNING_BYTES
 
@@ -100,9 +103,9 @@ class UploadReceiver:
         write = self._start_write(info, chunk)
         if not self._storage.has_started(info):
             return UploadProgress(await write)
-        replication = self._replicator.follow_blob(info, chunk)
-        next_offset = await write
-        receipts = await self._replicator.wait_for_peer(replication, next_offset, deadline - loop.time())
+        with self._replicator.follow_blob(info, chunk) as replication:
+            next_offset = await write
+            receipts = await self._replicator.wait_for_peer(replication, next_offset, deadline - loop.time())
         if receipts is None:
             return UploadProgress(next_offset, [], replication.peer)
         return UploadProgress(next_offset, [self._sign_blob(info, incarnation), *receipts])
@@ -129,7 +132,24 @@ class UploadReceiver:
             self._admission.admit_blob(info)
         if not chunk.data:
             return get_next_offset()
-        return storage.write_chunk(info, chunk.offset, chunk.data, self._admission.get_min_free_bytes(info))
+        min_free_bytes = self._admission.get_min_free_bytes(info)
+        return self._wait_for_write(storage.write_chunk(info, chunk.offset, chunk.data, min_free_bytes))
+
+    async def _wait_for_write(self, write: Awaitable[int]) -> int:
+        """While the disk finishes any write, no caller's timeout ends, since its retry would add a copy."""
+        loop = asyncio.get_running_loop()
+        if not self._progress_reporters:
+            self._report_time = loop.time() + MIN_PROGRESS_INTERVAL_SECONDS
+        self._progress_reporters[write] = current_progress_reporter.get()
+        try:
+            next_offset = await write
+        finally:
+            report_own_progress = self._progress_reporters.pop(write)
+        if loop.time() >= self._report_time:
+            self._report_time = loop.time() + MIN_PROGRESS_INTERVAL_SECONDS
+            for report_progress in dict.fromkeys([report_own_progress, *self._progress_reporters.values()]):
+                report_progress()
+        return next_offset
 
     def _sign_blob(self, info: BlobInfo, incarnation: bytes) -> BlobReceipt:
         blob = self._storage.index.blobs.get(info.key)

@@ -7,6 +7,7 @@ import asyncio
 import contextvars
 import math
 import struct
+from collections.abc import Callable
 from typing import NamedTuple
 
 from bodega.protocol.errors import InputError, RequestRefusedError
@@ -23,6 +24,10 @@ class CallTimes(NamedTuple):
 
 
 current_call_times = contextvars.ContextVar("current_call_times", default=CallTimes(-math.inf, math.inf))  # noqa: B039
+# Sends a PROGRESS frame about the request that this task handles, which restarts its caller's timeout.
+current_progress_reporter: contextvars.ContextVar[Callable[[], None]] = contextvars.ContextVar(
+    "current_progress_reporter", default=lambda: None
+)
 
 
 def get_call_times() -> CallTimes:

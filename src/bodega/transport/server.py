@@ -25,7 +25,13 @@ from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
-from bodega.transport.call_times import ENCODED_TIMES, CallTimes, current_call_times, decode_times
+from bodega.transport.call_times import (
+    ENCODED_TIMES,
+    CallTimes,
+    current_call_times,
+    current_progress_reporter,
+    decode_times,
+)
 from bodega.transport.credits import CallQueue, CreditPool, QueuedCall
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
@@ -335,6 +341,10 @@ class ServerConnection(FramedConnection):
     ) -> None:
         frame = None
         current_call_times.set(times)
+        if request.is_bulk:
+            current_progress_reporter.set(
+                lambda: self.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, [call_id])
+            )
         try:
             response = await self._server.handlers[type(request)](peer, request)
             frame = encode_frame(FrameKind.RESPONSE, call_id, response)
