@@ -34,7 +34,7 @@ from job_workload import (
 
 import bodega
 
-KERNEL_TARGETS = ["ifma", "avx2", "portable"]
+KERNEL_TARGETS = ["ifma", "avx512", "avx2", "portable"]
 
 
 def run_command(*arguments):
