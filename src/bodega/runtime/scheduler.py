@@ -72,7 +72,7 @@ class Scheduler:
         self._bystanders = _RecentMembers()  # Members with urgent claims and no bulk work.
         self._bulk_members = _RecentMembers()
         self._resume_time = -math.inf  # When the rate allows the next step.
-        self._was_rate_limited = False  # Since the last probe.
+        self._has_recent_steps = self._was_rate_limited = False  # Since the last probe.
         self._is_probing = self._was_far_late = False
 
     def record_claim(self, member_number: int, is_urgent: bool) -> None:
@@ -122,6 +122,7 @@ class Scheduler:
 
     def _start_step(self, step: Step) -> None:
         self._started_steps.append(step)
+        self._has_recent_steps = True
         if len(self._started_steps) == 1:
             loop = asyncio.get_running_loop()
             # A late timer is made up for, but an idle period earns no burst.
@@ -148,7 +149,8 @@ class Scheduler:
 
     def _schedule_probe(self, loop: asyncio.AbstractEventLoop) -> None:
         now = loop.time()
-        self._is_probing = bool(self._started_steps) and now - self._claim_time < _ACTIVITY_SECONDS
+        self._is_probing = self._has_recent_steps and now - self._claim_time < _ACTIVITY_SECONDS
+        self._has_recent_steps = bool(self._started_steps)
         if self._is_probing:
             loop.call_later(_PROBE_INTERVAL_SECONDS, self._adjust_rate, loop, now + _PROBE_INTERVAL_SECONDS)
 
