@@ -27,17 +27,20 @@ class HealthTable:
         self.own_report = HealthReport()
         self._get_process = get_process
         self._failures: dict[str, asyncio.TimerHandle] = {}  # Each timer forgets its peer's last failure.
-        self._latencies: dict[str, float] = {}  # Of each peer's last reply.
+        self._late_replies: dict[str, tuple[float, float]] = {}  # The raised ping timeout, and its expiry.
         self._defects: dict[str, tuple[Defect, ...]] = {}  # Only of the peers that report any.
         self._defective_nodes: set[str] = set()
         self._suspects_by_gateway: dict[str, tuple[str, ...]] = {}
         self._gateway_suspects: frozenset[str] = frozenset()
 
     def record_reply(self, name: str, latency_seconds: float) -> None:
-        is_outage = (
-            latency_seconds > _PING_TIMEOUT_RANGE_SECONDS[1]
-        )  # No timeout would have been long enough.
-        self._latencies[name] = 0.0 if is_outage else min(latency_seconds, self.get_ping_timeout(name))
+        min_seconds, max_seconds = _PING_TIMEOUT_RANGE_SECONDS
+        if min_seconds <= latency_seconds <= max_seconds:  # A later reply ends an outage.
+            timeout_seconds = min(2 * self.get_ping_timeout(name), 2 * latency_seconds, max_seconds)
+            self._late_replies[name] = (
+                timeout_seconds,
+                asyncio.get_running_loop().time() + FAILURE_MEMORY_SECONDS,
+            )
         self._forget_failure(name)
 
     def record_failure(self, name: str) -> None:
@@ -86,8 +89,9 @@ class HealthTable:
 
     def get_ping_timeout(self, name: str) -> float:
         """It doubles with each late reply, so that a busy or distant peer is not taken for a dead one."""
-        min_seconds, max_seconds = _PING_TIMEOUT_RANGE_SECONDS
-        return min(max(min_seconds, 2 * self._latencies.get(name, 0.0)), max_seconds)
+        timeout_seconds, expiry_time = self._late_replies.get(name, (0.0, -math.inf))
+        is_raised = asyncio.get_running_loop().time() < expiry_time
+        return timeout_seconds if is_raised else _PING_TIMEOUT_RANGE_SECONDS[0]
 
     def rank_peers(self, names: Iterable[str]) -> list[str]:
         """Keep the order, but put the suspect peers last, and of those the most recently failed.
