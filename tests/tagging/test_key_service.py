@@ -104,7 +104,7 @@ def test_overload_refuses_nothing_bounds_received_bytes_and_serves_a_first_reque
             calls = [router.start_call("key-1", request, 60, slack_seconds=10) for router in routers * 6]
             await wait_until(lambda: credits.bulk_queue.queued_cost > 2**20)
             calls.append(newcomer.start_call("key-1", EvaluateElements(ELEMENT * 1000), 60))
-            await wait_until(lambda: credits.get_metrics()["uncredited_bytes"])
+            await wait_until(lambda: service._executor._work_queue.qsize() == 2)  # After its quota write.
             assert credits.bulk_queue.queued_cost + credits.bulk_queue.running_cost < 2**21 + 2**16
             is_open.set()
             await asyncio.gather(*calls)

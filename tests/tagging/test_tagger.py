@@ -297,7 +297,7 @@ def test_unresponsive_replica_gets_no_batch_until_it_answers_a_ping(tmp_path, mo
 
     monkeypatch.setattr(key_client, "CALL_TIMEOUT_SECONDS", 1.0)
     monkeypatch.setattr(Router, "call_process", record_call)
-    monkeypatch.setattr(health, "_FAILURE_MEMORY_SECONDS", 0.2)
+    monkeypatch.setattr(health, "FAILURE_MEMORY_SECONDS", 0.2)
     cluster = KeyCluster(tmp_path)
     evaluate_elements, expected_keys = create_handler(cluster.tag_key), cluster.compute_expected_keys(TEXTS)
     asyncio.run(run_scenario())
