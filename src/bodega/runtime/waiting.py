@@ -24,6 +24,8 @@ class ChangeSignal:
             return True
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                while not predicate():
+                while True:
                     await self._event.wait()
+                    if predicate():
+                        return True
         return bool(predicate())

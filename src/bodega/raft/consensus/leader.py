@@ -253,7 +253,7 @@ class Leader:
             self.transfer_target is None
             and not (state.is_retiring or state.is_degraded or state.is_disk_stalled)
             and state.desired_voters[:1] == (state.name,)
-            and set(state.desired_voters) == set(membership.voters)
+            and (state.desired_voters == membership.voters or {*state.desired_voters} == {*membership.voters})
             and not membership.learners
         )
 
