@@ -88,22 +88,3 @@ async def test_only_a_late_commit_or_read_is_hedged(is_late, is_read):
         await asyncio.sleep(2 * group.settings.hedge_seconds)
         assert group.messages == []
     assert leadership._hedge is None
-
-
-@run_async
-async def test_commit_is_not_late_while_the_leaders_own_sync_is_outstanding():
-    group = start_deferring_group()
-
-    def flush_core():
-        group.flush_core("a")
-        leadership.update_hedge_timer()
-
-    leadership = TermLeadership("group", group["a"], group["a"].leader, flush_core)
-    group.stalled_disks.add("a")
-    leadership.propose_command(b"")
-    await asyncio.sleep(2 * group.settings.hedge_seconds)
-    assert take_receivers(group) == "b"
-    group.resume_disk("a")
-    flush_core()
-    await wait_until(lambda: group.messages)
-    assert take_receivers(group) == "c"

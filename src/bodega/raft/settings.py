@@ -21,7 +21,7 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     follower_retention_ticks: int = 3000
 
     # Followers that a majority does not need get their entries in batches this far apart, or once a commit
-    # is `hedge_seconds` behind the leader's sync. With 0 all get them at once; see journal/raft-cost.md.
+    # has taken `hedge_seconds`. With 0 every follower gets them at once; see journal/raft-cost.md.
     max_deferral_ticks: int = 5
     hedge_seconds: float = 0.005
 

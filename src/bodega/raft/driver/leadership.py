@@ -98,11 +98,9 @@ class TermLeadership:
                 return
             timer.cancel()
             self._hedge = None
-        # A follower is late only by comparison with the leader, which applies nothing before its own sync.
-        is_own_sync_awaited = core.log.durable_index <= core.commit_index < core.log.last_index
-        if not is_own_sync_awaited and leader.is_deferral_delaying():
+        if leader.is_deferral_delaying():
             timer = self._loop.call_later(core.settings.hedge_seconds, self._send_hedge)
-            self._hedge = timer, core.log.durable_index, leader.read_sequence
+            self._hedge = timer, core.log.last_index, leader.read_sequence
 
     def _send_hedge(self) -> None:
         self._hedge = None
