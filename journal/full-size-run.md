@@ -57,5 +57,5 @@ That would explain claims of 4 to 5 s without a fault; I have no trace that prov
 **Failover.** Elections ended 1.0 to 1.4 s after each fault, and new leaders served within another second. On an idle cluster that is the whole stall. At the peak the rest is presumably the queue of a process that leads two shards. The six-machine run predates
 the change of successors. In it a claim of the probe was still unanswered 11 s after the kill, and one session waited 17 s, although every shard served again within 1.8 s. That stall is open.
 
-**Open: the feed after a handback.** Twice, when the ledger's leadership returned to its preferred process after a partition or a restart, 53 and 88 shards got no events for 4 s; the last error was "this replica does not lead the ledger".
-Claims went on, and no lease expired. The returning replica may have had its log but not yet applied it. I did not confirm that.
+**The feed after a handback.** Twice, when the ledger's leadership returned to its preferred process after a partition or a restart, 53 and 88 shards got no events for 4 s; the last error was "this replica does not lead the ledger".
+Claims went on, and no lease expired. The returning replica may have had its log but not yet applied it. That guess was wrong; see [ledger-feed.md](ledger-feed.md).
