@@ -91,3 +91,11 @@ Valgrind cannot run AVX-512, so the constant-time check reads the assembly: secr
 
 `library = "libsodium"` lets a key operator keep members' chosen inputs away from our arithmetic. It is off because it costs 17 times
 the CPU with IFMA, and about twice with AVX2.
+
+## An abort in the loader
+
+After importing Transformers with CUDA, 8 of 12 clients died in LLVM's relocation. LLVM maps code and constants separately, and the code reaches its constants by 32-bit
+offsets. In a fragmented address space the small section fell into an old gap, and the large one over 2 GiB away. A test now builds such gaps itself, and aborted without the fix.
+llvmlite's own memory manager reserves one range for all sections. Clients load no Numba kernels.
+
+Later changes: [five limbs in doubles](oprf-doubles.md), and [a ladder and wider windows](oprf-roofline.md).
