@@ -135,12 +135,15 @@ def measure_overload(cluster, name, service, options):
         results = [result for future in futures for result in future.result()]
     times, cpu_seconds, resident_bytes = np.array(samples).T
     counts = [sum(n for at, n in answers if window_start <= at < window_end) for _, answers in results]
+    answer_times, record_counts = np.array([answer for _, answers in results for answer in answers]).T
+    quarter_counts, _ = np.histogram(answer_times, 4, (window_start, window_end), weights=record_counts)
     first_seconds = np.quantile([seconds for seconds, _ in results], [0.5, 0.99], method="nearest")
     window_cpu_seconds = cpu_seconds[-1] - np.interp(window_start, times, cpu_seconds)
     metrics = asyncio.run(fetch_metrics(cluster, name))
     return {
         "members": options.members,
         "records_per_second": round(sum(counts) / (window_end - window_start)),
+        "records_per_second_by_quarter": (4 * quarter_counts / (window_end - window_start)).round().tolist(),
         "cpu_microseconds_per_record": round(1e6 * window_cpu_seconds / sum(counts), 2),
         "first_window_p50_p99_seconds": first_seconds.round(2).tolist(),
         "member_records_min_median_max": np.quantile(counts, [0, 0.5, 1]).tolist(),

@@ -248,6 +248,7 @@ class CreditPool:
             interval_seconds = waiting.min_timeout_seconds / _REPORTS_PER_TIMEOUT
             if now + _CHECK_INTERVAL_SECONDS >= waiting.report_time + interval_seconds:
                 waiting.report_time = now
+                waiting.min_timeout_seconds = min(call.timeout_seconds for call in waiting.calls.values())
                 self.scheduler.record_bulk_members(
                     c.sender for c in waiting.calls.values() if c.queue in (None, self.bulk_queue)
                 )
