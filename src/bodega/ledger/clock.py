@@ -2,12 +2,15 @@
 
 from bodega.ledger.settings import LedgerSettings
 
+# One tick advances time by at most this much of a lease, so a stalled or paused leader expires nobody.
+_MAX_TICK_ADVANCE_LEASE_FRACTION = 0.1
+
 
 class LedgerClock:
     def __init__(self, settings: LedgerSettings, lease_seconds: float, start_time: float) -> None:
         self.last_tick_time = start_time
         self._max_advance_seconds = max(
-            2 * settings.tick_seconds, settings.max_tick_advance_lease_fraction * lease_seconds
+            2 * settings.tick_seconds, _MAX_TICK_ADVANCE_LEASE_FRACTION * lease_seconds
         )
         self._pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead.
 

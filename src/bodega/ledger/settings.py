@@ -5,8 +5,6 @@ import msgspec
 
 class LedgerSettings(msgspec.Struct, frozen=True):
     tick_seconds: float = 0.1  # How often ledger time advances; renewals wait for the next tick.
-    # One tick advances time by at most this much of a lease, so a stalled or paused leader expires nobody.
-    max_tick_advance_lease_fraction: float = 0.1
     max_sessions_per_member: int = 4096
     checkpoint_log_bytes: int = 2 * 2**20
     cached_update_count: int = 32_768  # Saved updates that stay in memory, for the stores to list.

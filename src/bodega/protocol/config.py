@@ -17,11 +17,12 @@ _RETIRED_SETTINGS = {
     "poll_seconds",
     "key_service": "busy_queue_elements max_queue_elements quota_reservation_size slice_elements",
     "ledger": "hold_fraction max_hold_seconds max_relayed_update_count relay_interval_seconds "
-    "relay_timeout_seconds",
-    "raft": "batch_bytes batch_interval_seconds resignation_ticks",
+    "relay_timeout_seconds max_tick_advance_lease_fraction",
+    "raft": "batch_bytes batch_interval_seconds resignation_ticks snapshot_window_chunks "
+    "snapshot_sync_bytes snapshot_retry_count snapshot_export_timeout_seconds",
     "shard": "max_remembered_releases max_stale_feed_seconds max_wake_spread_seconds min_stale_feed_seconds "
     "feed_interval_seconds feed_wait_seconds max_feed_polls_per_second position_commit_seconds "
-    "min_wake_count wake_interval_seconds",
+    "min_wake_count wake_interval_seconds batch_claim_count batch_tag_count saturation_batch_count",
     "store": "max_late_key_count max_reads_per_member max_superseded_model_bytes min_model_retention_seconds "
     "max_buffered_bytes partial_sync_bytes repair_concurrency repair_stall_seconds",
 }

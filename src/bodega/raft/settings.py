@@ -45,13 +45,8 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     max_retained_log_bytes: int = 16384 * MIB
 
     snapshot_chunk_bytes: int = 512 * KIB
-    snapshot_window_chunks: int = 8
     snapshot_bytes_per_second: int = 256 * MIB
-    snapshot_sync_bytes: int = 32 * MIB
     snapshot_retry_seconds: float = 1.0
-    snapshot_retry_count: int = 4
-    # A sender deletes its export if the receiver asks for nothing for this long.
-    snapshot_export_timeout_seconds: float = 30.0
 
     # Delay before another attempt after a full disk or a stopped replica.
     retry_seconds: float = 1.0

@@ -17,6 +17,11 @@ from bodega.protocol.shard_messages import ClaimResult, ClaimTags
 from bodega.protocol.tags import TAG_BYTES
 from bodega.shard.settings import ShardSettings
 
+_BATCH_CLAIM_COUNT = 24
+_BATCH_TAG_COUNT = 16_384
+# After this many overlapping batches, one waits for the previous one, for at most two intervals.
+_SATURATION_BATCH_COUNT = 2
+
 
 class DoneLookup(msgspec.Struct, gc=False):
     """A claim's values in the runs of the done index. They hold until the next flush."""
@@ -79,11 +84,7 @@ class ClaimBatcher:
             fail_claim(claim, OutcomeUnknownError("the shard's leader has changed"))
 
     def _is_full(self) -> bool:
-        settings = self._settings
-        return (
-            len(self._queue) >= settings.batch_claim_count
-            or self._queued_tag_count >= settings.batch_tag_count
-        )
+        return len(self._queue) >= _BATCH_CLAIM_COUNT or self._queued_tag_count >= _BATCH_TAG_COUNT
 
     async def _wait_while_saturated(self) -> None:
         """If batches keep outlasting the interval, more of them would only queue behind each other."""
@@ -92,7 +93,7 @@ class ClaimBatcher:
             return
         self._overlap_count += 1
         settings = self._settings
-        if self._overlap_count >= settings.saturation_batch_count and not self._is_full():
+        if self._overlap_count >= _SATURATION_BATCH_COUNT and not self._is_full():
             deadline = self._batch_time + 2 * settings.batch_interval_seconds
             await asyncio.wait([self._batch[-1].reply], timeout=deadline - self._loop.time())
 
@@ -102,7 +103,7 @@ class ClaimBatcher:
             self._timer = None
         self._batch, self._batch_time = [], self._loop.time()
         tag_count = 0
-        while self._queue and tag_count < self._settings.batch_tag_count:
+        while self._queue and tag_count < _BATCH_TAG_COUNT:
             self._batch.append(self._queue.popleft())
             tag_count += len(self._batch[-1].request.tags) // TAG_BYTES
         self._queued_tag_count -= tag_count

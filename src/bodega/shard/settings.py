@@ -16,12 +16,8 @@ class ShardSettings(msgspec.Struct, frozen=True):
     slice_tag_count: int = 16_384  # Claim table work between two yields to the event loop.
     readiness_timeout_seconds: float = 1.0  # Wait for a new leader's claim table or an unknown session.
 
-    # Concurrent claims form one batch per interval, or sooner once either count is reached.
+    # Concurrent claims form one batch per interval, or sooner once it is full.
     batch_interval_seconds: float = 0.008
-    batch_claim_count: int = 24
-    batch_tag_count: int = 16_384
-    # After this many overlapping batches, one waits for the previous one, for at most two intervals.
-    saturation_batch_count: int = 2
 
     # Freed tags are listed for this long, but only this many and the rest of the oldest one's session.
     freed_tag_retention_seconds: float = 120.0

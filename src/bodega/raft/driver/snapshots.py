@@ -25,6 +25,12 @@ from bodega.raft.messages import (
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import run_blocking
 
+_SNAPSHOT_WINDOW_CHUNKS = 8
+_SNAPSHOT_SYNC_BYTES = 32 * 2**20
+_SNAPSHOT_RETRY_COUNT = 4
+# A sender deletes its export if the receiver asks for nothing for this long.
+_SNAPSHOT_EXPORT_TIMEOUT_SECONDS = 30.0
+
 
 class SnapshotSender:
     """Serves one transfer from an exported directory, which it deletes at the end."""
@@ -32,11 +38,11 @@ class SnapshotSender:
     def __init__(self, context: ReplicaContext, peer: str, transfer_id: int) -> None:
         self.transfer_id = transfer_id
         self._directory = context.directory.exports_path / f"{transfer_id:016x}"
-        self._settings = settings = context.settings
+        self._settings = context.settings
         self._send = partial(context.send_message, peer)
         self._export_id = secrets.randbits(62)
         self._manifest = SnapshotManifest(transfer_id, None, [], self._export_id)
-        self._requests: asyncio.Queue[SnapshotMessage] = asyncio.Queue(4 * settings.snapshot_window_chunks)
+        self._requests: asyncio.Queue[SnapshotMessage] = asyncio.Queue(4 * _SNAPSHOT_WINDOW_CHUNKS)
 
     def handle_message(self, message: SnapshotMessage) -> None:
         if isinstance(message, SnapshotRequest):
@@ -63,7 +69,7 @@ class SnapshotSender:
 
     async def _wait_for_request(self) -> SnapshotMessage | None:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._settings.snapshot_export_timeout_seconds):
+            async with asyncio.timeout(_SNAPSHOT_EXPORT_TIMEOUT_SECONDS):
                 return await self._requests.get()
         return None
 
@@ -130,8 +136,8 @@ class SnapshotReceiver:
             async with asyncio.timeout(self._settings.snapshot_retry_seconds):
                 return await self._has_response.wait()
         self._retry_count += 1
-        if self._retry_count > self._settings.snapshot_retry_count:
-            raise TimeoutError(f"no response after {self._settings.snapshot_retry_count} retries")
+        if self._retry_count > _SNAPSHOT_RETRY_COUNT:
+            raise TimeoutError(f"no response after {_SNAPSHOT_RETRY_COUNT} retries")
         return False
 
     async def _copy_chunks(self, paths: list[Path], sizes: list[int], export_id: int) -> None:
@@ -144,11 +150,11 @@ class SnapshotReceiver:
         window: deque[ChunkRequest] = deque()
         send_time = self._loop.time()
         while True:
-            while len(window) < settings.snapshot_window_chunks and (request := next(requests, None)):
+            while len(window) < _SNAPSHOT_WINDOW_CHUNKS and (request := next(requests, None)):
                 if (delay_seconds := send_time - self._loop.time()) > 0:
                     await asyncio.sleep(delay_seconds)
                 interval_seconds = request.byte_count / settings.snapshot_bytes_per_second
-                burst_seconds = interval_seconds * settings.snapshot_window_chunks
+                burst_seconds = interval_seconds * _SNAPSHOT_WINDOW_CHUNKS
                 send_time = max(send_time, self._loop.time() - burst_seconds) + interval_seconds
                 window.append(request)
                 self._chunks[request.file_index, request.offset] = None
@@ -183,7 +189,7 @@ class SnapshotReceiver:
 
     def _write_chunk(self, path: Path, file_size: int, offset: int, data: bytes) -> None:
         """Sync at intervals too: one large writeback would stall the logs on the same disk."""
-        end, sync_bytes = offset + len(data), self._settings.snapshot_sync_bytes
+        end, sync_bytes = offset + len(data), _SNAPSHOT_SYNC_BYTES
         with path.open("r+b", buffering=0) as file:
             self._disk.write_at(file.fileno(), data, offset)
             if end == file_size or end // sync_bytes > offset // sync_bytes:
