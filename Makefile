@@ -14,7 +14,7 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
 	tests/integrations/test_huggingface.py tests/sources
 
-.PHONY: benchmark demo mutation test test-extras test-latest test-lowest lint environment
+.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest lint environment
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -27,6 +27,16 @@ test: lint
 
 mutation: $(INSTALLED)
 	$(BIN)/python -m tests.mutation.run $(MUTANTS)
+
+# Real processes under faults, checked by benchmarks/independent_check. A failed run stays in build/.
+test-independent: export PATH := $(CURDIR)/$(BIN):$(PATH)
+test-independent: $(INSTALLED)
+	rm -rf build/independent-check
+	benchmarks/independent_check/run_on_one_host.sh build/independent-check/sum sum 6 80
+	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/sum/run
+	benchmarks/independent_check/run_on_one_host.sh build/independent-check/mean mean 10 70
+	$(BIN)/python benchmarks/independent_check/check_mutations.py build/independent-check/mean/run
+	rm -rf build/independent-check
 
 # PyTorch, Hugging Face, Flower and the Node.js client. Flower pins other versions of our dependencies.
 test-extras: $(EXTRAS_INSTALLED) $(NODE_INSTALLED)

@@ -3,7 +3,10 @@
 It shares no code with the product's own history checker.
 """
 
+import base64
 import collections
+import functools
+import gc
 import hashlib
 import itertools
 import math
@@ -13,13 +16,21 @@ from pathlib import Path
 
 import numpy as np
 from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Tag, load_run
-from model_rules import compute_expected_models, find_model_errors, find_weight_errors
+from model_rules import compute_expected_models, find_model_errors, find_upload_errors, find_weight_errors
 from scan_for_leaks import HASH_NAMES
-from workload import TENSOR_LENGTH, compute_delta, format_text, sample_record_ids
+from workload import (
+    COPIES_NAME,
+    TENSOR_LENGTH,
+    compute_delta,
+    format_text,
+    sample_record_ids,
+    summarize_copies,
+)
 
 CLOCK_TOLERANCE_SECONDS = 0.25  # Between two machines. Times from one machine are compared exactly.
 TAKEOVER_SECONDS = 30.0
 OUTAGE_SECONDS = 1.5  # A longer gap between a group's answers to the probe is an outage.
+RATE_WINDOW_SECONDS = 30
 STALL_SECONDS = 3.0  # The limit for the failure of one server.
 
 
@@ -90,6 +101,8 @@ class Checker:
             entry = history.accepted.get(update_id)
             expected_number = entry["update_number"] if entry else 0
             self._require(not update.lacks_rejection, "P2: an update is in two sessions", update_id)
+            self._require(len(update.contents) <= 1, "P2: an update changed between attempts", update_id)
+            self.figures["refused outliers"] += (update.result or {}).get("rejection") == "outlier"
             for verdict in filter(None, [*update.verdicts, update.result]):
                 is_equal = (verdict["accepted"], verdict["update_number"]) == (bool(entry), expected_number)
                 self._require(is_equal, "P1: a verdict differs from the ledger", update_id, verdict)
@@ -104,6 +117,19 @@ class Checker:
                 count = sum(stop - start for ranges in update.ranges.values() for start, stop in ranges)
                 is_equal = count == entry["record_count"] == self._get_delta(update_id)[0]
                 self._require(is_equal, "P1: trained and accepted record counts differ", update_id)
+                self._check_entry(update_id, entry)
+
+    def _check_entry(self, update_id: str, entry: dict) -> None:
+        update = self.history.updates[update_id]
+        is_equal = (
+            (base64.b64decode(entry["digest"]), entry["base_version"]) in update.contents
+            and entry["base_version"] == update.submission["base_version"]
+            and entry["session_id"] == update.session_id
+        )
+        self._require(is_equal, "P1: the ledger lists another update than was sent", update_id)
+        self._require(not update.submission["is_outlier"], "Mean: an outlier is accepted", update_id)
+        is_recovered = update.submission["first_session_id"] != update.session_id
+        self.figures["accepted updates of tasks that outlived a session"] += is_recovered
 
     def _get_delta(self, update_id: str) -> np.ndarray:
         submission = self.history.updates[update_id].submission
@@ -111,10 +137,14 @@ class Checker:
 
     def _check_models(self) -> None:
         history, versions = self.history, self.history.run.ledger["versions"]
-        for error, update_id in find_weight_errors(history):
+        for error, update_id in itertools.chain(find_weight_errors(history), find_upload_errors(history)):
             self._require(False, f"Mean: {error}", update_id)
         expected_models = compute_expected_models(history)
-        for error in find_model_errors(history.run.model, expected_models[-1], is_final=True):
+        final_model = {
+            name: summarize_copies(values).ravel() if name == COPIES_NAME else values
+            for name, values in history.run.model.items()
+        }
+        for error in find_model_errors(final_model, expected_models[-1], is_final=True):
             self._require(False, f"P1: the final model {error}")
         for _, event in history.events["model"]:
             update_count = min(versions[event["version"]]["last_update_number"], len(history.accepted))
@@ -298,8 +328,21 @@ class Checker:
                 if any(precedes(earlier, answer) for earlier in contested):
                     is_valid = any(can_be_released(holder, answer) for holder in tag.claim_times)
                     self._require(is_valid, "P5: a contested tag became unclaimed", name, answer)
+
+        @functools.cache
+        def list_releases(session_id: int) -> list[Answer]:
+            """Each machine's first answer which proves that the session's claim has ended."""
+            releases = (
+                other
+                for other in (tag.answers if session_id in wins else ())
+                if other.state in (UNCLAIMED, WON, DONE)
+                and other.session_id != session_id
+                and precedes(wins[session_id], other)
+            )
+            return list({a.machine: a for a in sorted(releases, key=lambda a: -a.end)}.values())
+
         for answer in contested:
-            self._check_contested_answer(name, tag, wins, answer)
+            self._check_contested_answer(name, tag, wins, answer, list_releases)
         for win in wins.values():
             if update is None or update.session_id != win.session_id:
                 self._check_registered_waiters(name, tag, wins, win)
@@ -332,19 +375,8 @@ class Checker:
                 if start_time < stop_time == takeover_time:
                     self.takeover_delays["registered"].append(max(delay_seconds, 0.0))
 
-    def _check_contested_answer(self, name: str, tag: Tag, wins: dict, answer: Answer) -> None:
+    def _check_contested_answer(self, name: str, tag: Tag, wins: dict, answer: Answer, list_releases) -> None:
         sessions = self.history.sessions
-
-        def list_releases(session_id: int) -> list[Answer]:
-            """The answers which prove that the session's claim has ended."""
-            return [
-                other
-                for other in (tag.answers if session_id in wins else ())
-                if other.state in (UNCLAIMED, WON, DONE)
-                and other.session_id != session_id
-                and precedes(wins[session_id], other)
-            ]
-
         holders = [
             holder
             for holder, claim_time in tag.claim_times.items()
@@ -397,6 +429,12 @@ def merge_intervals(intervals: list[tuple[float, float]]) -> list[tuple[float, f
     return merged
 
 
+def print_quantiles(name: str, durations: list[float]) -> None:
+    if durations:
+        quantiles = np.quantile(durations, [0.5, 0.99, 1]).round(2)
+        print(f"{name}: {len(durations):,}; median, p99, maximum seconds: {quantiles}")
+
+
 def print_report(checker: Checker) -> None:
     def format_time(seconds: float) -> str:
         return time.strftime("%H:%M:%S", time.gmtime(seconds))
@@ -410,32 +448,44 @@ def print_report(checker: Checker) -> None:
     for (call, error), count in sorted(history.error_counts.items()):
         print(f"{error} from {call}: {count:,}")
     for kind, delays in checker.takeover_delays.items():
-        if delays:
-            quantiles = np.quantile(delays, [0.5, 0.99, 1]).round(2)
-            print(f"waits for a {kind} tag: {len(delays):,}; median, p99, maximum seconds: {quantiles}")
+        print_quantiles(f"waits for a {kind} tag", delays)
     for machine in sorted({machine for machine, _ in checker.outages}):
         outages = [pair for key, pairs in checker.outages.items() if key[0] == machine for pair in pairs]
         descriptions = (
             f"{format_time(start)} {end - start:.1f} s" for start, end in merge_intervals(outages)
         )
         print(f"some group did not answer {machine}: {', '.join(descriptions)}")
-    pause_times = collections.defaultdict(list)
-    for _, event in history.events["pause"]:
-        pause_times[event["job"]].append(event["time"])
-    stalls = collections.defaultdict(list)  # (kind, machine) -> intervals.
-    for (machine, group), pairs in checker.outages.items():
-        stalls[f"probes of {'the ledger' if group == 'ledger' else 'shards'}", machine] += pairs
+    first_batch_seconds = [
+        first_batch["time"] - event["time"]
+        for stream, event in history.events["start"]
+        if stream.job.startswith("crowd")
+        and (first_batch := next((e for e in stream.events if e["event"] == "batch"), None))
+    ]
+    record_counts = collections.Counter()
+    for update_id, entry in history.accepted.items():
+        record_counts[history.updates[update_id].send_time // RATE_WINDOW_SECONDS] += entry["record_count"]
+    rates = (
+        f"{format_time(window * RATE_WINDOW_SECONDS)} {count // RATE_WINDOW_SECONDS:,}"
+        for window, count in sorted(record_counts.items())
+    )
+    print(f"accepted records per second: {'; '.join(rates)}")
+    print_quantiles("first batches of the crowd", first_batch_seconds)
+    stalls = collections.defaultdict(list)  # Kind -> intervals.
+    for (_, group), pairs in checker.outages.items():
+        stalls[f"probes of {'the ledger' if group == 'ledger' else 'shards'}"] += pairs
     for kind, start, end, stream in history.waits:
-        if not any(start - CLOCK_TOLERANCE_SECONDS < time < end for time in pause_times[stream.job]):
-            stalls[f"{kind}s", stream.machine].append((start, end))
+        if not any(first < end and start < last for first, last in history.pauses[stream.job]):
+            stalls[f"{kind}s"].append((start, end))
+    for kind in ("openings", "claims", "submits"):
+        print_quantiles(kind, [end - start for start, end in stalls[kind]])
     rows = []
-    for key, pairs in stalls.items():
+    for kind, pairs in stalls.items():
         long_pairs = [(start, end) for start, end in pairs if end - start > STALL_SECONDS]
         for first, last in merge_intervals(long_pairs):
             durations = [end - start for start, end in long_pairs if first <= start <= last]
-            rows.append((first, *key, len(durations), max(durations)))
-    for start, kind, machine, count, seconds in sorted(rows):
-        print(f"stall: {format_time(start)}, {count} {kind} on {machine}, at most {seconds:.1f} s")
+            rows.append((first, kind, len(durations), max(durations)))
+    for start, kind, count, seconds in sorted(rows):
+        print(f"stall: {format_time(start)}, {count} {kind}, at most {seconds:.1f} s")
     lost_lease_counts = collections.Counter(
         (format_time(session.ended_time), session.machine)
         for session in history.sessions.values()
@@ -449,6 +499,7 @@ def print_report(checker: Checker) -> None:
 
 
 def main() -> None:
+    gc.disable()  # A large run has millions of events, and no garbage.
     checker = Checker(History(load_run(Path(sys.argv[1]))))
     checker.run_checks()
     print_report(checker)

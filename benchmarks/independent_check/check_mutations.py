@@ -3,21 +3,37 @@
 Each mutation edits the loaded history as one bug in the service would, and must trigger its rule.
 """
 
+import gc
+import pickle
 import sys
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 from check import Checker
-from history import CONTESTED, DONE, NOT_DONE, UNCLAIMED, WON, Answer, History, Session, Stream, Tag, load_run
-from workload import BUFFER_NAME, TENSOR_NAME, WEIGHTS_NAME
+from history import (
+    CONTESTED,
+    DONE,
+    NOT_DONE,
+    UNCLAIMED,
+    WON,
+    Answer,
+    History,
+    Session,
+    Stream,
+    Tag,
+    Update,
+    load_run,
+)
+from workload import BUFFER_NAME, COPIES_NAME, TENSOR_NAME, WEIGHTS_NAME
 
 
 def find_win(history: History) -> tuple[Tag, Answer]:
     """Return a tag that only one session ever won, and that answer."""
     for tag in history.tags.values():
         wins = [answer for answer in tag.answers if answer.state == WON]
-        if len(wins) == 1 and len(tag.claim_times) == 1:
+        is_single = len(wins) == 1 and len(tag.claim_times) == 1
+        if is_single and wins[0].end + 1 < history.sessions[wins[0].session_id].earliest_expiry:
             return tag, wins[0]
     raise LookupError("no tag has exactly one winner")
 
@@ -48,7 +64,8 @@ def accept_tag_twice(history: History) -> None:
 
 
 def lose_accepted_update(history: History) -> None:
-    del history.accepted[next(i for i in history.accepted if history.updates[i].verdicts)]
+    updates = ((update_id, history.updates[update_id]) for update_id in history.accepted)
+    del history.accepted[next(i for i, u in updates if u.verdicts and u.submission["record_ids"])]
 
 
 def aggregate_update_twice(history: History) -> None:
@@ -115,7 +132,41 @@ def list_held_tag(history: History) -> None:
     history.notices.append((Stream(win.machine, "text-0", 0, []), win.end, [0], notices))
 
 
-MUTATIONS = {
+def get_first_update(history: History) -> Update:
+    return history.updates[next(iter(history.accepted))]
+
+
+def set_first_entry(name: str, value: int, history: History) -> None:
+    next(iter(history.accepted.values()))[name] = value
+
+
+def scale_upload(name: str, factor: float, history: History) -> None:
+    upload = get_first_update(history).upload
+    upload[name] = (np.frombuffer(upload[name], np.float32) * np.float32(factor)).tobytes()
+
+
+def resend_without_verdict(history: History) -> None:
+    """An accepted update was first sent under another session, which never got its verdict."""
+    stream, event = next(
+        (stream, event)
+        for stream in history.run.streams
+        for event in stream.events
+        if event["event"] == "send" and event["call"] == "AcceptUpdate"
+    )
+    stream.events.insert(0, event | {"request": event["request"] | {"session_id": -1}})
+    history.__init__(history.run)
+
+
+def round_export(history: History) -> None:
+    history.run.model[COPIES_NAME].view(np.uint32)[:] &= 0xFFFF0000
+
+
+SUM_MUTATIONS = {
+    "P1: the ledger lists another update than was sent": partial(set_first_entry, "session_id", -1),
+    "P2: an update is in two sessions": resend_without_verdict,
+    "P2: an update changed between attempts": lambda history: get_first_update(history).contents.add(
+        (b"", 0)
+    ),
     "Notices: no holder has expired": list_held_tag,
     "Notices: a hint for another member": send_foreign_hint,
     "P1: an update is held in one zone": keep_one_copy,
@@ -137,6 +188,15 @@ MUTATIONS = {
     "P6: two unexpired sessions hold a tag": grant_twice,
 }
 MEAN_MUTATIONS = {
+    "Mean: an outlier is accepted": lambda history: get_first_update(history).submission.update(
+        is_outlier=True
+    ),
+    "Mean: an update's work is not its tokens": partial(set_first_entry, "work", 1),
+    "Mean: a quantized value is over one step from the delta": partial(scale_upload, "extremes", 1.2),
+    "Mean: quantization is biased": partial(scale_upload, "copies", 0.99),
+    "P1: the final model differs in copies": round_export,
+    "P1: the final model differs in record_sum": aggregate_update_twice,
+    "P1: a loaded model differs in copies": partial(scale_upload, "copies", 0.5),
     "Mean: a share is out of bounds": partial(set_last_factor, "share", 0.0),
     "Mean: an accepted update is scaled down": partial(set_last_factor, "clip_factor", 0.5),
     "Mean: a round is not the sum of its shares": partial(set_last_factor, "round_progress", 0.0),
@@ -147,16 +207,25 @@ MEAN_MUTATIONS = {
 }
 
 
+def find_violated_rules(run_data: bytes, mutate_history) -> set[str]:
+    gc.collect()
+    history = History(pickle.loads(run_data))
+    mutate_history(history)
+    checker = Checker(history)
+    checker.run_checks()
+    return set(checker.violations)
+
+
 def main() -> None:
-    missed_count = 0
-    is_mean = WEIGHTS_NAME in load_run(Path(sys.argv[1])).model
-    for rule, mutate_history in (MUTATIONS | (MEAN_MUTATIONS if is_mean else {})).items():
-        history = History(load_run(Path(sys.argv[1])))
-        mutate_history(history)
-        checker = Checker(history)
-        checker.run_checks()
-        missed_count += rule not in checker.violations
-        print(f"{'caught' if rule in checker.violations else 'MISSED'}: {rule}", flush=True)
+    gc.disable()  # One collection per mutation is much faster than the automatic ones.
+    run, missed_count = load_run(Path(sys.argv[1])), 0
+    run_data = pickle.dumps(run)
+    if rules := find_violated_rules(run_data, lambda _: None):
+        sys.exit(f"the run fails without a mutation: {rules}")
+    for rule, mutate_history in (MEAN_MUTATIONS if WEIGHTS_NAME in run.model else SUM_MUTATIONS).items():
+        is_caught = rule in find_violated_rules(run_data, mutate_history)
+        missed_count += not is_caught
+        print(f"{'caught' if is_caught else 'MISSED'}: {rule}", flush=True)
     sys.exit(missed_count > 0)
 
 

@@ -41,17 +41,36 @@ class Driver:
             async with asyncio.timeout(timeout_seconds), asyncio.TaskGroup() as self._tasks:
                 for slot, kind in enumerate(kinds, arguments.first_slot):
                     self._tasks.create_task(self._run_slot(slot, kind))
+                first_slot, process_count = arguments.first_slot + len(kinds), arguments.crowd_processes
+                slots = range(first_slot, first_slot + arguments.crowd_members)
+                for index in range(min(process_count, len(slots))):
+                    self._tasks.create_task(self._run_crowd(slots[index::process_count]))
         finally:
             probe.kill()
             idle_process.kill()
         print("every job has finished")
 
+    def _create_job(self, kind: str, slot: int, generation: int) -> Job:
+        job = Job(self._arguments.seed, kind, slot, generation, int(time.time() / WAVE_SECONDS) % 50_000)
+        recorder.record_event("job", job=dataclasses.asdict(job))
+        return job
+
+    async def _run_crowd(self, slots: range) -> None:
+        arguments, name = self._arguments, f"process-{slots[0]}"
+        jobs_json = json.dumps([dataclasses.asdict(self._create_job("crowd", slot, 0)) for slot in slots])
+        process = await self._start_script(
+            name, PROFILES["crowd"].sampling_modulus, "crowd.py", arguments.members, arguments.work, jobs_json
+        )
+        try:
+            recorder.record_event("exit", job=name, pid=process.pid, exit_code=await process.wait())
+        finally:
+            if process.returncode is None:
+                process.kill()
+
     async def _run_slot(self, slot: int, kind: str) -> None:
         generation = 0
         while time.time() < self._stop_time and not (self._arguments.history / "STOP").exists():
-            wave = int(time.time() / WAVE_SECONDS) % 50_000
-            job = Job(self._arguments.seed, kind, slot, generation, wave)
-            recorder.record_event("job", job=dataclasses.asdict(job))
+            job = self._create_job(kind, slot, generation)
             generator = random.Random(f"{job.seed}-{job.name}")
             if not await self._run_job(job, generator, has_faults=True):
                 self._tasks.create_task(self._restart_job(job, generator))
@@ -59,8 +78,11 @@ class Driver:
                 await self._run_job(job, generator, has_faults=False)
             generation += 1
 
+    async def _sleep_during_load(self, seconds: float) -> None:
+        await asyncio.sleep(min(seconds, self._stop_time - time.time()))
+
     async def _restart_job(self, job: Job, generator: random.Random) -> None:
-        await asyncio.sleep(generator.choice([0, 5, 45, 70]))
+        await self._sleep_during_load(generator.choice([0, 5, 45, 70]))
         state_directory = self._arguments.work / job.name / "state"
         state_fault = generator.choice([None, None, "delete", "corrupt"])
         recorder.record_event("restart", job=job.name, state_fault=state_fault)
@@ -80,6 +102,7 @@ class Driver:
             self._arguments.members / f"{job.slot}.toml",
             work_directory,
             json.dumps(dataclasses.asdict(job)),
+            self._stop_time,
         )
         exit_task = asyncio.create_task(process.wait())
         fault = generator.choices(["kill", "pause", None], [2, 1, 7])[0] if has_faults else None
@@ -88,7 +111,7 @@ class Driver:
                 recorder.record_event(fault, job=job.name, pid=process.pid)
                 process.send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
                 if fault == "pause":
-                    await asyncio.sleep(generator.choice([5, 27, 31, 45]))
+                    await self._sleep_during_load(generator.choice([5, 27, 31, 45]))
                     recorder.record_event("resume", job=job.name, pid=process.pid)
                     if process.returncode is None:  # It may have been exiting when it was stopped.
                         process.send_signal(signal.SIGCONT)
@@ -119,6 +142,8 @@ def main() -> None:
     parser.add_argument("--first-slot", type=int, default=0, help="slots must differ between machines")
     parser.add_argument("--text-clients", type=int, default=10)
     parser.add_argument("--bulk-clients", type=int, default=5)
+    parser.add_argument("--crowd-members", type=int, default=0, help="each runs one job, and has no faults")
+    parser.add_argument("--crowd-processes", type=int, default=6)
     parser.add_argument("--idle-sessions", type=int, default=50)
     parser.add_argument("--duration-seconds", type=float, default=960)
     arguments = parser.parse_args()

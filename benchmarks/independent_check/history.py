@@ -67,6 +67,8 @@ class Update:
     verdicts: list[dict] = dataclasses.field(default_factory=list)
     submission: dict | None = None
     result: dict | None = None  # What `submit` returned to the trainer.
+    upload: dict | None = None  # What it sent of the quantized tensor.
+    contents: set[tuple[bytes, int]] = dataclasses.field(default_factory=set)  # Digests and base versions.
     lacks_rejection: bool = False  # It was sent under a new session before the old one's rejection.
 
 
@@ -105,7 +107,8 @@ class History:
         self.notices = []  # (stream, end, the request's positions, the sampled reply)
         self.unrequested_unread_answers = []  # Claims that were unread without `skip_disk_reads`.
         self.counts = collections.Counter()  # For the report.
-        self.waits = []  # (kind, start, end, stream) of a member's claims and submissions.
+        self.waits = []  # (kind, start, end, stream) of a member's openings, claims and submissions.
+        self.pauses = collections.defaultdict(list)  # Job -> (start, end).
         self.registering_jobs = collections.defaultdict(set)  # By tag, answered or not.
         self.asked_counts = collections.Counter()  # (job, pid) -> tags that it sent.
         self.error_counts = collections.Counter()  # By call and error.
@@ -113,10 +116,26 @@ class History:
             self._index_stream(stream)
         self.jobs = [Job(**event["job"]) for _, event in self.events["job"]]
         self.accepted = {update["update_id"]: update for update in run.ledger["updates"]}
-        for _, event in self.events["pause"]:
-            for session in self.sessions.values():
-                if session.job == event["job"]:
-                    session.pause_times.append(event["time"])
+        for stream, pause in self.events["pause"]:
+            resume_times = (
+                event["time"]
+                for event in stream.events
+                if event["event"] == "resume"
+                and event["job"] == pause["job"]
+                and event["time"] > pause["time"]
+            )
+            self._index_pause(pause["job"], pause["time"], next(resume_times, math.inf))
+
+    def _index_pause(self, job: str, pause_time: float, resume_time: float) -> None:
+        """A pause excuses only the sessions that were opened before its end."""
+        self.pauses[job].append((pause_time, resume_time))
+        for session in self.sessions.values():
+            if (
+                session.job == job
+                and min(session.confirmations)[0] < resume_time
+                and pause_time < session.ended_time
+            ):
+                session.pause_times.append(pause_time)
 
     def _index_stream(self, stream: Stream) -> None:
         pending, wait_starts = {}, {}
@@ -145,6 +164,8 @@ class History:
                 self.sessions[event["session_id"]].batches.append(event)
             elif name == "submit":
                 self.updates[event["update_id"]].submission = event
+            elif name == "upload":
+                self.updates[event["update_id"]].upload = event
             elif name == "verdict":
                 update = self.updates[event["result"]["update_id"]]
                 update.result = event["result"]
@@ -169,6 +190,8 @@ class History:
             if update.session_id not in (0, request["session_id"]):  # The client recovered its task.
                 update.lacks_rejection |= {v["rejection"] for v in update.verdicts} != {"session_expired"}
                 update.send_time, update.ranges, update.verdicts = math.inf, {}, []
+                self.counts["updates sent again under a new session"] += 1
+            update.contents.add((request["digest"], request["base_version"]))
             update.session_id, update.send_time = request["session_id"], min(update.send_time, event["time"])
             for claims in request["claims"]:
                 ranges = np.frombuffer(claims["ranges"], "<u4").reshape(-1, 2)
@@ -183,6 +206,8 @@ class History:
             session.machine, session.job, session.pid = stream.machine, stream.job, stream.pid
             session.lease_seconds = response["lease_seconds"]
             session.confirmations.append((start, end))
+            if call == "OpenSession":
+                self.waits.append(("opening", start, end, stream))
             session.confirmed_until = max(session.confirmed_until, start + session.lease_seconds)
         elif call == "CloseSession":
             self._mark_ended(request["session_id"], end)

@@ -1,6 +1,8 @@
-"""One run of a member's client: `member.py CREDENTIALS WORK_DIRECTORY JOB_JSON`."""
+"""One run of a member's client: `member.py CREDENTIALS WORK_DIRECTORY JOB_JSON STOP_TIME`."""
 
 import asyncio
+import contextlib
+import itertools
 import json
 import logging
 import random
@@ -24,14 +26,14 @@ from workload import (
     format_text,
     mix_bits,
     sample_record_ids,
+    summarize_copies,
 )
 
 import bodega
 from bodega.client.opening import load_credentials
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
-BATCHES_PER_SECOND = 4
-START_TIME = time.monotonic()
+BLOCKED_LEASE_FRACTION = 1.3
 
 
 class TaggedCorpus:
@@ -57,11 +59,15 @@ class TaggedCorpus:
 class Trainer:
     """Records one task. It learns the records from the texts that the client hands over."""
 
-    def __init__(self, job: Job, task, model: dict) -> None:
+    def __init__(self, job: Job, task, task_index: int, model: dict, slow_stop_time: float) -> None:
         self._job, self._task, self._record_ids = job, task, []
-        self._float_deltas = compute_float_deltas(model) if WEIGHTS_NAME in model else {}
-        if WEIGHTS_NAME in model and (model.pop(COPIES_NAME) != model[WEIGHTS_NAME]).any():
-            raise ValueError(f"{COPIES_NAME} differ from {WEIGHTS_NAME} in version {task.model_version}")
+        self._first_session_id = task.session_id
+        self._slow_stop_time = slow_stop_time
+        self._is_outlier = WEIGHTS_NAME in model and job.has_outlier and task_index == 1
+        self._float_deltas = {}
+        if WEIGHTS_NAME in model:
+            self._float_deltas = compute_float_deltas(model, self._is_outlier)
+            model[COPIES_NAME] = summarize_copies(model[COPIES_NAME])
         tensors = {name: values.tobytes() for name, values in model.items()}
         record_event("model", version=task.model_version, tensors=tensors)
 
@@ -71,9 +77,11 @@ class Trainer:
         if self._job.kind == "text" and texts != list(map(format_text, record_ids)):
             raise ValueError(f"task {self._task.update_id} got a text that is not a record after NFC")
         self._record_ids += record_ids
+        if self._job.tokens_per_record:
+            self._task.add_trained_tokens(self._job.tokens_per_record * len(texts))
         sampled_ids = sample_record_ids(np.array(record_ids, np.uint64), self._job.kind)
         record_event("batch", session_id=self._task.session_id, record_ids=sampled_ids)
-        is_slow = self._job.has_slow_start and time.monotonic() < START_TIME + SLOW_START_SECONDS
+        is_slow = time.time() < self._slow_stop_time
         return (
             len(texts) / PROFILES[self._job.kind].records_per_second * (SLOW_START_FACTOR if is_slow else 1)
         )
@@ -87,11 +95,26 @@ class Trainer:
             delta=delta.tobytes(),
             weight_delta=self._float_deltas[WEIGHTS_NAME].tobytes() if self._float_deltas else b"",
             record_ids=sample_record_ids(record_ids, self._job.kind),
+            token_count=self._job.tokens_per_record * len(record_ids),
+            is_outlier=self._is_outlier,
+            first_session_id=self._first_session_id,
+            base_version=self._task.model_version,
         )
         return {TENSOR_NAME: delta, **self._float_deltas}
 
+    @contextlib.contextmanager
+    def record_refusal(self):
+        """The refusal of any update but an outlier fails the client."""
+        try:
+            yield
+        except bodega.InputError as error:
+            if not (self._is_outlier and "was refused" in str(error)):
+                raise
+            result = {"update_id": self._task.update_id, "accepted": False, "update_number": 0}
+            record_event("verdict", result=result | {"rejection": "outlier"})
 
-def train_texts(credentials_path: str, work_directory: Path, job: Job) -> None:
+
+def train_texts(credentials_path: str, work_directory: Path, job: Job, slow_stop_time: float) -> None:
     profile, source_path = PROFILES[job.kind], work_directory / "records.jsonl"
     if not source_path.exists():
         texts = (format_text(int(i), random.choice(["NFC", "NFD"])) for i in job.generate_record_ids())
@@ -100,37 +123,49 @@ def train_texts(credentials_path: str, work_directory: Path, job: Job) -> None:
         partial_path.rename(source_path)
     state_directory = work_directory / "state"
     with bodega.Client(credentials_path, [source_path], state_directory, tagging_worker_count=1) as client:
-        for task in client.iter_tasks(profile.update_record_count):
-            trainer = Trainer(job, task, task.load_model())
-            for batch in task.iter_batches(int(profile.records_per_second / BATCHES_PER_SECOND)):
+        for task_index, task in enumerate(client.iter_tasks(profile.update_record_count)):
+            trainer = Trainer(job, task, task_index, task.load_model(), slow_stop_time)
+            for batch in task.iter_batches(profile.batch_size):
                 time.sleep(trainer.train_batch(batch.texts))
-            record_event("verdict", result=task.submit(trainer.create_delta()))
+            with trainer.record_refusal():
+                record_event("verdict", result=task.submit(trainer.create_delta()))
         record_event("finish")
 
 
-async def train_tagged_records(credentials_path: str, work_directory: Path, job: Job) -> None:
+async def train_tagged_records(
+    credentials_path: str, work_directory: Path, job: Job, slow_stop_time: float = 0.0
+) -> None:
     profile, credentials = PROFILES[job.kind], load_credentials(credentials_path)
-    corpus, runtime = TaggedCorpus(job.generate_record_ids()), create_runtime(credentials.tls)
+    corpus, runtime = TaggedCorpus(job.generate_record_ids()), create_runtime(bind_to_run(credentials))
     state_directory = work_directory / "state"
-    state_directory.mkdir(exist_ok=True)
+    state_directory.mkdir(parents=True, exist_ok=True)
+    task_indexes = itertools.count()
+    record_event("start")
     async with bodega.AsyncClient.from_parts(
         credentials, corpus, runtime, state_directory=state_directory
     ) as client:
         async for task in client.iter_tasks(profile.update_record_count):
-            trainer = Trainer(job, task, await task.load_model())
-            async for batch in task.iter_batches(int(profile.records_per_second / BATCHES_PER_SECOND)):
+            task_index = next(task_indexes)
+            trainer = Trainer(job, task, task_index, await task.load_model(), slow_stop_time)
+            async for batch in task.iter_batches(profile.batch_size):
                 await asyncio.sleep(trainer.train_batch(batch.texts))
-            record_event("verdict", result=await task.submit(trainer.create_delta()))
+            if job.has_blocked_loop and task_index == 0:
+                record_event("pause", job=job.name)
+                time.sleep(BLOCKED_LEASE_FRACTION * credentials.manifest.lease_seconds)
+                record_event("resume", job=job.name)
+            with trainer.record_refusal():
+                record_event("verdict", result=await task.submit(trainer.create_delta()))
         record_event("finish")
 
 
 def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s %(message)s")
     job = Job(**json.loads(sys.argv[3]))
+    slow_stop_time = min(time.time() + SLOW_START_SECONDS * job.has_slow_start, float(sys.argv[4]))
     if job.kind == "text":
-        train_texts(sys.argv[1], Path(sys.argv[2]), job)
+        train_texts(sys.argv[1], Path(sys.argv[2]), job, slow_stop_time)
     else:
-        asyncio.run(train_tagged_records(sys.argv[1], Path(sys.argv[2]), job))
+        asyncio.run(train_tagged_records(sys.argv[1], Path(sys.argv[2]), job, slow_stop_time))
 
 
 if __name__ == "__main__":

@@ -8,7 +8,9 @@ from history import History
 from workload import (
     BUFFER_NAME,
     BUFFER_RANGE,
+    COPIES_NAME,
     OPTIMUM,
+    SAMPLED_COPY_INDEXES,
     TENSOR_LENGTH,
     TENSOR_NAME,
     WEIGHT_COUNT,
@@ -18,6 +20,11 @@ from workload import (
 FLOAT_TOLERANCE = 1e-4  # The service computes in F32, and this module in F64.
 INTEGER_TOLERANCE = 4  # Under `mean`: rounding, and the error of F64 sums of up to 2**50.
 OPTIMUM_TOLERANCE = 0.5  # Five standard deviations of one member's noise.
+BF16_RELATIVE_ERROR = 2**-8
+MAX_INT4_CODE = 7
+BIAS_TOLERANCE = 0.03  # In quantization steps. Rounding to the nearest code would give up to 0.5.
+WORK_RELATIVE_ERROR = 1 / 16
+MAX_LATENESS_DIVISOR = 21  # docs/operator-guide.md
 
 
 def compute_momentum_factor(weight: dict) -> float:
@@ -27,18 +34,29 @@ def compute_momentum_factor(weight: dict) -> float:
 
 
 def find_weight_errors(history: History) -> Iterator[tuple[str, str]]:
-    """Yield each broken bound with its update's id. The members state no tokens, so their work is records."""
-    round_index, progress, record_counts = 0, 0.0, [0]
+    """Yield each broken bound with its update's id."""
+    round_index, progress, total_works = 0, 0.0, [0]
+    stated_work = stated_record_count = 0
     for update_id, entry in history.accepted.items():
         if (weight := entry["weight"]) is None:
             return
         base_number = history.run.ledger["versions"][entry["base_version"]]["last_update_number"]
-        stale_count = record_counts[-1] - record_counts[: base_number + 1][-1]
-        record_counts.append(record_counts[-1] + entry["record_count"])
-        max_share = min(
-            entry["record_count"] / (entry["record_count"] + stale_count / 4), weight["nominal_share"]
-        )
-        if not 0 < weight["share"] <= max_share + 1e-12:
+        work, token_count = entry["work"], history.updates[update_id].submission["token_count"]
+        if abs(work - token_count) > WORK_RELATIVE_ERROR * token_count:
+            yield "an update's work is not its tokens", update_id
+        if work:
+            stated_work, stated_record_count = stated_work + work, stated_record_count + entry["record_count"]
+        else:
+            work = math.ceil(
+                entry["record_count"] * (stated_work / stated_record_count if stated_work else 1)
+            )
+        stale_work = total_works[-1] - total_works[min(base_number, len(total_works) - 1)]
+        total_works.append(total_works[-1] + work)
+        max_share = min(work / (work + stale_work / 4), weight["nominal_share"])
+        if (
+            not max_share / MAX_LATENESS_DIVISOR - 1e-12 <= weight["share"] <= max_share + 1e-12
+            or max_share <= 0
+        ):
             yield "a share is out of bounds", update_id
         if (weight["clip_factor"], weight["buffer_clip_factor"]) != (1, 1):
             yield "an accepted update is scaled down", update_id
@@ -55,11 +73,28 @@ def find_weight_errors(history: History) -> Iterator[tuple[str, str]]:
             round_index, progress = round_index + 1, 0.0
 
 
+def find_upload_errors(history: History) -> Iterator[tuple[str, str]]:
+    """Compare the quantized values that each accepted update sent with its trainer's delta."""
+    for update_id in history.accepted if WEIGHTS_NAME in history.run.model else ():
+        update = history.updates[update_id]
+        delta = np.frombuffer(update.submission["weight_delta"], np.float32)
+        copies, extremes = (
+            np.frombuffer(update.upload[name], np.float32).reshape(-1, WEIGHT_COUNT)
+            for name in ("copies", "extremes")
+        )
+        step = np.abs(delta).max() / MAX_INT4_CODE
+        if not (np.abs(extremes - delta) <= step * (1 + FLOAT_TOLERANCE)).all():
+            yield "a quantized value is over one step from the delta", update_id
+        if not (np.abs(copies[-1] - delta) <= step * BIAS_TOLERANCE).all():
+            yield "quantization is biased", update_id
+
+
 def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
     """Element n contains the first n updates. Under `mean`, `find_weight_errors` bounds the factors."""
     model = {TENSOR_NAME: np.zeros(TENSOR_LENGTH, np.int64)}
     if WEIGHTS_NAME in history.run.model:
         model[WEIGHTS_NAME] = np.zeros(WEIGHT_COUNT)
+        model[COPIES_NAME] = np.zeros((len(SAMPLED_COPY_INDEXES) + 1) * WEIGHT_COUNT)
     models, weights, round_sum, momentum = [model], 0.0, 0.0, 0.0
     for update_id, entry in history.accepted.items():
         submission, weight = history.updates[update_id].submission, entry["weight"]
@@ -68,14 +103,17 @@ def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
             model = {TENSOR_NAME: model[TENSOR_NAME] + delta}
         else:
             factor, beta = weight["share"], compute_momentum_factor(weight)
-            step = factor * np.frombuffer(submission["weight_delta"], np.float32).astype(float)
+            float_delta = submission["weight_delta"] + history.updates[update_id].upload["copies"]
+            step = factor * np.frombuffer(float_delta, np.float32).astype(float)
             weights = weights + (1 + beta) * step + beta * weight["share"] * momentum
             round_sum = round_sum + step
             if weight["round_progress"] > 1 - 1e-6:
                 round_sum, momentum = 0.0, beta * (round_sum + momentum)
+            values = weights + weight["lookahead_factor"] * round_sum
             model = {
                 TENSOR_NAME: model[TENSOR_NAME] + factor * delta,
-                WEIGHTS_NAME: weights + weight["lookahead_factor"] * round_sum,
+                WEIGHTS_NAME: values[:WEIGHT_COUNT],
+                COPIES_NAME: values[WEIGHT_COUNT:],
             }
         models.append(model)
     return models
@@ -83,8 +121,12 @@ def compute_expected_models(history: History) -> list[dict[str, np.ndarray]]:
 
 def find_model_errors(model: dict, expected_model: dict, is_final: bool) -> Iterator[str]:
     is_mean = WEIGHTS_NAME in model
-    for name, tolerance in (TENSOR_NAME, INTEGER_TOLERANCE * is_mean), (WEIGHTS_NAME, FLOAT_TOLERANCE):
-        if name in model and not (np.abs(model[name] - expected_model[name]) <= tolerance).all():
+    tolerances = {TENSOR_NAME: INTEGER_TOLERANCE * is_mean}
+    if is_mean:  # A task downloads the copies as BF16, and an export is exact.
+        rounding_errors = 0 if is_final else BF16_RELATIVE_ERROR * np.abs(expected_model[COPIES_NAME])
+        tolerances |= {WEIGHTS_NAME: FLOAT_TOLERANCE, COPIES_NAME: FLOAT_TOLERANCE + rounding_errors}
+    for name, tolerance in tolerances.items():
+        if not (np.abs(model[name] - expected_model[name]) <= tolerance).all():
             yield f"differs in {name}"
     if is_mean:
         if not np.allclose(model[BUFFER_NAME], model[BUFFER_NAME].clip(*BUFFER_RANGE)):

@@ -4,6 +4,8 @@ A tag is recorded if its first byte is a multiple of the sampling modulus, so ev
 same tags and each of those has its complete history.
 """
 
+import collections
+import contextvars
 import functools
 import itertools
 import os
@@ -12,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from uploads import summarize_upload
 
 from bodega.protocol.errors import NotLeaderError, RequestRefusedError, RetryableError
 
@@ -24,17 +27,20 @@ _RECORDED_CALLS = {
     *("ClaimTags", "LookUpTags", "RegisterTags", "WatchRecords", "VerifyHistory"),
 }
 _call_numbers = itertools.count()
+_chunks_by_digest = collections.defaultdict(dict)  # Of unfinished uploads, by offset.
+
+job_name = contextvars.ContextVar("job_name", default="")  # Set by a process that runs several jobs.
 
 
 @functools.cache
-def _open_history() -> int:
-    name = f"{os.environ[JOB_VARIABLE]}.{os.getpid()}.{time.time_ns()}.history"
+def _open_history(job: str) -> int:
+    name = f"{job or os.environ[JOB_VARIABLE]}.{os.getpid()}.{time.time_ns()}.history"
     return os.open(Path(os.environ[DIRECTORY_VARIABLE]) / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
 
 
 def record_event(event: str, **fields) -> None:
     data = msgspec.msgpack.encode({"event": event, "time": time.time(), **fields})
-    os.write(_open_history(), len(data).to_bytes(4, "little") + data)
+    os.write(_open_history(job_name.get()), len(data).to_bytes(4, "little") + data)
 
 
 def decode_events(data: bytes) -> tuple[list[dict], int]:
@@ -60,14 +66,25 @@ def _sample_notices(notices) -> dict:
     return {"freed_tags": freed_tags, "shared_fingerprints": hints[hints % 256 == 0].tobytes()}
 
 
-@functools.lru_cache(maxsize=256)
+@functools.lru_cache(maxsize=16_384)
 def _get_first_send_time(request_text: str) -> float:
     """A lease counts from the first attempt of its request."""
     return time.time()
 
 
+def _record_upload(request) -> None:
+    chunks = _chunks_by_digest[request.digest]
+    chunks[request.offset] = bytes(request.data)
+    if sum(map(len, chunks.values())) == request.byte_count:
+        del _chunks_by_digest[request.digest]
+        if summary := summarize_upload(b"".join(chunks[offset] for offset in sorted(chunks))):
+            record_event("upload", update_id=request.blob_name.split(".")[2], **summary)
+
+
 def observe_call(request):
     call = type(request).__name__
+    if call == "UploadChunk":
+        _record_upload(request)
     if call not in _RECORDED_CALLS:
         return lambda _: None
     number, fields = next(_call_numbers), _convert_struct(request)

@@ -11,8 +11,9 @@ if [ "$aggregation" = mean ]; then
     model_options=(--model "$directory/initial.safetensors")
 fi
 python -m bodega init "$directory/cluster" --nodes 5 --shards 3 --registry-processes 1 --lease-seconds 10 "${model_options[@]}"
-for node in "$directory"/cluster/nodes/server-*; do  # So that a short run has checkpoints and merges.
+for node in "$directory"/cluster/nodes/server-*; do  # So that a short run has checkpoints, merges and segments.
     printf '[settings.shard]\ncheckpoint_log_bytes = 2000000\n' >> "$node/node.toml"
+    printf '[settings.ledger]\ncheckpoint_log_bytes = 20000\nsegment_update_count = 16\n' >> "$node/node.toml"
 done
 for slot in 0 1 2 3 4; do
     python -m bodega member add "$directory/cluster" "member-$slot" --output "$directory/members/$slot.toml"

@@ -13,11 +13,14 @@ import safetensors.numpy
 MARKER = "INDEPENDENTCHECKMARKER"  # In every text; no server may ever store it.
 TENSOR_NAME = "record_sum"
 TENSOR_LENGTH = 128
-# A `mean` run also has float weights, a buffer, and copies of the weights that make an update two chunks.
+# A `mean` run also has float weights, a buffer, and copies of the weights. Only the copies are large enough
+# to be quantized. They make the model two slices, and an int4 update two chunks.
 WEIGHTS_NAME, BUFFER_NAME, COPIES_NAME = "weights", "running_var", "copies"
-WEIGHT_COUNT, COPY_COUNT = 16, 17_000
+WEIGHT_COUNT, COPY_COUNT = 16, 132_000
+SAMPLED_COPY_INDEXES = [0, 1, 2, 3, 4, COPY_COUNT // 2, -2, -1]
 OPTIMUM = np.linspace(1, 4, WEIGHT_COUNT)
 BUFFER_RANGE = (1.0, 2.0)
+OUTLIER_VALUE = 1e4  # Ten times the default limit of an update's root mean square.
 WAVE_SECONDS = 40.0  # Jobs that start in one wave draw from one pool of shared records.
 SLOW_START_SECONDS = 90.0  # A slow job keeps shared records queued for longer than a lease plus a takeover.
 SLOW_START_FACTOR = 10
@@ -32,11 +35,17 @@ class Profile:
     records_per_second: float
     update_record_count: int
     sampling_modulus: int  # The history holds one in this many tags and records; the model covers all.
+    batch_seconds: float = 0.25
+
+    @property
+    def batch_size(self) -> int:
+        return int(self.records_per_second * self.batch_seconds)
 
 
 PROFILES = {
     "text": Profile(10_000, 24_000, 9_000, 300, 600.0, 1_500, 16),  # Raw text through the key service.
     "bulk": Profile(200_000, 400_000, 150_000, 3_000, 12_000.0, 30_000, 256),  # Already tagged.
+    "crowd": Profile(40_000, 1_000_000, 8_000, 300, 300.0, 6_000, 256, 2.0),  # Shares records with "bulk".
 }
 
 
@@ -54,7 +63,23 @@ class Job:
 
     @property
     def has_slow_start(self) -> bool:
-        return np.random.default_rng([self.seed, self.slot, self.generation, 1]).random() < 0.2
+        generator = np.random.default_rng([self.seed, self.slot, self.generation, 1])
+        return self.kind != "crowd" and generator.random() < 0.2
+
+    @property
+    def has_outlier(self) -> bool:
+        """In a `mean` run, its second task submits an outlier."""
+        return (self.slot + self.generation) % 3 == 1
+
+    @property
+    def has_blocked_loop(self) -> bool:
+        """Its first task blocks the event loop until the lease has expired, and then submits."""
+        return self.kind == "bulk" and (self.slot + self.generation) % 4 == 2
+
+    @property
+    def tokens_per_record(self) -> int:
+        """0 if the trainer states no tokens."""
+        return 10 * (self.slot % 3)
 
     def generate_record_ids(self) -> np.ndarray:
         """Return uint64 ids, some repeated. A third of the jobs hold shared records only."""
@@ -67,10 +92,14 @@ class Job:
             pool_start + generator.integers(0, profile.pool_count, profile.shared_count),
             pool_start - (1 << 20) + generator.integers(0, profile.pool_count, profile.shared_count // 4),
         ]
-        if generator.random() < 2 / 3:
+        is_alone = (
+            self.has_blocked_loop and self.slot % 2 == 0
+        )  # Nobody takes over, so its task is recovered.
+        parts = [] if is_alone else parts
+        if generator.random() < 2 / 3 or is_alone:
             unique_start = ((self.slot + 1) << 36) + (self.generation << 20)
             parts.append(unique_start + np.arange(int(profile.unique_count * generator.uniform(0.1, 2))))
-        record_ids = generator.permutation(np.concatenate(parts)) + ((self.kind == "bulk") << 50)
+        record_ids = generator.permutation(np.concatenate(parts)) + ((self.kind != "text") << 50)
         return record_ids.astype(np.uint64)
 
 
@@ -104,10 +133,17 @@ def create_mean_model() -> dict[str, np.ndarray]:
     }
 
 
-def compute_float_deltas(model: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
+def summarize_copies(values: np.ndarray) -> np.ndarray:
+    """Return some copies, then the mean of all. That is linear, so it applies to models and to deltas."""
+    copies = values.reshape(COPY_COUNT, WEIGHT_COUNT)
+    return np.vstack([copies[SAMPLED_COPY_INDEXES], copies.mean(axis=0, dtype=float)]).astype(np.float32)
+
+
+def compute_float_deltas(model: dict[str, np.ndarray], is_outlier: bool) -> dict[str, np.ndarray]:
     """Go half of the way to a noisy optimum, so a rule that sums concurrent updates diverges."""
     generator = np.random.default_rng()
     step = (OPTIMUM + generator.normal(0, 0.1, WEIGHT_COUNT) - model[WEIGHTS_NAME]) / 2
+    step += OUTLIER_VALUE * is_outlier
     buffer_step = generator.uniform(*BUFFER_RANGE, WEIGHT_COUNT) - model[BUFFER_NAME]
     deltas = {WEIGHTS_NAME: step, BUFFER_NAME: buffer_step, COPIES_NAME: np.tile(step, (COPY_COUNT, 1))}
     return {name: delta.astype(np.float32) for name, delta in deltas.items()}
