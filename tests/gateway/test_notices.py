@@ -53,7 +53,7 @@ class ScriptedGateway:
 
 
 def encode_claims(claim_ids):
-    return [(0, np.array(claim_ids, "<u8").tobytes())]
+    return [(0, np.array(claim_ids, "<u8").tobytes())] if claim_ids else []
 
 
 def run_with_gateway(scenario):
@@ -185,5 +185,16 @@ def test_full_gateway_still_watches_the_claims_of_a_member_that_has_few(monkeypa
         assert len((await asyncio.wait_for(second, 9)).ended_claim_ids[0]) == 2000
         gateway.stream_expiries([7, 2001])
         assert [(await done).ended_claim_ids for done in (first, poll)] == [{0: [7]}, {0: [2001]}]
+
+    run_with_gateway(run_scenario)
+
+
+def test_member_that_becomes_idle_counts_as_idle_without_a_new_claim():
+    async def run_scenario(gateway):
+        await gateway.start_poll([7], poll_number=1)
+        assert not gateway.notices.has_idle_watcher
+        poll = await gateway.start_poll([], wake_on_done=True, poll_number=2, removed_claims=[])
+        assert gateway.notices.has_idle_watcher
+        await poll
 
     run_with_gateway(run_scenario)

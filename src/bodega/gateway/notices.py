@@ -84,7 +84,8 @@ class Notices:
         # records must search its queues, and is woken early enough for P4 with half of the time to spare.
         self._expiry_wakeups = StagedWakeups(_report_expiry, 0.01, 4, 5.0)
         self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 15.0)
-        # Hints go with any reply. In a crowd they cause about as many as the polls' timeouts would.
+        # Any reply carries the pending hints. Wake-ups for hints alone are spread over a poll's duration,
+        # so in a crowd they cause about as many replies as the polls' timeouts would.
         self._hint_wakeups = StagedWakeups(_report_hints, _HINT_INTERVAL_SECONDS, 1, 25.0)
         self._idle_poll_end_time = -math.inf
         self._unsorted_hints: list[bytes] = []
@@ -164,7 +165,7 @@ class Notices:
                 watcher.has_expired_claim = True
         watcher.reported_ids = {}
         watcher.wake_on_done, watcher.reads_freed_tags = request.wake_on_done, bool(request.freed_positions)
-        if request.wake_on_done and request.claims:
+        if request.wake_on_done and watcher.claim_counts:
             self._idle_poll_end_time = max(self._idle_poll_end_time, self._loop.time() + request.wait_seconds)
         if watcher.reads_freed_tags:
             positions = np.frombuffer(request.freed_positions, "<u8")
