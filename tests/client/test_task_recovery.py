@@ -116,3 +116,17 @@ async def test_task_is_not_recovered_after_a_progress_timeout(harness):
         await asyncio.sleep(1)
         assert set(await harness.look_up_texts(client, texts)) == {TagState.UNCLAIMED}
         assert (await task.submit(harness.compute_delta(texts))).rejection == "session_expired"
+
+
+@simulate(lease_seconds=LEASE_SECONDS, node_count=1)
+async def test_record_that_is_recovered_twice_is_counted_once(harness):
+    async with harness.create_client(TEXTS) as client:
+        task = await anext(client.iter_tasks(40))
+        batches, texts = task.iter_batches(10, auto_mark=False), []
+        for _ in range(2):
+            (batch := await anext(batches)).mark_trained()
+            texts += batch.texts
+            await lose_lease(harness, client)
+        assert (await task.submit(harness.compute_delta(texts))).accepted
+    assert client.get_statistics().recovered_record_count == 20
+    await harness.check_model(texts)

@@ -74,6 +74,7 @@ class TaskState:
         self._is_abandoned = False
         self._submission: asyncio.Task[SubmitResult] | None = None
         self._is_encoded = False
+        self._recovered_count = 0  # The task's part of the engine's `recovered_record_count`.
         self._start_time = asyncio.get_running_loop().time()
         self._task_number = next(engine.task_numbers)
         engine.add_task(self._claims)
@@ -183,7 +184,8 @@ class TaskState:
 
     def _resume_task(self) -> None:
         self._is_exhausted = False
-        self._engine.recovered_record_count += self.records.trained_count
+        previous_count, self._recovered_count = self._recovered_count, self.records.trained_count
+        self._engine.recovered_record_count += self._recovered_count - previous_count
         self._engine.report_task(self.session, self.update_id, self._task_number, self._max_records)
 
     def _report_progress(self, auto_mark: bool) -> None:
