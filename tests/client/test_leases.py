@@ -20,10 +20,11 @@ TEXTS = create_texts(200)
 
 @simulate()
 async def test_training_stops_at_the_local_deadline_and_restarts_in_a_new_session(harness):
-    step_times = []
+    step_times, texts = [], []
 
     async def train_task():
-        async for _ in task.iter_batches(1):
+        async for batch in task.iter_batches(1):
+            texts.extend(batch.texts)
             step_times.append(harness.get_time())
             await asyncio.sleep(0.1)
 
@@ -37,7 +38,7 @@ async def test_training_stops_at_the_local_deadline_and_restarts_in_a_new_sessio
         assert deadline - 1.0 < step_times[-1] < deadline
         assert not training.done()
         assert "cannot renew" in client.get_statistics().outage
-        async with harness.create_client(TEXTS) as rival:
+        async with harness.create_client(texts[:1]) as rival:  # Otherwise the task would be recovered.
             await harness.train_all(rival)
         harness.reconnect_all()
         await training
