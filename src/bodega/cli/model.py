@@ -110,7 +110,7 @@ def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
 @cluster_argument
 @click.option("--version", type=click.IntRange(0, 2**48), required=True, help="Any but the newest.")
 def forget_version(cluster: ClusterDirectory, version: int) -> None:
-    """Delete a retained version for good, or acknowledge that it is lost."""
+    """Delete a retained version permanently, or acknowledge that it is lost."""
     cluster.check_started()
 
     async def send_request() -> None:

@@ -34,9 +34,8 @@ class KeyClient:
         self.batch_size = _MIN_BATCH_SIZE  # The elements that the next call should have.
         self._router = router
         self._call_counts: collections.Counter[str] = collections.Counter()
-        self._failures: dict[
-            str, RetryableError
-        ] = {}  # Such a process gets no batch until it answers a ping.
+        # By process name. Such a process gets no batch until it answers a ping.
+        self._failures: dict[str, RetryableError] = {}
         self._exclusions: dict[str, _Exclusion] = {}
         self._outage_lock = asyncio.Lock()  # Its holder pings for all waiting calls.
         self._last_refresh_time = -math.inf
@@ -93,7 +92,7 @@ class KeyClient:
             return None
         for name in names:
             if name in self._failures and not health.has_failed(name):
-                health.record_failure(name)  # Until the table forgets that too, this is the only ping.
+                health.record_failure(name)  # Prevents further pings until this failure expires.
                 self._router.start_background_task(self._ping_process(name))
         self._router.runtime.random.shuffle(candidates)
         return min(candidates, key=lambda name: (health.is_reported(name), self._call_counts[name]))

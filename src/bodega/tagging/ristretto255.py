@@ -124,7 +124,8 @@ def blind_inputs(
         products = kernel.add_base_multiples(products, blinds, unblinding_tables)
         sums = encoding.encode_results(kernel.combine_points(products[:, :-GROUP_SIZE], coefficients))
         results = encoding.encode_results(products)
-        # A service that guesses an input can unblind it to the identity. Another error would confirm that.
+        # A service that guesses an input can make its result the identity. A distinct error for that case
+        # would confirm the guess.
         if not (results.any(axis=0).all() and np.array_equal(results[:, -GROUP_SIZE:], sums)):
             raise InputError("the answer's check elements do not match its other elements")
         unblinded_elements = ByteColumns(results[:, :-GROUP_SIZE].byteswap(), ELEMENT_BYTES)

@@ -5,7 +5,7 @@ import contextlib
 
 import numpy as np
 
-from bodega.client.pipeline.backlog import Backlog, Stage, split_by_shard
+from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag, split_by_shard
 from bodega.client.pipeline.consumption import Consumption
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import UNCLAIMED_OFFSET, Entries, RecordQueue
@@ -221,7 +221,7 @@ class Claimer:
             tag_count = max(tag_count, int(unique_count))
         entries = self._backlog.pop_entries(stage, shard, tag_count)
         if settings.shuffle:  # Tags are pseudorandom, so this interleaves the queue's blocks.
-            entries = entries.take(entries["tag"][:, 0].argsort())
+            entries = entries.take(sort_by_tag(entries))
         if stage != Stage.FREED:
             self._advance_shard_walk(order_index, len(entries))
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.

@@ -171,7 +171,7 @@ class Engine:
             await self.wait_until(lambda: not self._submissions)
         return await self.call_service(self.models.fetch_newest_model())
 
-    def report_task(self, session: Session, update_id: str, task_number: int, max_record_count: int) -> None:
+    def report_task(self, session: Session, update_id: str, task_number: int, record_count: int) -> None:
         """Tell the ledger of a `mean` run how much this session is training; 0 ends the task."""
 
         async def send_report() -> None:
@@ -180,7 +180,6 @@ class Engine:
                     ReportTask(session.session_id, update_id, record_count, task_number)
                 )
 
-        record_count = max_record_count
         if self.manifest.aggregation == Aggregation.MEAN and not session.has_ended:
             if not self._backlog.is_tagging:
                 record_count = min(record_count, self.get_statistics().remaining_record_count)
@@ -332,6 +331,7 @@ class Engine:
 
     async def _shut_down(self) -> None:
         self.set_demand(0)
+        # Cancelling the pipeline during a CloseSession would leave declined records claimed for a lease.
         await self.changed.wait_until(
             lambda: not self._submissions and (not self._is_session_closing or self._list_open_tasks()),
             self.settings.close_timeout_seconds,

@@ -109,7 +109,9 @@ async def recover_tasks(tasks: list[TaskClaims], claimer: Claimer, changed: Chan
 
 async def _claim_all_entries(session: Session, entries: Entries, shard_count: int) -> bool:
     """Return whether `session` has won all of `entries`, and if so set their offsets."""
-    if (entries["offset"] == UNCLAIMED_OFFSET).any():  # A local duplicate of such a record may be in a task.
+    # Such a record was declined at an earlier recovery, and marked otherwise later. The previous session
+    # did not hold it, so it may have given a local duplicate of it to an open task.
+    if (entries["offset"] == UNCLAIMED_OFFSET).any():
         return False
     shards = compute_shards(entries["tag"], shard_count)
 
