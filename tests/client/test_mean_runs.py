@@ -70,3 +70,25 @@ async def test_export_fails_while_an_accepted_update_is_not_aggregated(harness, 
     assert (
         await export_model(harness.cluster.router, tmp_path / "model", {}, allow_incomplete=True)
     ).version == 0
+
+
+@pytest.mark.parametrize("max_records", [10, 30])
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_refusal_of_an_overlapped_submission_fails_the_client_and_frees_its_records(
+    harness, max_records
+):
+    submissions = []
+
+    async def train_until_refused(client):
+        async for task in client.iter_tasks(max_records):
+            delta = {name: values + 1001 for name, values in (await task.load_model()).items()}
+            await harness.train_task(task, step_seconds=0.5)
+            submissions.append(asyncio.create_task(task.submit(delta)))
+
+    async with harness.create_client(create_texts(30)) as client:
+        with pytest.raises(InputError, match="model limit --max-rms"):
+            await train_until_refused(client)
+        summary = await harness.fetch_summary()
+    [error] = await asyncio.gather(*submissions, return_exceptions=True)
+    assert isinstance(error, InputError)
+    assert (summary.accepted_record_count, summary.sessions) == (0, [])
