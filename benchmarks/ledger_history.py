@@ -1,7 +1,8 @@
 """How a ledger replica's start, snapshot and lookups depend on the length of its history.
 
 Writes the updates of a `mean` run of 4,000 members, whose sessions last 10 hours, through the production
-database. At each size it reopens the production state machine with a cold page cache.
+database; all but the last few segments bypass SQLite. At each size it reopens
+the production state machine with a cold page cache.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from pathlib import Path
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.ledger.history import UpdateEntry
+from bodega.ledger.segments import MODELS, UPDATES
 from bodega.ledger.service import LedgerService
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.history import HistoryMark
@@ -60,6 +62,30 @@ def create_entry(number):
     return UpdateEntry(update, number, HistoryMark(2**52, number))
 
 
+def create_model(version):
+    slices = (ModelSlice(bytes(32), 2**20, STORES, bytes(32), STORES),)
+    return ModelVersion(version, bytes(32), version * UPDATES_PER_VERSION + 1, slices=slices)
+
+
+def create_rows(table, numbers):
+    return list(map(create_entry if table is UPDATES else create_model, numbers))
+
+
+async def preload_segments(service, update_count):
+    """Write whole segments directly. That is several times faster than through SQLite."""
+    database, live, segments = service._database, service._state.live, service._database.segments
+    while (numbers := segments.manifest.get_next_numbers(UPDATES)).stop <= update_count:
+        await database._save_manifest(await segments.write_segment(UPDATES, create_rows))
+        while manifest := await segments.merge_key_runs():
+            await database._save_manifest(manifest)
+        live.update_count = numbers[-1]
+    version_count = live.update_count // UPDATES_PER_VERSION
+    while (versions := segments.manifest.get_next_numbers(MODELS)).stop <= version_count:
+        await database._save_manifest(await segments.write_segment(MODELS, create_rows))
+    for version in range(versions.start, version_count):
+        database.add_model(create_model(version))
+
+
 async def extend_history(service, update_count):
     database, live = service._database, service._state.live
     sealing_seconds, first_count = 0.0, live.update_count
@@ -68,8 +94,7 @@ async def extend_history(service, update_count):
         database.add_update(entry := create_entry(number))
         live.count_update(entry.update)
         if number % UPDATES_PER_VERSION == 1:
-            slices = (ModelSlice(bytes(32), 2**20, STORES, bytes(32), STORES),)
-            live.model = ModelVersion(number // UPDATES_PER_VERSION, bytes(32), number, slices=slices)
+            live.model = create_model(number // UPDATES_PER_VERSION)
             database.add_model(live.model)
         if number % UPDATES_PER_CHECKPOINT == 0 or number == update_count:
             await service.save_checkpoint()
@@ -106,7 +131,6 @@ async def measure_sizes(directory, update_counts):
     cluster = initialize_cluster(directory / "cluster", ClusterOptions())
     config = read_config_file(cluster.path / "nodes/server-1/node.toml", NodeConfig)
     context = ServiceContext("", config, create_runtime(config.tls), None, directory, directory)
-    (state_directory := directory / "state").mkdir()
 
     @contextlib.contextmanager
     def record_seconds(name):
@@ -115,7 +139,9 @@ async def measure_sizes(directory, update_counts):
         figures[name] = time.perf_counter() - start_time
 
     for update_count in update_counts:
+        (state_directory := directory / str(update_count)).mkdir()
         service = await LedgerService.open(context, state_directory)
+        await preload_segments(service, update_count - 3 * UPDATES_PER_CHECKPOINT)
         figures = {"update_count": update_count} | await extend_history(service, update_count)
         await service.close()
         figures["bytes_per_update"] = (
@@ -138,7 +164,7 @@ async def measure_sizes(directory, update_counts):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("update_counts", type=int, nargs="*", default=[10**6, 30 * 10**6], help="ascending")
+    parser.add_argument("update_counts", type=int, nargs="*", default=[10**6, 30 * 10**6])
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         asyncio.run(measure_sizes(Path(temporary_directory), arguments.update_counts))
