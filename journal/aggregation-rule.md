@@ -50,6 +50,8 @@ L is the fraction of an earlier round that the update's base version lacks. The 
 
 ## Clipping
 
+Release 0.3.0 [replaced clipping and deferral](outlier-refusal.md), and [weights by work](weighting-by-work.md).
+
 The first update cannot be compared with anything. Rather than change a recorded weight later, the ledger *defers* it: the update is accepted
 and its records are done, but it joins the history only when its clip factor is final. Waiting for three members without a timeout would stall
 a fast member beside a slow one, so at first the wait ended after 10 s, unless the root mean square was over 1,000. Three things then passed unclipped:

@@ -37,6 +37,7 @@ update is a few ranges, and overlap is a comparison of two integers in the usual
   At first every SQLite error but a full disk counted as damage. A checkpoint opens a connection, so a process without
   free file descriptors quarantined an intact ledger, and load exhausts them on all replicas at once. A code review
   found it, and a test with `RLIMIT_NOFILE` at 0 reproduced it. Shortages and lock timeouts now leave the data in place.
+  Since 0.3.0, older rows [move to segments](ledger-segments.md).
 - **The topology is not part of the initial state.** A node added later has a newer topology in its configuration and
   would have replayed the log from a different start. The first leader commits it instead.
 
