@@ -64,7 +64,9 @@ async def submit_updates(arguments, credentials_path, start_time):
     samples = []
 
     async def submit_update(offset, scheduled_time):
-        verdict = await session.submit(f"u{offset}", 0, {0: np.array([offset], np.uint32)}, update)
+        verdict = await session.submit(
+            f"u{offset}", 0, {0: np.array([offset], np.uint32)}, update, slack_seconds=arguments.slack_seconds
+        )
         if not verdict.accepted:
             raise RuntimeError(f"update {offset} was rejected: {verdict.rejection}")
         samples.append((verdict.update_number, time.monotonic(), time.monotonic() - scheduled_time))
@@ -173,6 +175,9 @@ def main():
     parser.add_argument("--dtype", choices=list(DTYPE_NAMES), default="I64")
     parser.add_argument("--aggregation", type=Aggregation, default=Aggregation.SUM)
     parser.add_argument("--rate", type=float, default=3000, help="updates per second; 0 for a closed loop")
+    parser.add_argument(
+        "--slack-seconds", type=float, default=0, help="3 for background submissions of 30 s tasks"
+    )
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--concurrency", type=int, default=128, help="updates in flight per process")
