@@ -283,6 +283,7 @@ class BlobStorage:
                 return self.get_next_offset(info)
             try:
                 if offset == upload.next_offset:
+                    upload.check_chunk(data)
                     await loop.run_in_executor(None, upload.append_chunk, data)
                     self._check_header_size(info)
                     if upload.is_replicated and upload.next_offset < info.byte_count:

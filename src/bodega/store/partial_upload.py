@@ -32,7 +32,7 @@ def check_digest(info: BlobInfo, digest: bytes) -> None:
 
 
 class PartialUpload:
-    """The methods block. The holder of `lock` calls them in a worker thread."""
+    """The holder of `lock` calls the methods; those that write, in a worker thread."""
 
     def __init__(self, info: BlobInfo, path: Path, disk: Disk, validator: UpdateValidator | None) -> None:
         self.info = info
@@ -50,9 +50,14 @@ class PartialUpload:
         chunk_count = -(-info.byte_count // MAX_BLOB_CHUNK_BYTES)
         self._data_offset = len(encode_record_prefix(info, bytes(chunk_count * CHECKSUM_BYTES)))
 
-    def append_chunk(self, data: bytes) -> None:
+    def check_chunk(self, data: bytes) -> None:
+        """Call it on the event loop. In a thread, each of its many NumPy calls would hand over the GIL."""
         if self._validator is not None:
             self._validator.check_bytes(data)
+        self._checksums += compute_checksum(data)
+
+    def append_chunk(self, data: bytes) -> None:
+        """Call it after `check_chunk`."""
         descriptor = os.open(self.path, os.O_WRONLY | (0 if self.next_offset else os.O_CREAT), 0o600)
         try:
             self._disk.write_at(descriptor, data, self._data_offset + self.next_offset)
@@ -62,7 +67,6 @@ class PartialUpload:
         finally:
             os.close(descriptor)
         self._hasher.add_bytes(data)
-        self._checksums += compute_checksum(data)
         self.next_offset += len(data)
 
     def describe_blob(self) -> StoredBlob:
