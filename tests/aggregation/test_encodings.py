@@ -51,7 +51,7 @@ def test_invalid_blocks_are_refused():
     ]:
         with pytest.raises(InputError, match=message):
             validate_update({"a": spec}, encode_update({"a": blocks}, b"", buffer_names))
-    for scale in (np.inf, np.nan):
+    for scale in (np.inf, np.nan, 1e38, -1e38):  # Seven times the last two overflows.
         blocks["scale"][1] = scale
         with pytest.raises(InputError, match="not finite"):
             validate_update({"a": TensorSpec("F32", [300])}, encode_update({"a": blocks}, b""))

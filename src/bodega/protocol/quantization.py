@@ -78,7 +78,7 @@ def dequantize_blocks(blocks: NDArray[Any], element_count: int) -> NDArray[np.fl
 
 
 def compute_block_norm(blocks: NDArray[Any]) -> float:
-    """Return the L2 norm of the values. It is NaN if a scale is not finite."""
+    """Return the L2 norm of the values. It is NaN if a value is not finite in F32."""
     square_sum = 0.0
     for index in range(0, len(blocks), 2 * _PIECE_BLOCKS):
         piece = blocks[index : index + 2 * _PIECE_BLOCKS]
@@ -89,7 +89,11 @@ def compute_block_norm(blocks: NDArray[Any]) -> float:
             squares = np.square(piece["codes"], dtype=np.float32)
         scales = piece["scale"].astype(np.float64)
         square_sum += float(np.einsum("i,i,i->", np.einsum("ij->i", squares), scales, scales))
-    return math.sqrt(square_sum) if math.isfinite(square_sum) else math.nan
+    if (norm := math.sqrt(square_sum)) <= float(_MAX_MAGNITUDE):
+        return norm
+    with np.errstate(all="ignore"):  # A finite scale times a code may still overflow.
+        is_finite = np.isfinite(dequantize_blocks(blocks, len(blocks) * BLOCK_ELEMENTS)).all()
+    return norm if is_finite else math.nan
 
 
 def _split_codes(codes: NDArray[np.int8]) -> tuple[NDArray[np.int8], NDArray[np.int8]]:
