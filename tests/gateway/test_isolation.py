@@ -14,11 +14,13 @@ from bodega.protocol.errors import InputError, OutcomeUnknownError, RequestRefus
 from bodega.protocol.gateway_messages import WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags
+from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport import server as server_module
+from bodega.transport.call_times import encode_times
 from bodega.transport.channel import Channel, FutureCall
-from bodega.transport.framing import FrameKind, encode_prefix, encode_request_frame
+from bodega.transport.framing import FrameKind, encode_frame, encode_prefix, encode_request_frame
 from tests.simulation.scripting import SHARD_GROUP, ScriptedMember, create_texts
 from tests.simulation.test_consensus_scenarios import check_scenario
 
@@ -104,6 +106,25 @@ def test_queued_calls_of_closed_connections_are_bounded_and_return_their_capacit
         assert not list_calls(gateway)
         assert gateway.service.get_metrics()["held_request_bytes"] == 0
         assert gateway.rpc_server.member_usage[peer.member_number].request_byte_count == 0
+
+    check_scenario(run_faults)
+
+
+def test_cancelled_downloads_leave_no_step_in_the_scheduler():
+    async def run_faults(cluster):
+        await asyncio.sleep(5)
+        gateway = get_gateway(cluster, ScriptedMember(cluster))
+        channel, scheduler = open_channel(cluster, gateway), gateway.context.scheduler
+        await asyncio.sleep(1)
+        claim = channel.start_call(ClaimTags(0, 0, bytes(16)))  # The rate of steps is limited from then on.
+        await asyncio.sleep(0.1)
+        prefix = encode_times(0.0, 5.0) + encode_prefix(gateway.context.router.topology.active_stores[0])
+        read = encode_frame(FrameKind.ADDRESSED_REQUEST, 1, ReadChunk("model", bytes(32), 0), prefix)
+        channel.transport.write(bytes(1000 * (read + encode_frame(FrameKind.CANCEL, 1, None))))
+        await asyncio.sleep(0.5)
+        assert gateway.service.get_metrics()["forwarded_requests_total"] == 2  # The claim and the first read.
+        assert scheduler.get_metrics()["bulk_queued_bytes"] == 0
+        await close_channel(channel, [claim])
 
     check_scenario(run_faults)
 

@@ -94,18 +94,9 @@ class _Destination:
 
 class _Call:
     __slots__ = (
-        *(
-            "arrival_time",
-            "body",
-            "byte_count",
-            "channel",
-            "connection",
-            "bulk_byte_count",
-            "is_credit",
-            "destination",
-        ),
-        *("forwarder", "member_call_id", "progress_time", "report_time"),
-        *("needed_time", "timeout_seconds", "upstream_call_id", "cache_key", "wait_seconds"),
+        *("arrival_time", "body", "bulk_byte_count", "byte_count", "cache_key", "channel", "connection"),
+        *("destination", "forwarder", "is_credit", "member_call_id", "needed_time", "progress_time"),
+        *("report_time", "step", "timeout_seconds", "upstream_call_id", "wait_seconds"),
     )
 
     def __init__(
@@ -134,6 +125,7 @@ class _Call:
         self.upstream_call_id = 0
         self.cache_key = b""  # The encoded request, if it reads a chunk.
         self.is_credit = False
+        self.step: Step | None = None  # In the scheduler, to start the download or pass the grant on.
         self.wait_seconds = 0.0  # How long the destination may hold it on purpose.
 
     def receive_reply(self, kind: int, body: memoryview) -> None:
@@ -254,6 +246,9 @@ class Forwarder:
         call.destination.started_calls.pop(call, None)
         self._drop_body(call)
         call.connection.finish_call(call.byte_count, reply_frame)
+        if (step := call.step) is not None:
+            call.step = None
+            self._scheduler.cancel_step(step)
         if call.bulk_byte_count:
             call.destination.downloads.remove_item(call)
 
@@ -305,7 +300,7 @@ class Forwarder:
         return call in self._calls.get(call.connection, ())
 
     def _add_step(self, call: _Call, step: Step) -> None:
-        is_urgent = call.needed_time <= call.arrival_time
+        call.step, is_urgent = step, call.needed_time <= call.arrival_time
         self._scheduler.add_step(
             step, call.bulk_byte_count // _BYTES_PER_STEP_BYTE, call.connection.peer.member_number, is_urgent
         )

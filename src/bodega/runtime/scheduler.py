@@ -65,7 +65,7 @@ class Scheduler:
     def __init__(self) -> None:
         self.bytes_per_second = _INITIAL_BYTES_PER_SECOND  # Applies only while claims arrive.
         self._queue: FairQueue[Step] = FairQueue(_BYTES_PER_ITERATION, self._start_step)
-        self._started_steps: list[Step] = []  # They use the queue's capacity until their pause has ended.
+        self._started_steps: dict[Step, None] = {}  # They use the queue's capacity until their pause ends.
         self._claim_time = -math.inf
         self._recent_claim_seconds = self._quiet_claim_seconds = 0.0
         self._quiet_claim_count = 0
@@ -103,7 +103,7 @@ class Scheduler:
         try:
             await started.wait()
         except asyncio.CancelledError:
-            self._queue.remove_item(started.set)
+            self.cancel_step(started.set)
             raise
 
     async def wait_for_maintenance_step(self, byte_count: int, timeout_seconds: float) -> None:
@@ -117,11 +117,16 @@ class Scheduler:
         self.record_bulk_members((member,))
         self._queue.add_item(step, member, byte_count, is_urgent)
 
+    def cancel_step(self, step: Step) -> None:
+        """Remove `step` from the queue. One that has started still counts toward the rate."""
+        if step not in self._started_steps:
+            self._queue.remove_item(step)
+
     def get_metrics(self) -> dict[str, float]:
         return {"bulk_bytes_per_second": self.bytes_per_second, "bulk_queued_bytes": self._queue.queued_cost}
 
     def _start_step(self, step: Step) -> None:
-        self._started_steps.append(step)
+        self._started_steps[step] = None
         self._has_recent_steps = True
         if len(self._started_steps) == 1:
             loop = asyncio.get_running_loop()
@@ -143,7 +148,7 @@ class Scheduler:
             self._schedule_probe(loop)
 
     def _resume_steps(self) -> None:
-        steps, self._started_steps = self._started_steps, []
+        steps, self._started_steps = self._started_steps, {}
         for step in steps:
             self._queue.remove_item(step)
 
