@@ -164,10 +164,9 @@ def test_member_whose_stores_fail_moves_only_to_a_gateway_that_answers(is_succes
             asyncio.Event().wait() if process.role == "store" else connect(process, factory)
         )
         stores = member.router.topology.active_stores
-        for call in [member.router.start_call(store, Ping(), 5) for store in stores]:
-            with pytest.raises(OutcomeUnknownError):
-                await call
-        await asyncio.sleep(0.5)
+        calls = [member.router.start_call(store, Ping(), 5) for store in stores]
+        await asyncio.sleep(2.2 if is_successor_paused else 1.1)
+        assert all(isinstance(call.exception(), OutcomeUnknownError) for call in calls)
         assert member.router.gateways.current is (last if is_successor_paused else successor)
         await member.router.call_process(stores[0], Ping())
         await member.router.close()
@@ -251,7 +250,7 @@ def test_call_is_sent_once_however_long_the_gateway_reports_progress():
         del shard.handle_request
         assert sum(isinstance(call.request, LookUpTags) for call in cluster.recording.history) == 1
         assert member.router.gateways.current is first_link
-        assert sum(link.is_connected for link in member.router.gateways.links) <= 3  # With the standbys.
+        assert member.router.gateways._search is None
 
     check_scenario(run_faults)
 
