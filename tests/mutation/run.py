@@ -23,7 +23,7 @@ from _pytest.runner import runtestprotocol
 from tests.mutation.mutants import ROOT, SWITCH, install_mutants
 
 TEST_PATHS = [
-    *(f"tests/{name}" for name in ("raft", "ledger", "shard", "index", "aggregation", "durability")),
+    *(f"tests/{name}" for name in ("raft", "ledger", "shard", "index", "store", "aggregation", "durability")),
     *(
         f"tests/simulation/test_{name}.py"
         for name in ("consensus_scenarios", "deterministic", "restore", "store_scenarios")
