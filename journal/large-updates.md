@@ -56,7 +56,7 @@ The servers use 22 to 24 ms per MB, which is 2.5 to 2.8 times that. In a store, 
 ## What did not help
 
 A profile showed a third of a store's time in the kernel's page initialization. I made glibc keep chunk buffers in the heap, which I did not measure by itself, and tried
-direct I/O (`experiments/store_direct_io.patch`). Page initialization fell to 1% of the samples, but alternating runs on a shared machine gave 305 and 316 MB/s against 265 and 359 through the page cache:
+direct I/O (`experiments/store_direct_io.patch`, which applies to commit 12c6ecb). Page initialization fell to 1% of the samples, but alternating runs on a shared machine gave 305 and 316 MB/s against 265 and 359 through the page cache:
 each write waited 3 to 5 ms. It needs a new format, so it is not applied. It may pay where updates would evict a registry's index from memory.
 
 I then took the disk for the limit, as the stores wrote 1.1 GB/s. That was not the first limit: on tmpfs the rate was 318 MB/s. The stores' loops averaged about half a core, and placement
