@@ -28,7 +28,7 @@ class ScriptedGateway:
             start_background_task=asyncio.create_task,
             call_process=lambda name, request, timeout_seconds: asyncio.sleep(0, self.page),
         )
-        self.page = FreedTagPage(b"abcd", 1, False)
+        self.page = FreedTagPage(b"abcd", 1)
         self.notices = Notices(router, self.leaders, 1)
 
     async def start_poll(
@@ -165,7 +165,7 @@ def test_incremental_poll_needs_its_predecessor_and_may_be_repeated():
 
 def test_unshared_freed_tags_wake_only_their_own_member():
     async def run_scenario(gateway):
-        gateway.page = FreedTagPage(b"", 1, False, {2: b"abcd"})
+        gateway.page = FreedTagPage(b"", 1, {2: b"abcd"})
         other, own = [await gateway.start_poll([], freed_positions=bytes(8), member_number=n) for n in (1, 2)]
         gateway.notices.record_events(0, None, ShardEvents(0, 1, 0, [], []))
         await asyncio.sleep(20)

@@ -25,7 +25,8 @@ async def list_freed_tags(harness, position=0):
     while has_more:
         freed = await harness.send_request(ListFreedTags(0, position), OTHER_MEMBER)
         assert len(freed.fingerprints) <= 4 * MAX_FREED_FINGERPRINTS
-        fingerprints, position, has_more = fingerprints + freed.fingerprints, freed.position, freed.has_more
+        fingerprints, position = fingerprints + freed.fingerprints, freed.position
+        has_more = position < harness.leader.collect_events(None).freed_position
     return fingerprints, position
 
 

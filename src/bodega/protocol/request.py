@@ -26,9 +26,8 @@ class Request(msgspec.Struct, Generic[ResponseT], tag=True):
     """Every request is idempotent. A long poll has a `wait_seconds` field."""
 
     roles: ClassVar[frozenset[Role]] = frozenset()
-    is_bulk: ClassVar[bool] = (
-        False  # Sent under flow control (transport/credits.py), on a connection of its own.
-    )
+    # Sent under flow control (transport/credits.py), on a connection of its own.
+    is_bulk: ClassVar[bool] = False
 
 
 class GroupRequest(Request[ResponseT]):

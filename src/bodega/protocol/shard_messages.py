@@ -88,7 +88,6 @@ class RegisterTags(ShardRequest[RegisterResult]):
 class FreedTags(msgspec.Struct):
     fingerprints: bytes  # The first 4 bytes of each tag.
     position: int  # For the next request.
-    has_more: bool  # Whether that request should follow at once.
 
 
 class FreedTagPage(FreedTags):

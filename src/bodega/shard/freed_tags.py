@@ -129,7 +129,7 @@ class FreedTagFeed:
     async def list_freed_tags(self, position: int) -> FreedTagPage:
         del self._pages[: bisect.bisect_right(self._pages, self._log.start_position, key=_get_stop_position)]
         if position >= self._log.stop_position:
-            return FreedTagPage(b"", position, has_more=False)
+            return FreedTagPage(b"", position)
         if self._filtered_position < self._log.stop_position:
             await self._filter_next_page(self._filtered_position)
         parts, fingerprint_count = [], 0
@@ -145,7 +145,7 @@ class FreedTagFeed:
             if fingerprint_count + _PAGE_TAG_COUNT > MAX_FREED_FINGERPRINTS:
                 next_position = page.stop_position
                 break
-        return FreedTagPage(b"".join(parts), next_position, next_position < self._log.stop_position, unshared)
+        return FreedTagPage(b"".join(parts), next_position, unshared)
 
     async def _filter_next_page(self, position: int) -> None:
         """Do nothing if a concurrent request filters the page at `position` first."""

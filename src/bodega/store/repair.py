@@ -49,9 +49,7 @@ class Repairer:
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
         self._assignments: dict[BlobKey, bool] = {}  # Whether an absent blob belongs here.
         self._assignment_topology: Topology | None = None
-        self._retained_assignments: dict[
-            int, list[BlobLocation]
-        ] = {}  # By version, the slices for this store.
+        self._retained_assignments: dict[int, list[BlobLocation]] = {}  # This store's slices, by version.
 
     async def run(self) -> None:
         """Repair after each pass of the collector."""
