@@ -108,7 +108,7 @@ def measure_loss(case, variant, seed, data_directory):
     run = simulate.AsynchronousRun(EncodedProblem(problem, variant, seed, min_element_count), rows, arguments)
     for weights in run.iter_versions():  # noqa: B007
         pass
-    return problem.compute_loss(weights), run.weights[-1].round_index
+    return problem.compute_loss(weights), run.updates[-1].weight.round_index
 
 
 def main():
