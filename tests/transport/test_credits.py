@@ -142,3 +142,28 @@ def test_handler_drops_a_request_after_its_timeout():
                 await server.open_channel(1).start_call(REQUEST, timeout_seconds=0.9)
 
     run_in_virtual_time(run_scenario())
+
+
+@pytest.mark.parametrize("disk_bytes_per_second", [2e6, 2e7])
+def test_running_bytes_follow_the_speed_of_the_disk(disk_bytes_per_second):
+    async def run_scenario():
+        async with start_server() as server:
+            pool, disk_lock, commit_seconds = server.rpc.credits, asyncio.Lock(), []
+            pool.buffer.capacity, pool.bulk_queue.capacity = 2**25, 2**20
+
+            async def write_request(peer, request):
+                start_time = server.loop.time()
+                async with disk_lock:
+                    await asyncio.sleep(REQUEST_BYTES / disk_bytes_per_second)
+                await asyncio.sleep(0.1)  # The round trip to a follower.
+                commit_seconds.append(server.loop.time() - start_time)
+                pool.record_commit(REQUEST_BYTES, commit_seconds[-1])
+                return LookupResult(b"")
+
+            server.rpc.handlers[LookUpTags] = write_request
+            channels = [server.open_channel(number) for number in range(1, 21)]
+            await asyncio.gather(*(channel.start_call(REQUEST) for channel in 20 * channels))
+            assert max(commit_seconds) < 0.6
+            assert server.loop.time() < 1 + 1.1 * 400 * REQUEST_BYTES / disk_bytes_per_second
+
+    run_in_virtual_time(run_scenario())

@@ -38,12 +38,14 @@ from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
 from bodega.transport.service import GroupService, ServiceContext
 
+_INITIAL_BULK_BYTES = 2**20  # It grows while registrations commit quickly.
 _RELAY_TIMEOUT_SECONDS = 0.5  # Short, because the caller cannot ask this process again meanwhile.
 
 
 class RegistryService:
     def __init__(self, context: ServiceContext) -> None:
         self._context = context
+        context.credits.bulk_queue.capacity = _INITIAL_BULK_BYTES
         self._claim_queues = ClaimQueues(context.credits)
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)

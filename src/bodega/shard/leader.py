@@ -195,7 +195,9 @@ class ShardLeader:
             commit = self._leadership.propose_command(encode_command(command))
             # Otherwise two registrations that race would both be answered UNIQUE.
             self._storage.registrants.add_proposed_tags(new_tags, registrant_value)
+            start_time = (loop := asyncio.get_running_loop()).time()
             await commit
+            self._context.credits.record_commit(len(request.tags), loop.time() - start_time)
             self.sharing_hints.add_hints(new_tags.take(shared_rows, axis=0), previous.take(shared_rows))
         else:
             await self._leadership.confirm_leadership()

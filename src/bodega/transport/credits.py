@@ -33,6 +33,8 @@ REQUEST_COST_BYTES = 8192  # The fixed work of a request, as a number of bytes t
 
 _BUFFER_BYTES = 32 * 2**20
 _RUNNING_BYTES = 16 * 2**20
+_MIN_RUNNING_BYTES = 2**18
+_MAX_COMMIT_SECONDS = 0.3  # Well below the second after which a leader with a stalled disk steps down.
 _MAX_SENDER_FRACTION = 0.25  # Of the buffer, for the credits that one sender has not used yet.
 # Beyond this many queued bytes that came without credit, a sender may have only one such request.
 _MAX_QUEUED_UNCREDITED_BYTES = 256 * 2**20
@@ -131,6 +133,19 @@ class CreditPool:
         if call.credit is None:
             self._count_uncredited_bytes(call.sender, -call.byte_count)
         self.buffer.remove_item(call.credit or call)
+
+    def record_commit(self, byte_count: int, seconds: float) -> None:
+        """Size `bulk_queue` like a congestion window, from how long a bulk request took to replicate.
+
+        A saturated disk or link leaves the event loop idle, so the scheduler does not notice it.
+        """
+        queue = self.bulk_queue
+        if seconds > _MAX_COMMIT_SECONDS:
+            queue.capacity = max(
+                _MIN_RUNNING_BYTES, min(queue.capacity, queue.running_cost) - byte_count // 2
+            )
+        elif queue.queued_cost:
+            queue.capacity = min(_RUNNING_BYTES, queue.capacity + byte_count // 4)
 
     def cancel_call(self, connection: "ServerConnection", call_id: int) -> None:
         """Drop a call whose caller has given up, unless it has started."""
