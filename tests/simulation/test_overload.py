@@ -17,6 +17,7 @@ from bodega.simulation.deterministic.processes import ClientProfile
 from bodega.simulation.deterministic.runner import run_scenario
 from bodega.transport import channel, credits
 from bodega.transport.member_router import MemberRouter
+from bodega.transport.retry_budget import RetryBudget
 from tests.simulation.scripting import ScriptedMember, count_lost_leases, create_texts, start_servers
 
 JOINER_COUNT = 64
@@ -98,7 +99,8 @@ def test_mass_join_costs_only_time():
     assert list_failures(seed=0) == []
 
 
-def test_mass_join_collapses_without_credits(monkeypatch):
+def test_mass_join_collapses_without_credits_and_retry_budget(monkeypatch):
+    monkeypatch.setattr(RetryBudget, "compute_max_delay", lambda *_: 0.0)
     monkeypatch.setattr(limits, "MAX_UNCREDITED_BYTES", 2**30)
     monkeypatch.setattr(channel, "_MAX_UNCREDITED_BYTES_WITH_SLACK", 2**30)
     assert any("has lost its lease" in failure for failure in list_failures(seed=0))

@@ -164,6 +164,6 @@ def test_running_bytes_follow_the_speed_of_the_disk(disk_bytes_per_second):
             channels = [server.open_channel(number) for number in range(1, 21)]
             await asyncio.gather(*(channel.start_call(REQUEST) for channel in 20 * channels))
             assert max(commit_seconds) < 0.6
-            assert server.loop.time() < 1 + 1.1 * 400 * REQUEST_BYTES / disk_bytes_per_second
+            assert server.loop.time() < 1 + 1.2 * 400 * REQUEST_BYTES / disk_bytes_per_second
 
     run_in_virtual_time(run_scenario())

@@ -18,6 +18,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
+from bodega.protocol.shard_messages import ShardRequest
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.channel import Channel, FutureCall
@@ -28,6 +29,7 @@ from bodega.transport.framing import (
 )
 from bodega.transport.gateway_links import GatewayLink, GatewayLinks
 from bodega.transport.retry import retry_call
+from bodega.transport.retry_budget import RetryBudget
 from bodega.transport.router import Attempt, Router
 
 _DIRECT_ROLES = (ProcessRole.KEY_SERVICE, ProcessRole.AGGREGATOR)
@@ -43,6 +45,7 @@ class MemberRouter(Router):
     def __init__(self, runtime: Runtime, topology: Topology) -> None:
         super().__init__(runtime, topology)
         self.gateways = GatewayLinks(runtime, topology, self.health, self.schedule_topology_refresh)
+        self._retry_budget = RetryBudget()
 
     def update_topology(self, topology: Topology) -> None:
         if topology.version > self.topology.version:
@@ -72,26 +75,39 @@ class MemberRouter(Router):
         The gateway in use has `link_index` 0. A higher one starts with one of the next gateways.
         """
         loop = asyncio.get_running_loop()
-        needed_time = loop.time() + slack_seconds
+        start_time, has_failed, failure_scope = loop.time(), False, contextlib.ExitStack()
+        keeps_slack = (
+            request.is_bulk and slack_seconds > 0
+        )  # Otherwise a failure would make a whole join urgent.
         tried_links: list[GatewayLink] = []
 
         async def make_attempt() -> list[ResponseT]:
-            nonlocal link_index
+            nonlocal link_index, has_failed
+            if has_failed and (
+                seconds := self._retry_budget.compute_max_delay(loop.time() - start_time, keeps_slack)
+            ):
+                await asyncio.sleep(seconds * self.runtime.random.uniform(0.25, 1.0))
+            remaining_slack_seconds = slack_seconds - (0.0 if keeps_slack else loop.time() - start_time)
             if self._is_closed:
                 return []
             gateways = self.gateways
             link = gateways.get_link(link_index) if link_index else gateways.choose_untried_link(tried_links)
             link_index, was_current = 0, link is gateways.current
             try:
-                return [await self._start_gateway_call(link, request, needed_time - loop.time())]
+                return [await self._start_gateway_call(link, request, remaining_slack_seconds)]
             except RetryableError as error:
                 self.last_error = error
+                if isinstance(request, ShardRequest) and not has_failed:
+                    has_failed = True
+                    failure_scope.enter_context(self._retry_budget.count_failing_call())
                 # A partial partition may leave no gateway that reaches all leaders.
                 if isinstance(error, UnreachableError) or not (was_current or error.retry_after_seconds):
                     tried_links.append(link)
                 raise
 
-        if not (responses := await retry_call(self.runtime.random, make_attempt)):
+        with failure_scope:
+            responses = await retry_call(self.runtime.random, make_attempt)
+        if not responses:
             raise OutcomeUnknownError("the router was closed")
         self.last_error = None
         return responses[0]

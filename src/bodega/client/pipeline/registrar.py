@@ -1,6 +1,7 @@
 """Registers tagged records, which sorts them into done, unique and shared."""
 
 import asyncio
+import math
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from bodega.transport.router import Router
 _PARTIAL_REQUESTS_PER_SECOND = 2.0
 _PARTIAL_REQUEST_BURST_PER_SHARD = 2
 _TAGS_PER_STALL_TIMEOUT = 4096  # A large request waits for its disk reads, which is no outage.
+_OVERLOAD_MEMORY_SECONDS = 30.0  # Outlasts a change of leaders, which empties the queues.
 _FIRST_REQUEST_TAG_COUNT = 4000  # It needs no credit, so training starts however many members are joining.
 _SLACK_SECONDS = 5.0  # Of all requests but the one that a trainer short of records waits for.
 
@@ -35,6 +37,7 @@ class Registrar:
         self._settings = settings
         self._is_idle = np.ones(backlog.shard_count, np.bool_)
         self._max_token_count = self._token_count = _PARTIAL_REQUEST_BURST_PER_SHARD * backlog.shard_count
+        self._overload_end_time = -math.inf
         self._urgent_call: ShardCall | None = None
         self.calls = ShardCalls(backlog.shard_count, backlog.changed.notify_waiters)
 
@@ -96,10 +99,11 @@ class Registrar:
     def _has_enough_calls(self) -> bool:
         """Stalled calls do not count, unless some wait for credit: all members would call every shard."""
         max_count = self._settings.max_registrations_in_flight
-        return self.calls.active_call_count >= max_count or (
-            len(self.calls.calls) >= max_count
-            and self._router.has_queued_call(RegisterTags, self._settings.stall_seconds)
-        )
+        now = asyncio.get_running_loop().time()
+        if self._router.has_queued_call(RegisterTags, self._settings.stall_seconds):
+            self._overload_end_time = now + _OVERLOAD_MEMORY_SECONDS
+        call_count = len(self.calls.calls) if now < self._overload_end_time else self.calls.active_call_count
+        return call_count >= max_count
 
     def _choose_shard(self) -> int | None:
         backlog, settings = self._backlog, self._settings
