@@ -9,7 +9,7 @@ from bodega.protocol import limits
 from bodega.protocol.errors import OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import RequestCredit
-from bodega.protocol.shard_messages import LookupResult, LookUpTags
+from bodega.protocol.shard_messages import LookupResult, LookUpTags, SavedPosition, WaitUntilSaved
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.transport import credits
@@ -33,7 +33,8 @@ class SlowServer:
         self.network = VirtualNetwork(self.loop._scheduler)
         self.network.filter_frame = self.count_frame
         self.rpc = RpcServer(
-            Endpoint(self.network, self.loop, Peer(Role.NODE, "node")), {LookUpTags: self.serve}
+            Endpoint(self.network, self.loop, Peer(Role.NODE, "node")),
+            {LookUpTags: self.serve, WaitUntilSaved: self.answer_at_once},
         )
         self.rpc.credits.buffer.capacity = BUFFER_BYTES
         self.rpc.credits.bulk_queue.capacity = 0
@@ -51,6 +52,9 @@ class SlowServer:
         check_call_expiry()
         self.served_members.append(peer.member_number)
         return LookupResult(b"")
+
+    async def answer_at_once(self, peer, request):
+        return SavedPosition(0)
 
     def open_channel(self, number):
         return Channel(
@@ -165,5 +169,21 @@ def test_running_bytes_follow_the_speed_of_the_disk(disk_bytes_per_second):
             await asyncio.gather(*(channel.start_call(REQUEST) for channel in 20 * channels))
             assert max(commit_seconds) < 0.6
             assert server.loop.time() < 1 + 1.2 * 400 * REQUEST_BYTES / disk_bytes_per_second
+
+    run_in_virtual_time(run_scenario())
+
+
+def test_small_request_in_the_bulk_queue_overtakes_its_members_bulk_requests():
+    async def run_scenario():
+        async with start_server() as server:
+            server.rpc.credits.buffer.capacity = 2**25
+            server.rpc.choose_queue = lambda *_: server.rpc.credits.bulk_queue
+            channels = [server.open_channel(number) for number in range(1, 6)]
+            replies = asyncio.gather(
+                *(channel.start_call(REQUEST, slack_seconds=5) for channel in 4 * channels)
+            )
+            await asyncio.sleep(0.5)
+            await asyncio.wait_for(channels[0].start_call(WaitUntilSaved(0, 0, 0.0)), 3)
+            await replies
 
     run_in_virtual_time(run_scenario())

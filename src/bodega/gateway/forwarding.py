@@ -162,6 +162,7 @@ class Forwarder:
         self._batcher = RequestBatcher(router.runtime.get_unix_time, self.start_call)
         self._destinations: dict[str, _Destination] = {}
         self._calls: dict[ServerConnection, _CallSet] = {}
+        self._next_check_times: dict[ServerConnection, float] = {}  # Of those that only wait for credit.
         self._held_byte_count = 0  # Of the calls that are not sent yet.
         self._held_call_counts: collections.Counter[ServerConnection] = collections.Counter()
         self._forwarded_count = 0
@@ -200,6 +201,7 @@ class Forwarder:
         call = _Call(self, connection, call_id, len(frame), body, destination, slack_seconds, timeout_seconds)
         call.wait_seconds = envelope.wait_seconds
         self._calls.setdefault(connection, {})[call] = None
+        self._next_check_times.pop(connection, None)
         self._held_byte_count += len(frame)
         self._held_call_counts[connection] += 1
         if envelope.type in ("ClaimTags", "RenewSession"):
@@ -243,6 +245,7 @@ class Forwarder:
         del self._calls[call.connection][call]
         if not self._calls[call.connection]:
             del self._calls[call.connection]
+            self._next_check_times.pop(call.connection, None)
         call.destination.started_calls.pop(call, None)
         self._drop_body(call)
         call.connection.finish_call(call.byte_count, reply_frame)
@@ -344,7 +347,10 @@ class Forwarder:
     def _check_calls(self, now: float) -> None:
         for connection, calls in list(self._calls.items()):
             # Under overload most calls wait for credit, and are checked only when they are reported on.
+            if not calls or now < self._next_check_times.get(connection, now):
+                continue
             if not (due_calls := [call for call in calls if now >= call.report_time or not call.is_credit]):
+                self._next_check_times[connection] = min(call.report_time for call in calls)
                 continue
             is_report_due = any(now >= call.report_time for call in due_calls)
             for call in list(calls) if is_report_due else due_calls:

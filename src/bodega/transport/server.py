@@ -288,7 +288,9 @@ class ServerConnection(FramedConnection):
         if queue is None and not is_bulk:
             start_handler(None)
             return
-        sender, is_urgent = peer.member_number or peer.name, is_bulk and not slack_seconds
+        # A claim in the bulk queue must not wait for its own member's registrations.
+        sender = (peer.member_number or peer.name) if is_bulk else (peer.member_number, type(request))
+        is_urgent = is_bulk and not slack_seconds
         call = QueuedCall(self, call_id, len(body), sender, len(encoded_request), is_urgent, timeout_seconds)
         if isinstance(request, RequestCredit):
             if peer.role == Role.MEMBER and request.byte_count > limits.MAX_FRAME_BYTES:
