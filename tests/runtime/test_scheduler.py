@@ -101,3 +101,16 @@ def test_registrations_wait_for_each_other_only_in_a_crowd(
         return await asyncio.gather(*map(register_at, [0.0, 0.1, 0.2]))
 
     assert run_in_virtual_time(measure_start_times()) == pytest.approx(expected_times, abs=0.001)
+
+
+def test_members_that_repeat_a_few_contested_tags_are_not_racing():
+    async def check_queue():
+        credits = CreditPool()
+        queues = ClaimQueues(credits)
+        for member in range(100):
+            queues.record_result(
+                member, ClaimResult(bytes(50), b"", bytes(8 * 50), ClaimReceipt(0, b""), 0), now=0.0
+            )
+        assert queues.choose_queue(0, 0, True, 0.1) is not credits.bulk_queue
+
+    run_in_virtual_time(check_queue())

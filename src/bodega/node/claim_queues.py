@@ -11,6 +11,7 @@ from bodega.transport.credits import CallQueue, CreditPool
 
 _RUNNING_CLAIM_BYTES = 2 * 2**20  # Per shard.
 _MIN_CONTESTED_FRACTION = 0.25  # Of the tags of a losing claim.
+_MIN_CONTESTED_COUNT = 256  # Every member now and then repeats a few contested tags.
 _LOSER_SECONDS = 1.0  # A member that pauses for this long, as before a takeover, is not racing.
 _MIN_RACER_COUNT = 24
 
@@ -38,6 +39,8 @@ class ClaimQueues:
         return any(queue.queued_cost for queue in self._shard_queues.values())
 
     def record_result(self, member_number: int, result: ClaimResult, now: float) -> None:
-        if len(result.claim_ids) // 8 > _MIN_CONTESTED_FRACTION * len(result.states):
+        self._loss_times.pop(member_number, None)
+        if len(result.claim_ids) // 8 > max(
+            _MIN_CONTESTED_COUNT, _MIN_CONTESTED_FRACTION * len(result.states)
+        ):
             self._loss_times[member_number] = now
-            self._loss_times.move_to_end(member_number)
