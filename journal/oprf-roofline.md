@@ -45,6 +45,9 @@ Thirty more orders, the best of 6,000 by a simple latency model, gained nothing 
 2.34 µs, and the best call is at 85% of it. With both threads of a core busy, the floor is 4.7 CPU-µs, or 3.9 CPU-s per million records at 0.84 evaluations each.
 **So 3.3 cannot be reached on a full machine**, and the goal is missed.
 
+The whole job with 4 members and 3 million records on 8 virtual CPUs, alternating: the key service cost 3.89, 3.78, 3.87 and 3.96 CPU-s per million, against 4.82 and 4.72 with 0.2.0,
+whose cluster did not start in two more runs. The clients cost 21.4 to 22.5, against 23.2 and 23.4, far from the quarter less that was the goal.
+
 ## The client
 
 µs per record, the best of 25 calls of 8,192 or 4,032:

@@ -1,6 +1,7 @@
 # Tagging workers, failover, fair queuing and the quota
 
 Since 0.2.0 tagging runs in [threads](oprf-kernel.md#design). The worker processes and the benchmarks named below are in commit 4c48f5f.
+Since 0.3.0, [credits](key-service-overload.md) replace the service's queue and the probes.
 
 ## Client processes
 
