@@ -122,6 +122,36 @@ def test_unused_credits_are_limited_per_member_and_expire(idle_member_count, max
     run_in_virtual_time(run_scenario())
 
 
+def test_many_small_credits_count_toward_the_limit_of_their_member():
+    async def run_scenario():
+        async with start_server(service_seconds=0) as server:
+            channel = server.open_channel(2)
+            for _ in range(BUFFER_BYTES // credits.REQUEST_COST_BYTES):
+                channel.start_call(RequestCredit(0))
+            await asyncio.sleep(0.5)
+            await asyncio.wait_for(server.open_channel(1).start_call(REQUEST), 0.5)
+
+    run_in_virtual_time(run_scenario())
+
+
+def test_cancelled_requests_leave_no_step_in_the_scheduler():
+    async def run_scenario():
+        async with start_server(service_seconds=0) as server:
+            pool = server.rpc.credits
+            pool.buffer.capacity = pool.bulk_queue.capacity = 2**26
+            pool.scheduler.record_claim(2, is_urgent=True)  # The rate of steps is limited from then on.
+            channel = server.open_channel(1)
+            calls = [channel.start_call(REQUEST) for _ in range(100)]
+            while pool.scheduler.get_metrics()["bulk_queued_bytes"] < 80 * REQUEST_BYTES:
+                await asyncio.sleep(0.001)
+            for call in calls:
+                call.cancel()
+            await asyncio.sleep(0.05)
+            assert pool.scheduler.get_metrics()["bulk_queued_bytes"] == 0
+
+    run_in_virtual_time(run_scenario())
+
+
 def test_member_that_ignores_credits_is_served_up_to_a_bound(monkeypatch):
     monkeypatch.setattr(credits, "_MAX_QUEUED_UNCREDITED_BYTES", 10 * REQUEST_BYTES)
 

@@ -23,7 +23,7 @@ from typing import TYPE_CHECKING, TypeAlias
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.limits import CREDIT_SECONDS, MAX_UNCREDITED_BYTES
 from bodega.runtime.fair_queue import FairQueue
-from bodega.runtime.scheduler import Scheduler
+from bodega.runtime.scheduler import Scheduler, Step
 from bodega.transport.framing import CONNECTION_CALL_ID, FrameKind, encode_frame
 
 if TYPE_CHECKING:
@@ -60,13 +60,18 @@ class QueuedCall:
     queue: "CallQueue | None" = None
     credit: "QueuedCall | None" = None  # The item of `buffer` that covers this request.
     expiry_time: float = math.inf  # Of a granted credit.
+    step: Step | None = None  # In the scheduler.
+
+    @property
+    def cost(self) -> int:
+        return self.byte_count + REQUEST_COST_BYTES
 
 
 @dataclasses.dataclass(slots=True)
 class _Account:
     """The credits of one sender that are not used yet."""
 
-    byte_count: int = 0  # Of those in `buffer`, queued or granted.
+    cost: int = 0  # Of those in `buffer`, queued or granted.
     granted: dict[QueuedCall, None] = dataclasses.field(default_factory=dict)
     deferred: dict[QueuedCall, None] = dataclasses.field(default_factory=dict)  # Beyond the sender's limit.
 
@@ -122,12 +127,14 @@ class CreditPool:
                 self.buffer.add_running_item(call, call.byte_count)
         if self._add_waiting_call(call):
             call.queue = queue
-            queue.add_item(call, call.sender, call.byte_count + REQUEST_COST_BYTES, call.is_urgent)
+            queue.add_item(call, call.sender, call.cost, call.is_urgent)
         else:
             self.finish_request(call)
 
     def finish_request(self, call: QueuedCall) -> None:
-        call.start_handler = None
+        step, call.step, call.start_handler = call.step, None, None
+        if step is not None:
+            self.scheduler.cancel_step(step)
         if call.queue is not None:
             call.queue.remove_item(call)
         if call.credit is None:
@@ -174,13 +181,11 @@ class CreditPool:
         }
 
     def _queue_deferred_credits(self, account: _Account) -> None:
-        while account.deferred and account.byte_count < _MAX_SENDER_FRACTION * self.buffer.capacity:
+        while account.deferred and account.cost < _MAX_SENDER_FRACTION * self.buffer.capacity:
             credit = next(iter(account.deferred))
             del account.deferred[credit]
-            account.byte_count += credit.byte_count
-            self.buffer.add_item(
-                credit, credit.sender, credit.byte_count + REQUEST_COST_BYTES, credit.is_urgent
-            )
+            account.cost += credit.cost
+            self.buffer.add_item(credit, credit.sender, credit.cost, credit.is_urgent)
 
     def _grant_credit(self, credit: QueuedCall) -> None:
         connection = credit.connection
@@ -210,7 +215,7 @@ class CreditPool:
             return
         self._granted.pop(credit, None)
         account.granted.pop(credit, None)
-        account.byte_count -= credit.byte_count
+        account.cost -= credit.cost
         self._queue_deferred_credits(account)
 
     def _check_uncredited_bytes(self, sender: Hashable) -> None:
@@ -224,8 +229,8 @@ class CreditPool:
         self._uncredited_byte_count += byte_count
 
     def _schedule_call(self, call: QueuedCall) -> None:
-        cost = call.byte_count + REQUEST_COST_BYTES
-        self.scheduler.add_step(lambda: self._start_call(call), cost, call.sender, call.is_urgent)
+        call.step = lambda: self._start_call(call)
+        self.scheduler.add_step(call.step, call.cost, call.sender, call.is_urgent)
 
     def _start_call(self, call: QueuedCall) -> None:
         if (start_handler := call.start_handler) is not None:
