@@ -65,3 +65,27 @@ survivors answering "not the leader"; I did not find out why. Not tried: two sha
 
 **Niceness does not reach across processes here.** These kernels have `sched_autogroup_enabled`, and each server process starts its own session. During a reconnection every process got about 0.85 cores, of which
 half were handshakes, so raising the priority of the ledger's handshakes would probably not help either.
+
+## Three commits on the same machines
+
+The peak had fallen by a third after 4c48f5f, but on other machines. These runs share theirs: eight cores each, 4,000 sessions in a closed loop for 20 s, every answer right and no lease lost.
+A fixed Python loop took 0.20 to 0.59 s on the servers, and varied twofold on one machine between runs. Million records/s, with each server's CPU utilization in percent:
+
+| Servers | 4c48f5f | 12c6ecb | 1fed209, first run | 1fed209, second run |
+|---|---|---|---|---|
+| Triple A | 11.7 (91, 86, 90) | 10.7 (93, 87, 92); 11.3 (92, 81, 87) | 8.4 (95, 74, 95), a few commits earlier | 10.1 (85, 89, 91) |
+| B | 10.8 (92, 90, 86) | | 7.4 (91, 74, 93); 3 elections | 7.3 (90, 72, 93) |
+| C | 9.4 (91, 90, 90) | | 6.3 (93, 80, 90) | 6.1 (95, 58, 96) |
+| D | 10.4 (90, 89, 92) | | 7.6 (93, 84, 94) | 6.7 (85, 91, 91) |
+| E | 9.0 (85, 89, 93) | | 4.2 (84, 81, 90); 4 elections | 2.7 (60, 59, 94); 6 elections |
+| F | 11.0 (87, 90, 88) | | 6.3 (66, 67, 83); 5 elections | 5.3 (82, 65, 90) |
+| 24 machines | 59.0 (55 to 88, median 76) | | 42.5 (67 to 92, median 79) | |
+
+One of the twelve load machines failed in the run of 4c48f5f on 24. Its first run on A is left out, because the load started late.
+
+- **Last time the cause was probably the machines.** On the same three, the gateways of 12c6ecb cost 3 to 9% of the peak, not a third.
+- **1fed209 is slower than both, and the cause is only partly known.** Its median is 6.5 million against 10.6. Four of its twelve runs had elections without a fault, where the older commits had none. I did not
+  keep the servers' logs; a machine that reports a defect under saturation would look like that. On one machine with 700 sessions, one run each, two more causes showed. The gateways cost 0.88 CPU-s per million
+  against 0.30, while members were still opening connections. And the registries cost 1.54 against 1.19, but 1.35 with the detection of racers switched off, so it seems to take ordinary members for racers.
+- **Scale-out** is 70% of linear for 4c48f5f, and 82% for 1fed209. The latter is no gain, since its base is lower. On 24 machines no process exceeds 0.82 cores, and the busiest machines are at 90%: a closed loop gathers
+  at the slowest machine, and shards are placed without regard to speed.

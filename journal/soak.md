@@ -95,3 +95,17 @@ of 50,000 records per second.
 In both cases the replicas' counts agreed afterwards and the model was exact. A member sees `server-2-registry-2 is low on
 disk space: 97767424 bytes are free, and min_free_disk_bytes is 536870912; retrying`. `bodega status` reports
 `server-2 has 82 MiB of disk space left, and will refuse new work.`
+
+## The registry's growth ends
+
+A run of 15 minutes had shown 100 MiB of growth per registry, with no end. This one took 36 minutes at 40,000 records/s. The table has the
+registry that was never restarted, in MiB, as the maximum of each four minutes. I did not collect this run's final check of the model.
+
+| Minute | 4 | 8 | 12 | 16 | 20 | 24 | 28 | 32 | 36 |
+|---|---|---|---|---|---|---|---|---|---|
+| Anonymous memory | 501 | 584 | 654 | 673 | 779 | 792 | 823 | 827 | 857 |
+| Peak of the filters so far | 12 | 24 | 43 | 54 | 82 | 82 | 112 | 112 | 143 |
+| The rest | 489 | 559 | 611 | 618 | 696 | 709 | 711 | 714 | 714 |
+
+After 24 minutes, only the filters grow, and they follow the number of tags. Until then the rest rose in steps, probably as the allocator's high-water mark: each
+takeover of a second shard adds a claim table of 95 MiB for a few seconds. Slower growth than 0.5 MiB a minute is not excluded.
