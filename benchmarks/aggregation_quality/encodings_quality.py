@@ -18,7 +18,7 @@ import problems
 import simulate
 import torch
 
-from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
+from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS, decode_rounded_slice, encode_rounded_slice
 from bodega.protocol.quantization import dequantize_blocks, quantize_values
 
 MODEL_NAME = "distilbert/distilgpt2"
@@ -79,11 +79,18 @@ class EncodedProblem:
             n for n, values in weights.items() if values.dtype.kind == "f" and n not in self.buffer_names
         ]
         names = [name for name in names if weights[name].size >= self.min_element_count]
-        base = weights | {name: self.round_values(weights[name], self.download_encoding) for name in names}
+        base = weights | {name: self.download_values(weights[name]) for name in names}
         result = self.problem.train_weights(base, rows)
         for name in names:
             result[name] = weights[name] + self.round_values(result[name] - base[name], self.upload_encoding)
         return result
+
+    def download_values(self, values):
+        """`bf16` is the production download, and `plain-bf16` leaves the low bits zero."""
+        if self.download_encoding != "bf16":
+            return self.round_values(values, self.download_encoding.removeprefix("plain-"))
+        data = memoryview(bytes(encode_rounded_slice(b"", {"values": values}, ["values"])))
+        return np.frombuffer(b"".join(decode_rounded_slice(data, self.random)), np.float32)
 
     def round_values(self, values, encoding):
         if encoding == "exact":

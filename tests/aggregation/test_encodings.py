@@ -5,7 +5,12 @@ import numpy as np
 import pytest
 
 from bodega.protocol import slices
-from bodega.protocol.encodings import choose_encodings, encode_delta
+from bodega.protocol.encodings import (
+    choose_encodings,
+    decode_rounded_slice,
+    encode_delta,
+    encode_rounded_slice,
+)
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation, Encoding, TensorSpec
 from bodega.protocol.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
@@ -92,8 +97,19 @@ def test_model_is_the_sum_of_the_decoded_updates(tmp_path, monkeypatch, encoding
         np.testing.assert_allclose(weights, expected, rtol=1e-7)
         rounded = decode_tensors(await download_model(cluster.member, cluster.ledger.model, is_exact=False))
         assert rounded["weights"].dtype == np.float32
-        np.testing.assert_array_equal(
-            rounded["weights"], weights.astype(get_dtype("BF16")).astype(np.float32)
-        )
+        bf16 = get_dtype("BF16")
+        np.testing.assert_array_equal(rounded["weights"].astype(bf16), weights.astype(bf16))
 
     run_scenario(tmp_path, scenario, element_count, store_count=1, dtype=np.float32)
+
+
+def test_bf16_trainer_sees_a_small_step_from_downloaded_weights():
+    values = np.repeat(np.float32([0, 1.5, -1.5, np.finfo(np.float32).max]), 20_000)
+    data = memoryview(bytes(encode_rounded_slice(b"", {"a": values}, ["a"])))
+    decoded = np.frombuffer(b"".join(decode_rounded_slice(data, np.random.default_rng(0))), np.float32)
+    zeros, *rows, largest = decoded.reshape(4, -1)
+    assert not zeros.any()
+    assert np.isfinite(largest).all()
+    for row, value in zip(rows, (1.5, -1.5), strict=True):
+        stepped = (row + np.float32(1e-3)).astype(get_dtype("BF16")).astype(float)
+        assert stepped.mean() - value == pytest.approx(1e-3, rel=0.1)

@@ -11,6 +11,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.model_copy import MAX_COPIED_BYTES
 from bodega.cluster.model import fetch_model
 from bodega.protocol.manifest import TagScheme
+from bodega.protocol.tensors import get_dtype
 from tests.cluster.commands import run_command
 
 
@@ -46,8 +47,9 @@ def test_large_model_and_buffers_of_a_mean_run(start_new_cluster, tmp_path):
             weights["weight"] += 1
             weights["running_var"] /= 2
             base = task.load_model()
-            assert (base["weight"] == task_index).all()
+            assert (base["weight"].astype(get_dtype("BF16")) == task_index).all()
             delta = {name: weights[name] - base[name] for name in weights}
+            delta["weight"] = delta["weight"].round(5)  # The sum and the difference were rounded.
             with pytest.raises(bodega.InputError, match="buffer_names"):
                 task.submit(delta, buffer_names=["missing"])
             assert task.submit(delta).accepted

@@ -83,8 +83,13 @@ def encode_rounded_slice(
     return BufferList(parts)
 
 
-def decode_rounded_slice(data: memoryview) -> Iterator[memoryview]:
-    """Yield the bytes of the slice in pieces."""
+def decode_rounded_slice(data: memoryview, random: np.random.Generator) -> Iterator[memoryview]:
+    """Yield the bytes of the slice in pieces.
+
+    A nonzero BF16 value becomes a random F32 value that rounds to it. If all weights began at BF16 values, a
+    trainer with BF16 autocast would not see its own steps until they reached half a unit in the last place.
+    """
+    noise = random.integers(1 - 2**15, 2**15, 2 * _DECODED_PIECE_ELEMENTS, np.int16)
     while data:
         byte_count, is_rounded = divmod(_SEGMENT_HEADER.unpack_from(data)[0], 2)
         segment, data = data[_SEGMENT_HEADER.size :][:byte_count], data[_SEGMENT_HEADER.size + byte_count :]
@@ -93,8 +98,10 @@ def decode_rounded_slice(data: memoryview) -> Iterator[memoryview]:
             continue
         values = np.frombuffer(segment, "<u2")
         for start in range(0, len(values), _DECODED_PIECE_ELEMENTS):
-            piece = values[start : start + _DECODED_PIECE_ELEMENTS].astype("<u4")
+            rounded = values[start : start + _DECODED_PIECE_ELEMENTS]
+            piece = rounded.astype("<i4")
             piece <<= 16
+            piece += noise[random.integers(_DECODED_PIECE_ELEMENTS) :][: piece.size] * (rounded & 0x7FFF != 0)
             yield view_bytes(piece)
 
 

@@ -107,7 +107,8 @@ async def _copy_model(
             return
         rounded_data[offset : offset + len(chunk.data)] = chunk.data
         if offset + len(chunk.data) == chunk.byte_count:
-            for piece in decode_rounded_slice(rounded_data[: chunk.byte_count]):
+            random = np.random.default_rng([version.version, file_offset])  # The same for all members.
+            for piece in decode_rounded_slice(rounded_data[: chunk.byte_count], random):
                 append_bytes(piece)
 
     ranges = [ByteRange(location, 0, stop) for location, stop in zip(locations, byte_counts, strict=True)]
