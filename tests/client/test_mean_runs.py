@@ -1,6 +1,7 @@
 """What the client tells the ledger of a `mean` run."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -92,3 +93,21 @@ async def test_refusal_of_an_overlapped_submission_fails_the_client_and_frees_it
     [error] = await asyncio.gather(*submissions, return_exceptions=True)
     assert isinstance(error, InputError)
     assert (summary.accepted_record_count, summary.sessions) == (0, [])
+
+
+@simulate(aggregation=Aggregation.MEAN)
+async def test_truncated_and_empty_texts_are_weighted_by_their_trained_tokens(harness):
+    """Each member trains 10 records per task. The books are cut to the others' 64 tokens."""
+    corpora = [(create_texts(20, "book " * 2000), 64), (create_texts(20), 64), (create_texts(20, " "), 0)]
+    async with contextlib.AsyncExitStack() as stack:
+        clients = [await stack.enter_async_context(harness.create_client(texts)) for texts, _ in corpora]
+        iterators = [client.iter_tasks(10) for client in clients]
+        for _ in range(2):
+            tasks = [await anext(iterator) for iterator in iterators]
+            await asyncio.gather(asyncio.sleep(2), *(task.load_model() for task in tasks))
+            for task, (_, token_count) in zip(tasks, corpora, strict=True):
+                task.add_trained_tokens(token_count * len(await harness.train_task(task)))
+                await task.submit(await task.load_model())
+    updates = await harness.cluster.router.call_leader(ListUpdates(3))
+    assert [update.work for update in updates] == [640, 640, 1]
+    assert [update.weight.nominal_share * 1281 for update in updates] == pytest.approx([640, 640, 1])

@@ -145,6 +145,11 @@ def test_member_that_states_no_work_gets_its_part_of_the_records(ledger):
     assert shares == pytest.approx({1: 0.5, 2: 0.45, 3: 0.05}, rel=0.02)
 
 
+def test_share_does_not_rise_in_a_second_task_that_starts_after_the_others_have_finished(ledger):
+    run_rounds(ledger, dict.fromkeys([1, 2, 3, 4], (100, 5000)), round_count=1)
+    assert run_rounds(ledger, {4: (100, 5000)}, round_count=1) == {4: 0.25}
+
+
 def test_empty_texts_take_almost_no_share(ledger):
     assert run_rounds(ledger, {1: (4096, 1), 2: (10, 999)}) == pytest.approx({1: 0.001, 2: 0.999})
 

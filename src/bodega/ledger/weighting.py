@@ -179,13 +179,15 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
         peak = max(self.peaks[peak_index], self.peaks[-1], key=self._compute_size)
         task = self.tasks[update.session_id]
         other_work = max(0.0, self._compute_size(peak) - self._compute_size(task))
-        works = (
-            *self.concurrent_works.get(update.session_id, ()),
-            self._estimate_work(other_work, peak.task_count - 1),
-        )
-        if task.work or not update.work:  # A member's first estimate may rest on its own records alone.
-            self.concurrent_works[update.session_id] = works[-_REMEMBERED_TASK_COUNT:]
-        return max(works)
+        estimate = remembered_work = self._estimate_work(other_work, peak.task_count - 1)
+        if update.work and not task.work:
+            # A member's first estimate may rest on its own long records alone, so it is not kept above
+            # what the others have really submitted.
+            submitted_work = sum(sample.work for sample in self.samples.values()) - update.work
+            remembered_work = min(estimate, float(submitted_work))
+        works = self.concurrent_works.get(update.session_id, ())
+        self.concurrent_works[update.session_id] = (*works, remembered_work)[-_REMEMBERED_TASK_COUNT:]
+        return max((*works, estimate))
 
     def _measure_staleness(
         self, base_weight: UpdateWeight | None, concurrent_work: float
