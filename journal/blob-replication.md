@@ -53,6 +53,8 @@ update through that store waits 0.5 s, or 1 s for a new session.
 
 ## Small updates
 
+This separate path has since been removed; see [update-path.md](update-path.md).
+
 `SubmitUpdate` carries the update and the request, and the store asks the ledger: one round trip instead of two. Stores replicate small blobs in batches, in step with
 their group commit, and serve reads from memory for two seconds. Spreading small blobs over all stores would have doubled the fsyncs, as each store would commit
 its own batch and a peer's, so they go to every third store.

@@ -31,9 +31,9 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     roles: Annotated[tuple[ProcessRole, ...], msgspec.Meta(min_length=1)] = SERVER_ROLES
     # Of registry or key service processes. Also of gateways, on a machine that runs nothing else.
     process_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 2
-    # Each store process adds about 40 MB/s of updates (docs/performance/updates.md).
+    # Each store process adds about 40 million parameters/s of int4 updates (docs/performance/updates.md).
     store_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 1
-    # Aggregators share a model's slices of 8 MiB or more. One folds about 400 MB/s of updates.
+    # Aggregators share a model's slices of 8 MiB or more.
     aggregator_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PROCESS_COUNT)] = 1
     # Process i listens on base_port + i, and serves HTTP on loopback after the last such port.
     base_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 7400
