@@ -77,6 +77,13 @@ class BackgroundLoad(SteadyLoad):
     async def __aenter__(self) -> Self:
         self._stores = self._sessions[0].router.topology.get_process_names(ProcessRole.STORE)
         await open_sessions([(load.session, load.router) for load in self._sessions], self._stores)
+        # Otherwise the standbys' handshakes would lower the peak rate, from which the load is derived.
+        deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
+        for links in (load.router.gateways.links for load in self._sessions):
+            while (
+                sum(link.is_connected for link in links) < min(3, len(links)) and time.monotonic() < deadline
+            ):
+                await asyncio.sleep(0.25)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:

@@ -38,7 +38,7 @@ _SLOW_SYNC_FACTOR = 4  # Of the median of the other nodes, whose disks have the 
 _SLOW_DISK_SECONDS = 1.0  # How long every sync must be slow. One slow sync is normal.
 _COMPARED_STORE_COUNT = 4
 _SYNC_SAMPLE_COUNT = 3
-_LOSS_WINDOW_INTERVALS = 4
+_LOSS_WINDOW_INTERVALS = 3
 _METRIC_WINDOW_INTERVALS = 24
 _LOSS_FRACTION = 0.08
 _MIN_RESENT_COUNT = 6
@@ -86,7 +86,9 @@ class SelfCheck:
         self._process = context.config.topology.processes[context.process_name]
         self._list_connections = list_connections
         self._loop = asyncio.get_running_loop()
-        self._sync_samples: collections.deque[float] = collections.deque([0.0], maxlen=_SYNC_SAMPLE_COUNT)
+        self._sync_samples: collections.deque[float] = collections.deque(
+            [0.0], maxlen=_METRIC_WINDOW_INTERVALS
+        )
         self._probe_start_time = math.inf  # Of the running probe.
 
     async def run(self) -> None:
@@ -95,7 +97,7 @@ class SelfCheck:
             tasks.create_task(self._watch_links())
 
     async def get_sync_seconds(self, peer: Peer, request: GetSyncSeconds) -> float:
-        return max(self._sync_samples[-1], self._loop.time() - self._probe_start_time)
+        return max(*self._sync_samples, self._loop.time() - self._probe_start_time)
 
     async def _wait_for_interval(self, interval_count: int = 1) -> None:
         """The process wakes at the end of each batch interval anyway."""
@@ -128,7 +130,7 @@ class SelfCheck:
                 cancel_futures([probe])
             self._probe_start_time = math.inf
             self._sync_samples.append(sync_seconds := probe.result())
-            self.metrics["disk_sync_seconds"] = min(self._sync_samples)
+            self.metrics["disk_sync_seconds"] = min(list(self._sync_samples)[-_SYNC_SAMPLE_COUNT:])
             slow_seconds = slow_seconds + sync_seconds if sync_seconds >= _SLOW_SYNC_SECONDS else 0.0
             if slow_seconds >= _SLOW_DISK_SECONDS:
                 slow_seconds = 0.0
@@ -175,11 +177,15 @@ class SelfCheck:
                     samples[-1][field][nodes[transport]] += (
                         counts[field] - previous_count + 2**31
                     ) % 2**32 - 2**31
-            resent_count = max(0, sum(resent.total() for resent, _ in samples))
+            resent_count = max(0, sum(resent[node] for node in set(nodes.values()) for resent, _ in samples))
             sent_count = sum(sent.total() for _, sent in samples) if resent_count else 0
             self.metrics["tcp_retransmitted_fraction"] = resent_count / max(sent_count, _MIN_SEGMENT_COUNT)
             evidence = None
-            if resent_count >= _MIN_RESENT_COUNT:
+            # Congestion loses packets in bursts, and a defect in every interval.
+            if resent_count >= _MIN_RESENT_COUNT and all(
+                resent.total() >= _LOSS_FRACTION * sent.total()
+                for resent, sent in list(samples)[-_LOSS_WINDOW_INTERVALS:]
+            ):
                 window = zip(*list(samples)[-_LOSS_WINDOW_INTERVALS:], strict=True)
                 resent, sent = (sum(counts, collections.Counter[str]()) for counts in window)
                 evidence = describe_packet_loss(

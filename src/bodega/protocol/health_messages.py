@@ -30,7 +30,7 @@ class Ping(Request[HealthReport]):
 
 
 class GetSyncSeconds(Request[float]):
-    """Return how long the newest probe of the process's disk took, or has been running."""
+    """Return the longest of the recent probes of the process's disk, the running one included."""
 
     roles = NODES
 

@@ -109,11 +109,15 @@ class ReplicaHost:
     def _handle_tick(self, tick_count: int) -> None:
         if tick_count % _SPACE_CHECK_TICKS == 1:
             self._check_free_space()
-        if self._is_degraded != (self._is_low_on_space or self.has_defect):
-            self._is_degraded = not self._is_degraded
-            for supervisor in self._supervisors.values():
-                supervisor.is_degraded = self._is_degraded
-                supervisor.configure_core()
+        self._is_degraded = self._is_low_on_space or self.has_defect
+        may_hand_over = True  # One group per tick, as each handover fails the group's queued requests.
+        for supervisor in self._supervisors.values():
+            if supervisor.is_degraded != self._is_degraded:
+                is_leader = supervisor.replica is not None and supervisor.replica.core.leader is not None
+                if may_hand_over or not is_leader:
+                    may_hand_over &= not is_leader
+                    supervisor.is_degraded = self._is_degraded
+                    supervisor.configure_core()
         self._leadership_return.handle_tick(
             tick_count, (s.replica for s in self._supervisors.values() if s.replica)
         )
