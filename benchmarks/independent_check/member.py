@@ -11,6 +11,7 @@ import time
 import types
 from pathlib import Path
 
+import ml_dtypes
 import numpy as np
 from recorder import record_event
 from workload import (
@@ -67,7 +68,10 @@ class Trainer:
         self._float_deltas = {}
         if WEIGHTS_NAME in model:
             self._float_deltas = compute_float_deltas(model, self._is_outlier)
-            model[COPIES_NAME] = summarize_copies(model[COPIES_NAME])
+            # The client widens a BF16 download with random low bits, which rounding removes.
+            model[COPIES_NAME] = summarize_copies(
+                model[COPIES_NAME].astype(ml_dtypes.bfloat16).astype(np.float32)
+            )
         tensors = {name: values.tobytes() for name, values in model.items()}
         record_event("model", version=task.model_version, tensors=tensors)
 
