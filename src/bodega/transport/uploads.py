@@ -154,7 +154,9 @@ class Upload:
             stores = rank_by_distance(router, router.topology.rank_stores(self._blob_name), self._node)
         else:
             index = zlib.crc32(self._blob_name.encode()) % len(stores)
-            start = index // BLOB_REPLICA_COUNT * BLOB_REPLICA_COUNT
+            # Above this size a store's time goes into the bytes, and a third of the stores would saturate.
+            group_size = 1 if len(self._data) > MAX_UNCREDITED_BYTES else BLOB_REPLICA_COUNT
+            start = index // group_size * group_size
             stores = stores[start:] + stores[:start]
         # A failed call is no reason to leave a partial upload: this side may have been offline.
         stores = router.health.rank_peers(self._partial_upload_stores) + router.health.rank_peers(stores)
