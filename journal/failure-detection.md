@@ -33,6 +33,9 @@ What went wrong on the way:
   saturated for 50 s. A member can measure the gateway's queue, though: TCP and TLS take one round trip each, and only TLS needs the gateway's CPU. Optional
   handshakes now wait up to 40 times that difference. Early members see no queue, so a member that registers also spreads its standbys over 2 minutes.
   The price is that a failure in those minutes still needs handshakes.
+- **The standbys made the benchmark easier.** It derives its load from a peak measured right after connecting, and their 8,000 handshakes lowered that from 3.5 to 1.1 million records/s.
+  So the longest wait's fall from 46 s (one run) to 2.3 to 3.0 s on an idle host compares different loads. The benchmark now waits for the standbys. At similar loads on a busy host,
+  it fell from 22 s (2.2 million) to 2.4 s (2.1 million) and 5.5 s (2.8 million).
 - **A paused gateway looks like a busy one**: both accept the connection and send nothing. The first connection gives a handshake 1 s before it tries another, and a reconnection 10 s.
 
 ## Gray failures
@@ -48,6 +51,10 @@ Retransmissions misled me three times. A saturated machine retransmits on loopba
 A partition causes them too, and made a healthy server give up its leaderships for 20 s. Leaving out silent nodes from new samples did not cure that, as
 the first second's samples stayed in the window. They are now left out of the verdict, and the next run had no false report.
 
+Saturation still caused false reports in mass joins: bursts of loss in the machines' tunnels, and equally busy disks that were probed at different moments. One report
+moved 34 leaderships within a second. Loss must now show in three consecutive intervals, a disk is compared with its peers' slowest recent sync, and leaderships leave one per tick.
+Only the simulator has tested these three changes, and the first makes the detection slower than measured above.
+
 ## Who should move
 
 A gateway that lost a leader used to say so after 2.25 s, and its members then tried other gateways. That is too late for a partial partition, and too early for a
@@ -55,6 +62,10 @@ slow election: one of 3 s became a wait of 8.8 s, spent on a dead gateway and tw
 
 Stores and aggregators needed one timeout for each dead store in turn. With a zone paused, 2 of 6 simulator seeds took 3.8 and 5.5 s. Gateways hear from every node,
 so they now push their suspects to those processes as well as to members.
+
+The last run, with 4,000 sessions and updates of 147 KB, failed. Small updates went to a third of the stores to share their syncs. After two zones were cut apart those
+two stores fell behind for good, and updates waited up to 122 s. A store that reports progress is healthy to the table, however long its queue is. Updates over 64 KiB now use all stores;
+choosing a store by its queue is not built.
 
 ## What was not unified
 
