@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import types
 
 import numpy as np
+import pytest
 
 from bodega.gateway import notices
 from bodega.gateway.leaders import LeaderTable
@@ -13,6 +15,7 @@ from bodega.gateway.notices import Notices
 from bodega.protocol.gateway_messages import GroupEvents, ShardEvents, WatchRecords
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.shard_messages import FreedTagPage
+from bodega.runtime.tasks import cancel_tasks
 from tests.gateway.test_queues import run_in_virtual_time
 
 LEADER_EVENTS = GroupEvents({"ledger": 1, "shard-0": 1}, {})
@@ -196,5 +199,27 @@ def test_member_that_becomes_idle_counts_as_idle_without_a_new_claim():
         poll = await gateway.start_poll([], wake_on_done=True, poll_number=2, removed_claims=[])
         assert gateway.notices.has_idle_watcher
         await poll
+
+    run_with_gateway(run_scenario)
+
+
+@pytest.mark.parametrize("cause", ["another gateway", "unreadable page"])
+def test_watcher_that_has_missed_its_turn_does_not_wait_behind_all_others(cause):
+    async def run_scenario(gateway):
+        async def free_tags_repeatedly():
+            for position in itertools.count(1):
+                gateway.notices.record_events(0, None, ShardEvents(0, position, 0, [], []))
+                await asyncio.sleep(0.4)
+
+        polls = [await gateway.start_poll([], number, freed_positions=bytes(8)) for number in range(120)]
+        if cause == "unreadable page":
+            gateway.page = FreedTagPage(b"", 0)
+        freeing = asyncio.create_task(free_tags_repeatedly())
+        await asyncio.sleep(0.1)
+        gateway.page = FreedTagPage(b"abcd", 1)
+        if cause == "another gateway":
+            polls.insert(0, await gateway.start_poll([], 120, freed_positions=bytes(8), poll_number=9))
+        assert (await asyncio.wait_for(polls[0], 6)).freed_tags[0].fingerprints == b"abcd"
+        await cancel_tasks([freeing, *polls])
 
     run_with_gateway(run_scenario)

@@ -84,6 +84,8 @@ class Notices:
         # records must search its queues, and is woken early enough for P4 with half of the time to spare.
         self._expiry_wakeups = StagedWakeups(_report_expiry, 0.01, 4, 5.0)
         self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 15.0)
+        # For a watcher that may have waited that long already: at another gateway, or for a failed read.
+        self._overdue_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 4.0)
         # Any reply carries the pending hints. Wake-ups for hints alone are spread over a poll's duration,
         # so in a crowd they cause about as many replies as the polls' timeouts would.
         self._hint_wakeups = StagedWakeups(_report_hints, _HINT_INTERVAL_SECONDS, 1, 25.0)
@@ -104,6 +106,7 @@ class Notices:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._expiry_wakeups.run())
             tasks.create_task(self._freed_tag_wakeups.run())
+            tasks.create_task(self._overdue_wakeups.run())
             tasks.create_task(self._hint_wakeups.run())
             tasks.create_task(self._distribute_hints())
             while True:
@@ -144,6 +147,7 @@ class Notices:
             return RecordNotices(self._router.topology.version, needs_all_claims=True)
         unwatched_ids = self._update_claims(watcher, request)
         poll_count = self._start_poll(watcher, request)
+        self._queue_unread_watcher(watcher, self._freed_tag_wakeups if is_known else self._overdue_wakeups)
         wait_seconds = min(request.wait_seconds, _UNWATCHED_WAIT_SECONDS if unwatched_ids else math.inf)
         if self._is_incomplete():
             wait_seconds = min(wait_seconds, _INCOMPLETE_WAIT_SECONDS)
@@ -170,17 +174,16 @@ class Notices:
         if watcher.reads_freed_tags:
             positions = np.frombuffer(request.freed_positions, "<u8")
             np.maximum(watcher.freed_positions, positions, out=watcher.freed_positions)
-        self._queue_unread_watcher(watcher)
         watcher.deadline = self._loop.time() + request.wait_seconds + _WATCHER_RETENTION_SECONDS
         watcher.poll_count += 1
         watcher.changed.notify_waiters()
         return watcher.poll_count
 
-    def _queue_unread_watcher(self, watcher: _Watcher) -> None:
+    def _queue_unread_watcher(self, watcher: _Watcher, wakeups: StagedWakeups[_Watcher]) -> None:
         if not (watcher.reads_freed_tags and self._freed_pages.list_unread_shards(watcher.freed_positions)):
             watcher.may_read_freed_tags = False
         elif not watcher.may_read_freed_tags:
-            self._freed_tag_wakeups.add_item(watcher)
+            wakeups.add_item(watcher)
 
     async def _wait_for_notices(
         self, watcher: _Watcher, poll_count: int, deadline: float
@@ -207,7 +210,7 @@ class Notices:
                 else:
                     watcher.freed_positions[shard] = page.position
             watcher.may_read_freed_tags = bool(pages)
-            self._queue_unread_watcher(watcher)
+            self._queue_unread_watcher(watcher, self._overdue_wakeups)
             if freed_tags or self._is_incomplete() or is_over() or self._loop.time() >= deadline:
                 return freed_tags
 
