@@ -116,6 +116,7 @@ class History:
             self._index_stream(stream)
         self.jobs = [Job(**event["job"]) for _, event in self.events["job"]]
         self.accepted = {update["update_id"]: update for update in run.ledger["updates"]}
+        exit_times = {(event["job"], event["pid"]): event["time"] for _, event in self.events["exit"]}
         for stream, pause in self.events["pause"]:
             resume_times = (
                 event["time"]
@@ -124,7 +125,8 @@ class History:
                 and event["job"] == pause["job"]
                 and event["time"] > pause["time"]
             )
-            self._index_pause(pause["job"], pause["time"], next(resume_times, math.inf))
+            exit_time = exit_times.get((stream.job, stream.pid), math.inf)  # A blocked client may be killed.
+            self._index_pause(pause["job"], pause["time"], next(resume_times, exit_time))
 
     def _index_pause(self, job: str, pause_time: float, resume_time: float) -> None:
         """A pause excuses only the sessions that were opened before its end."""
