@@ -40,6 +40,12 @@ The rate costs no throughput. At first it was adjusted only under a backlog, so 
 | The rate adjusted after any step | 4.0 | 4.6 s | 0.84 s | 0.97 s |
 | Also from the claims' duration (`experiments/scheduler_claim_duration.patch`); rejected | 3.5 | 3.9 s | 0.86 s | 1.2 s |
 
+Two later runs, which also had the window and the retry budget below, were slower: 3.4 million tags/s each (docs/performance/overload.md). I did not isolate the cause. Three times as many
+credits expired in them, probably while a gateway's scheduler held the grants. On one host that other work oversubscribed, with nine cores for the clients, four runs gave 3.0-3.5 million tags/s and lost no lease,
+but the first batch's p99 was 35 s or more.
+
+`steady --register` ran at 0.92, 0.95, 0.99 and 1.10 times the rate of 0.2.0 on four machines (two alternating runs each), and at 0.96 to 1.12 times its cost.
+
 I guessed that a first claim waits for its session to reach the shard. A trace showed that only 5% do. The time is one commit on saturated cores, 0.14 s at the median
 and 0.49 s at p99, plus a gateway that is busy with TLS handshakes of 4 ms. They would take 1 ms with the P-256 group, but the group is the host's OpenSSL policy, which Bodega leaves alone.
 
@@ -85,5 +91,5 @@ With every disk capped at 20 MiB/s the loop is idle, so the scheduler sees nothi
 | The window | 78 | 600 | Not recorded | |
 | The window at 0.12 s, and the retry budget; no lease lost | 60 | 400 | 16 s | 11 s |
 
-The window halved the elections of the first 40 s, and no more, so it stays at 0.3 s, which saturated cores do not reach. Processes still report their disks as slow and hand over. I suspect the
+The window halved the elections of the first 40 s, and no more, so it stays at 0.3 s. Processes still report their disks as slow and hand over. I suspect the
 follower that a majority does not need, whose writes no commit waits for. That is not traced.
