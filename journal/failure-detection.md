@@ -35,7 +35,7 @@ What went wrong on the way:
   The price is that a failure in those minutes still needs handshakes.
 - **The standbys made the benchmark easier.** It derives its load from a peak measured right after connecting, and their 8,000 handshakes lowered that from 3.5 to 1.1 million records/s.
   So the longest wait's fall from 46 s (one run) to 2.3 to 3.0 s on an idle host compares different loads. The benchmark now waits for the standbys. At similar loads on a busy host,
-  it fell from 22 s (2.2 million) to 2.4 s (2.1 million) and 5.5 s (2.8 million).
+  it fell from 22 s (2.2 million) to 2.4 s (2.1 million) and 2.8 to 5.5 s (three runs at about 3 million).
 - **A paused gateway looks like a busy one**: both accept the connection and send nothing. The first connection gives a handshake 1 s before it tries another, and a reconnection 10 s.
 
 ## Gray failures
