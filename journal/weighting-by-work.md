@@ -19,6 +19,9 @@ A trainer states the tokens that it trained, and the ledger computes shares, sta
 With records of one length the shares are those of 0.2.0. They agree to 12 digits in all 36 transformer schedules of the quality table, and the 36 runs that I trained
 under both releases gave the same loss to four digits.
 
+A session remembers the concurrency of its last three tasks. I first left out its first task, whose estimate may be far too high. A test with empty texts then gave the last member's
+second task the whole weight. That estimate is now kept, up to what the others have really submitted. The figures below precede this correction.
+
 ## Result
 
 The run above, on a real cluster with a byte-level GRU, one run each. FedAvg is synchronous and weighted by tokens, with four rounds in which everyone trains a quarter of its text.
