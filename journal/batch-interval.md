@@ -70,3 +70,25 @@ Batching does not touch them. In the whole job on six shared cores, the registri
 | All | 1.35 (1.12-1.43) | 1.57 (1.54-1.59) |
 
 The goal of 1.1 is missed. A gateway's 0.3 ms per claim is 43% interpreter, 23% kernel and 17% TLS, with no peak. Holding urgent claims for the shard's 8 ms batch would put only 1.8 in a write, by calculation, so I did not try it.
+
+## A second, longer interval
+
+With 67 shards and 134 claims a second, a shard gets one claim per 0.5 s. So the interval shared wake-ups, but hardly any round of replication. A renewal cannot wait longer, but a claim
+that is sent 30 s ahead can. Gateways now hold a claim until the next multiple of 2 s if half of its slack allows that, and while such claims arrive, acceptances wait for their round.
+
+One unpatched crowd (`--records 72000 --duplicate-fraction 0.02`; servers and load together on nine cores of a busy host), switched between windows of 30 s:
+
+| | All servers, cores | Registries | Gateways |
+|---|---|---|---|
+| Claims at 0.5 s, two windows | 1.58, 1.68 | 0.98, 1.05 | 0.48, 0.50 |
+| **Claims at 2 s**, two windows | **1.39, 1.35** | 0.77, 0.73 | 0.48, 0.49 |
+| And the gateway sleeps 8 ms between polls of its sockets | 1.47 | 0.85 | 0.48 |
+| And renewals every 10 s instead of 6 | 1.22 | 0.66 | 0.43 |
+
+- I expected the sleep, a kind of interrupt moderation, to save a third of the gateways' time. It saved nothing. Their cost is per connection, not per wake-up: two thirds of the samples are in uvloop, TLS and the kernel.
+- Rarer renewals help, although flushes also move the registries' figure by 0.1 between windows. They would cut the outage that every member survives from 24 s to 20, and a mass
+  reconnection has taken 19 s. I kept the slack.
+- In these windows submissions could wait for the long interval too. That saved the stores nothing, and their p99 became 2.5 s, so now only claims do.
+- The price of the long interval: a claim with slack takes up to 2.2 s, and an acceptance that nobody waits for is saved up to 2.5 s late. A fast trainer's claims have too little slack to cause either.
+
+`experiments/crowd_rarer_wakeups.patch` has the two that were not kept.

@@ -29,10 +29,12 @@ def test_calls_are_released_together_and_wait_for_at_most_half_of_their_slack():
         await asyncio.sleep(0.3)
         assert batcher.hold_call("second", 0.25)
         await asyncio.sleep(0.2)
+        assert batcher.hold_call("long interval", 10.0, is_claim=True)
         assert batcher.hold_call("next interval", 10.0)
-        await asyncio.sleep(1)
-        assert release_times == pytest.approx({"first": 0.4, "second": 0.4, "next interval": 0.9}, abs=0.01)
-        assert list(release_times) == ["first", "second", "next interval"]
+        await asyncio.sleep(2)
+        expected_times = {"first": 0.4, "second": 0.4, "next interval": 0.9, "long interval": 1.9}
+        assert release_times == pytest.approx(expected_times, abs=0.01)
+        assert list(release_times) == list(expected_times)
 
     scheduler = Scheduler(random.Random(0))
     task = ProcessLoop(scheduler, "test").create_task(hold_calls())

@@ -215,7 +215,9 @@ class Forwarder:
         if envelope.reply_byte_count > _MAX_UNPACED_READ_BYTES:
             call.bulk_byte_count = envelope.reply_byte_count
             destination.downloads.add_item(call, connection.peer.member_number, call.bulk_byte_count)
-        elif is_small and (release_time := self._batcher.hold_call(call, slack_seconds)):
+        elif is_small and (
+            release_time := self._batcher.hold_call(call, slack_seconds, envelope.type == "ClaimTags")
+        ):
             call.report_time = release_time + MIN_PROGRESS_INTERVAL_SECONDS
         else:
             self.start_call(call)

@@ -6,6 +6,9 @@ gateways reach a process together. Clocks that disagree cost only a part of that
 """
 
 BATCH_INTERVAL_SECONDS = 0.5
+# For claims that can wait longer. In a crowd a shard gets one claim per short interval, and each round of
+# replication costs three syncs, so only this interval lets claims share a round.
+LONG_BATCH_INTERVAL_SECONDS = 4 * BATCH_INTERVAL_SECONDS
 _TIMER_ERROR_SECONDS = 0.002  # A timer that fires this early must not be set for the same instant again.
 
 

@@ -21,7 +21,7 @@ from bodega.protocol.ledger_messages import (
     UpdateAccepted,
 )
 from bodega.raft.interface import Leadership
-from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, LONG_BATCH_INTERVAL_SECONDS
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.state import ApplyEvents, Progress, encode_command
 
@@ -74,8 +74,8 @@ class ShardFeed:
             return None
         return FeedCursor(self.shard, self._progress.ledger_position, self.read_position, self._read_mark)
 
-    def add_batch(self, batch: EventBatch) -> None:
-        """`batch` must answer the last cursor."""
+    def add_batch(self, batch: EventBatch, expects_long_batch: bool = False) -> None:
+        """`batch` must answer the last cursor. With `expects_long_batch`, acceptances wait for its claims."""
         self.mark = batch.mark
         is_first = self._first_position == math.inf
         if is_first:
@@ -85,7 +85,9 @@ class ShardFeed:
         now, delay_seconds = self._loop.time(), 0.0 if is_first else _MAX_DELAY_SECONDS
         expects_round = now < self._round_time + _MAX_ROUND_AGE_SECONDS
         for event in batch.events:
-            if isinstance(event, UpdateAccepted):
+            if isinstance(event, UpdateAccepted) and expects_long_batch:
+                delay_seconds = min(delay_seconds, LONG_BATCH_INTERVAL_SECONDS - _ACCEPTANCE_DELAY_SECONDS)
+            elif isinstance(event, UpdateAccepted):
                 delay_seconds = min(delay_seconds, _ACCEPTANCE_DELAY_SECONDS if expects_round else 0.0)
             elif isinstance(event, SessionExpired) and self._holds_claims(event.session_id):
                 delay_seconds = 0.0

@@ -10,12 +10,13 @@ make one log write per shard, and one message per peer for all shards.
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Callable, Iterator
 
 from bodega.protocol.errors import BodegaError, decode_error
 from bodega.protocol.ledger_messages import EventBatch, FeedReply, ReadEvents
 from bodega.protocol.topology import LEDGER_GROUP
-from bodega.runtime.batch_interval import compute_batch_delay
+from bodega.runtime.batch_interval import LONG_BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.feed import ShardFeed
 from bodega.transport.service import ServiceContext
@@ -42,6 +43,7 @@ class FeedSubscription:
         self._poll_scope: asyncio.Timeout | None = None  # Of the outstanding poll, if that waits.
         self._is_stale = False
         self._batch_due: asyncio.Event | None = None  # While claims wait for it.
+        self._long_batch_end_time = -math.inf  # Until then, claims are expected at each long batch interval.
 
     @contextlib.contextmanager
     def subscribe_feed(self, feed: ShardFeed) -> Iterator[None]:
@@ -63,6 +65,8 @@ class FeedSubscription:
     async def wait_for_batch(self, needed_time: float) -> None:
         """Delay a claim whose answer is not needed before `needed_time`."""
         loop = asyncio.get_running_loop()
+        if needed_time - loop.time() >= LONG_BATCH_INTERVAL_SECONDS:
+            self._long_batch_end_time = loop.time() + 2 * LONG_BATCH_INTERVAL_SECONDS
         if needed_time - loop.time() >= _MIN_CLAIM_SLACK_SECONDS:
             if self._batch_due is None or self._batch_due.is_set():
                 self._batch_due = asyncio.Event()
@@ -114,9 +118,10 @@ class FeedSubscription:
             return
         self._is_stale = False
         empty_batch = EventBatch(reply.ledger_position, [], reply.mark)
+        expects_long_batch = asyncio.get_running_loop().time() < self._long_batch_end_time
         for feed in cursors:
             if feed.shard in reply.refusals:
                 feed.record_refusal(decode_error(reply.refusals[feed.shard]))
             else:
-                feed.add_batch(reply.batches.get(feed.shard, empty_batch))
+                feed.add_batch(reply.batches.get(feed.shard, empty_batch), expects_long_batch)
                 self._is_read_urgent |= feed.read_position < reply.ledger_position

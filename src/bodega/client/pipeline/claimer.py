@@ -35,7 +35,7 @@ _MAX_CLAIM_GROWTH_FACTOR = 16
 _UNIQUE_CLAIM_SECONDS = 90.0
 _MAX_UNIQUE_CLAIM_FRACTION = 1 / 32
 _SLACK_SUPPLY_FRACTION = 0.25  # Leaves time for a trainer that speeds up, and for a second claim.
-_MAX_SLACK_SECONDS = 1.0  # More would save the servers nothing, and delay passing over a failed shard.
+_MAX_SLACK_SECONDS = 4.0  # More would save the servers nothing, and delay passing over a failed shard.
 
 
 class Claimer:
@@ -226,7 +226,7 @@ class Claimer:
             self._advance_shard_walk(order_index, len(entries))
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
         stall_factor = min(2**self.calls.stalled_shard_count, _MAX_STALL_FACTOR)
-        call = self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor + slack_seconds)
+        call = self.calls.add_call(shard, entries, settings.stall_seconds * stall_factor + slack_seconds / 2)
         call.is_unique = stage == Stage.UNIQUE
         return call
 
