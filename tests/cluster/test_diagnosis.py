@@ -86,8 +86,11 @@ def test_sent_segments_are_counted():
         listener.accept()[0] as receiver,
     ):
         for _ in range(7):
-            sender.send(b"a")
-            receiver.recv(1)
+            sender.send(bytes(100))
+            receiver.recv(100)
+        receiver.send(b"a")  # It acknowledges everything.
+        sender.recv(1)
         transport = asyncio.Transport({"socket": sender})
-        resent_count, sent_count = read_segment_counts([transport])[transport]
+        resent_count, sent_count, byte_count = read_segment_counts([transport])[transport]
     assert sent_count - resent_count == 7
+    assert byte_count == 701  # The SYN counts as one.

@@ -212,6 +212,24 @@ def test_packet_loss_is_reported_only_if_most_answering_nodes_have_it():
     assert describe_packet_loss(resent, dict.fromkeys("ab", 1000)) is None
 
 
+@pytest.mark.parametrize(("byte_count", "is_defect"), [(2_000_000, False), (2_000, True)])
+def test_packet_loss_at_a_high_sending_rate_is_no_defect(monkeypatch, byte_count, is_defect):
+    async def scenario(cluster):
+        server, sample_numbers = cluster.find_leader(LEDGER_GROUP), itertools.count()
+
+        def read_segment_counts(transports):
+            if not any(transport.endpoint.peer == server.peer for transport in transports):
+                return {}
+            number = next(sample_numbers)
+            return dict.fromkeys(transports, (60 * number, 400 * number, byte_count * number))
+
+        monkeypatch.setattr("bodega.node.self_check.read_segment_counts", read_segment_counts)
+        await asyncio.sleep(5)
+        assert (cluster.find_leader(LEDGER_GROUP) is not server) == is_defect
+
+    check_scenario(scenario)
+
+
 def test_disk_that_is_slow_again_and_again_loses_its_leaderships_once():
     async def scenario(cluster):
         node = cluster.find_leader(LEDGER_GROUP).peer.name

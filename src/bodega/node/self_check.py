@@ -42,6 +42,8 @@ _LOSS_WINDOW_INTERVALS = 3
 _METRIC_WINDOW_INTERVALS = 24
 _LOSS_FRACTION = 0.08
 _MIN_RESENT_COUNT = 6
+# TCP stays below this rate if it loses _LOSS_FRACTION at random. A faster sender overflows a queue itself.
+_CONGESTION_BYTES_PER_SECOND = 4 * 2**20
 _MIN_SEGMENT_COUNT = 50  # Fewer give no meaningful metric.
 _MAX_SAMPLED_CONNECTIONS = 32
 # Their thousands of incoming connections are members', and take milliseconds to search.
@@ -49,7 +51,8 @@ _MEMBER_FACING_ROLES = (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE)
 _SERVER_ROLES = frozenset({Role.NODE, Role.GATEWAY})
 _HOLD_RANGE_SECONDS = (20.0, 600.0)
 
-_SegmentCounts: TypeAlias = tuple[int, ...]  # Retransmitted after a loss; sent, those included.
+# Segments retransmitted after a loss; segments sent, those included; bytes acknowledged.
+_SegmentCounts: TypeAlias = tuple[int, ...]
 
 
 class DefectLatch:
@@ -164,30 +167,31 @@ class SelfCheck:
     async def _watch_links(self) -> None:
         latch = DefectLatch(self._router.health, Defect.PACKET_LOSS)
         totals: dict[asyncio.Transport, _SegmentCounts] = {}
-        # For each interval: the retransmitted and the sent segments, by the peer's node.
-        samples: collections.deque[tuple[collections.Counter[str], collections.Counter[str]]]
+        # For each interval: the increase of each field of _SegmentCounts, by the peer's node.
+        samples: collections.deque[tuple[collections.Counter[str], ...]]
         samples = collections.deque(maxlen=_METRIC_WINDOW_INTERVALS)
         while True:
             await self._wait_for_interval()
             nodes = self._list_server_transports()
             previous_totals, totals = totals, read_segment_counts(nodes)
-            samples.append((collections.Counter(), collections.Counter()))
+            samples.append((collections.Counter(), collections.Counter(), collections.Counter()))
             for transport, counts in totals.items():
                 for field, previous_count in enumerate(previous_totals.get(transport, counts)):
                     samples[-1][field][nodes[transport]] += (
                         counts[field] - previous_count + 2**31
                     ) % 2**32 - 2**31
-            resent_count = max(0, sum(resent[node] for node in set(nodes.values()) for resent, _ in samples))
-            sent_count = sum(sent.total() for _, sent in samples) if resent_count else 0
+            resent_count = max(0, sum(resent[node] for node in set(nodes.values()) for resent, *_ in samples))
+            sent_count = sum(sent.total() for _, sent, _ in samples) if resent_count else 0
             self.metrics["tcp_retransmitted_fraction"] = resent_count / max(sent_count, _MIN_SEGMENT_COUNT)
             evidence = None
-            # Congestion loses packets in bursts, and a defect in every interval.
+            # Congestion loses packets in bursts or at a high rate. Moving the load would only move the loss.
             if resent_count >= _MIN_RESENT_COUNT and all(
                 resent.total() >= _LOSS_FRACTION * sent.total()
-                for resent, sent in list(samples)[-_LOSS_WINDOW_INTERVALS:]
+                and byte_counts.total() < _CONGESTION_BYTES_PER_SECOND * BATCH_INTERVAL_SECONDS
+                for resent, sent, byte_counts in list(samples)[-_LOSS_WINDOW_INTERVALS:]
             ):
                 window = zip(*list(samples)[-_LOSS_WINDOW_INTERVALS:], strict=True)
-                resent, sent = (sum(counts, collections.Counter[str]()) for counts in window)
+                resent, sent, _ = (sum(counts, collections.Counter[str]()) for counts in window)
                 evidence = describe_packet_loss(
                     resent, {node: sent[node] for node in nodes.values() if sent[node]}
                 )
@@ -230,7 +234,7 @@ def read_segment_counts(transports: Iterable[asyncio.Transport]) -> dict[asyncio
         with contextlib.suppress(OSError, struct.error):
             if tcp_socket := transport.get_extra_info("socket"):
                 info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-                resent_count, sent_count, duplicate_count = TCP_INFO.unpack(info)
+                resent_count, byte_count, sent_count, duplicate_count = TCP_INFO.unpack(info)
                 # A saturated machine acknowledges late, which causes retransmissions without any loss.
-                counts[transport] = resent_count - duplicate_count, sent_count
+                counts[transport] = resent_count - duplicate_count, sent_count, byte_count
     return counts
