@@ -18,6 +18,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Raft: our own implementation, and what its simulator found](raft-own-implementation.md)
 - [The restart protocol for old and empty disks](raft-restart-protocol.md)
 - [Raft's cost with many groups and small entries](raft-cost.md)
+- [The ledger's history as segments](ledger-segments.md)
+- [One feed per process](ledger-feed.md)
+- [Renewals and openings that arrive late](late-renewals.md)
 
 ## Shards and the claim path
 
@@ -25,6 +28,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The steady benchmark](claim-path-benchmark.md)
 - [The claim path against its roofline](claim-path-roofline.md)
 - [What the registry costs in the main job](registry-cost.md)
+- [A common batch interval](batch-interval.md)
+- [The cost of a registered tag](registration-cost.md)
+- [Watching claims without repeating them](watched-claims.md)
 
 ## Index
 
@@ -43,6 +49,11 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The tag scheme](tag-scheme.md)
 - [The X25519 OPRF, and a fault in crypto_mb](tag-x25519.md)
 - [A generated SIMD kernel for the OPRF](oprf-kernel.md)
+- [Five limbs in doubles, for CPUs without IFMA](oprf-doubles.md)
+- [The OPRF with IFMA: a ladder, and why 3.3 is out of reach](oprf-roofline.md)
+- [A quota that the key's operator can enforce](key-quota.md)
+- [4,000 members at one key service](key-service-overload.md)
+- [The order of registrations, and a gateway's word](registration-order.md)
 
 ## Client
 
@@ -60,6 +71,12 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Flower: who accepts an update](integrations-flower.md)
 - [Proving the protocol page with a Node.js client](integrations-node-client.md)
 - [When a record counts as trained in PyTorch and Trainer](integrations-pytorch.md)
+- [What a training member sends](member-requests.md)
+- [Keeping a task's training after a lost lease](task-recovery.md)
+- [Declined records without a session per task](declined-records.md)
+- [Exporting the model that the members trained](adapter-export.md)
+- [Checking the run once per connection](run-check.md)
+- [Overlapping transfers with training in the PyTorch loop](overlapped-transfers.md)
 
 ## Updates
 
@@ -69,6 +86,10 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Aggregation](aggregation.md)
 - [The `mean` rule](aggregation-rule.md)
 - [Folding large models](aggregation-slices.md)
+- [Refusing outliers instead of clipping them](outlier-refusal.md)
+- [Weighting updates by work](weighting-by-work.md)
+- [One bounded path for updates](update-path.md)
+- [Fewer bytes per parameter](update-encodings.md)
 
 ## Scale
 
@@ -80,6 +101,9 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The ledger's cost per update](ledger-throughput.md)
 - [Why trainers waited](trainer-idle-time.md)
 - [Failover and mass reconnection with 4,000 clients](scale-reconnection.md)
+- [Surviving a mass join](overload.md)
+- [One view of health](failure-detection.md)
+- [A warm successor, and the return of leadership](leader-warm-up.md)
 
 ## Operation
 
@@ -90,6 +114,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Command latency and first-use failures](command-latency.md)
 - [Defaults that could give a wrong result](unsafe-defaults.md)
 - [Soak test](soak.md)
+- [Figures that `status` and the dashboard may state](status-figures.md)
 
 ## Verification
 

@@ -45,6 +45,21 @@ def test_deferred_follower_gets_its_batch_at_the_interval():
     assert take_receivers(group) == "b"
 
 
+def test_lost_probe_of_a_deferred_follower_is_repeated_in_an_idle_group():
+    group = start_deferring_group()
+    leader = group["a"].leader
+    index = group.propose_command("a")
+    group.exchange_messages()
+    leader.followers["c"].is_probing = True
+    for tick_count in range(1, 3 * group.settings.max_deferral_ticks):
+        for progress in leader.followers.values():
+            progress.silent_ticks = 0  # The heartbeats of their processes arrive.
+        group["a"].handle_tick(tick_count)
+        group.flush_core("a")
+        group.exchange_messages()
+    assert group["c"].log.last_index == index
+
+
 def test_large_batch_is_not_deferred():
     group = start_deferring_group()
     group.propose_command("a", bytes(2**19))

@@ -240,6 +240,8 @@ class Leader:
 
     def _is_in_sync(self, progress: Progress, is_deferred: bool) -> bool:
         """A follower that has acknowledged all that it is due needs only its process's `Heartbeat`."""
+        if progress.is_probing:  # It gets no entries until it answers, and the probe may have been lost.
+            return False
         if is_deferred:
             due_values = progress.next_index - 1, progress.sent_read_sequence
         else:
