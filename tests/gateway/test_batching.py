@@ -8,10 +8,11 @@ import pytest
 
 from bodega.gateway.batching import RequestBatcher
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.runtime.batch_interval import compute_batch_delay
+from bodega.protocol.shard_messages import ClaimTags
+from bodega.runtime.batch_interval import LONG_BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.transport.framing import HEADER, FrameKind
-from tests.simulation.scripting import ScriptedMember
+from tests.simulation.scripting import SHARD_GROUP, ScriptedMember
 from tests.simulation.test_consensus_scenarios import check_scenario
 
 
@@ -66,3 +67,30 @@ def test_gateway_answers_calls_with_slack_together_and_an_urgent_call_at_once():
         assert FrameKind.PROGRESS not in frame_kinds
 
     check_scenario(run_faults)
+
+
+def test_distant_member_keeps_its_gateway_when_a_claim_is_slow_after_the_long_interval():
+    async def run_faults(cluster):
+        member = await ScriptedMember(cluster).open_session()
+        await asyncio.sleep(20)  # The standbys connect.
+        cluster.network.conditions.member_delay_seconds = 0.1
+        first_link = member.router.gateways.current
+        runtime = cluster.servers[first_link.process.name].server.context.runtime
+        shard = cluster.find_leader(SHARD_GROUP).server.registry.host.get_state_machine(SHARD_GROUP)
+        handle_request = shard.handle_request
+
+        async def handle_slowly(peer, request):
+            await asyncio.sleep(1)
+            return await handle_request(peer, request)
+
+        shard.handle_request = handle_slowly
+        for index in range(5):
+            delay_seconds = compute_batch_delay(runtime.get_unix_time(), LONG_BATCH_INTERVAL_SECONDS)
+            await asyncio.sleep(delay_seconds - 0.09 + 0.04 * index)
+            request = ClaimTags(0, member.session_id, bytes([index] * 16))
+            await member.router.call_leader(request, slack_seconds=2 * LONG_BATCH_INTERVAL_SECONDS)
+            assert member.router.gateways.current is first_link
+            assert member.router.gateways._search is None
+        del shard.handle_request
+
+    check_scenario(run_faults, lease_seconds=60.0)

@@ -30,6 +30,7 @@ from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.request import Count, WaitSeconds
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, format_shard_group
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.runtime.fair_queue import FairQueue
 from bodega.runtime.scheduler import Scheduler, Step
 from bodega.transport.call_times import ENCODED_TIMES, decode_times
@@ -218,7 +219,12 @@ class Forwarder:
         elif is_small and (
             release_time := self._batcher.hold_call(call, slack_seconds, envelope.type == "ClaimTags")
         ):
-            call.report_time = release_time + MIN_PROGRESS_INTERVAL_SECONDS
+            # A member allows for one short batch interval before it takes a gateway for silent.
+            hold_end_time = min(release_time, call.arrival_time + BATCH_INTERVAL_SECONDS)
+            call.report_time = min(
+                release_time + MIN_PROGRESS_INTERVAL_SECONDS,
+                max(call.report_time, hold_end_time + MIN_PROGRESS_INTERVAL_SECONDS),
+            )
         else:
             self.start_call(call)
         if call.body is not None:  # The view would retain all frames of the same read while the call waits.
