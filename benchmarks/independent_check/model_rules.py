@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterator
 
-import ml_dtypes
 import numpy as np
 from history import History
 from workload import (
@@ -124,10 +123,6 @@ def find_model_errors(model: dict, expected_model: dict, is_final: bool) -> Iter
     is_mean = WEIGHTS_NAME in model
     tolerances = {TENSOR_NAME: INTEGER_TOLERANCE * is_mean}
     if is_mean:  # A task downloads the copies as BF16, and an export is exact.
-        if not is_final:  # The client fills the low bits at random.
-            model = model | {
-                COPIES_NAME: np.asarray(model[COPIES_NAME]).astype(ml_dtypes.bfloat16).astype(float)
-            }
         rounding_errors = 0 if is_final else BF16_RELATIVE_ERROR * np.abs(expected_model[COPIES_NAME])
         tolerances |= {WEIGHTS_NAME: FLOAT_TOLERANCE, COPIES_NAME: FLOAT_TOLERANCE + rounding_errors}
     for name, tolerance in tolerances.items():
