@@ -53,3 +53,13 @@ def test_wrong_answer_is_a_violation(record_event, time, content, expected_kind)
     logs = create_correct_logs()
     record_event(logs[1], time, content)
     assert check_answers(logs).violations == {expected_kind: 1}
+
+
+def test_records_of_a_rejected_update_are_won_again():
+    log, answers = AnswerLog(), {5: WON, FIRST_UNIQUE_ID: WON}
+    record_claim(log, 1, answers)
+    log.record_rejection(np.array(list(answers), np.uint64))
+    record_claim(log, 2, answers)
+    assert check_answers([log]).violations == {"never_accepted": 3}  # Record 5 counts once per answer.
+    record_acceptance(log, 3, list(answers))
+    assert check_answers([log]).violations == {}

@@ -1,6 +1,6 @@
 """Records what the registry answered, and checks the records of all workers against each other.
 
-A unique record is checked on the spot: its only claim must win. Answers about shared records are kept
+A unique record is checked on the spot: every claim of it must win. Answers about shared records are kept
 with their times, which are CLOCK_MONOTONIC and so comparable between the processes of one machine.
 """
 
@@ -27,6 +27,7 @@ class AnswerLog(msgspec.Struct):
     contested: list[TimedIds] = []  # Likewise.
     unique_won_count: int = 0
     unique_accepted_count: int = 0
+    unique_rejected_count: int = 0
     accepted_id_sum: int = 0  # Modulo 2**64.
     violations: dict[str, int] = {}
 
@@ -69,6 +70,10 @@ class AnswerLog(msgspec.Struct):
         self.unique_accepted_count += len(record_ids) - len(shared_ids)
         self.accepted_id_sum = (self.accepted_id_sum + int(record_ids.sum())) % 2**64
 
+    def record_rejection(self, record_ids: IdArray) -> None:
+        """Record an update of an expired session. Its records may be won again."""
+        self.unique_rejected_count += int(np.count_nonzero(record_ids >= FIRST_UNIQUE_ID))
+
 
 class CheckResult(msgspec.Struct):
     distinct_record_count: int  # In accepted updates.
@@ -96,7 +101,9 @@ def check_answers(logs: list[AnswerLog]) -> CheckResult:
         violations["never_accepted"] += int(np.count_nonzero(accept_counts[ids] == 0))
     for log in logs:
         violations.update(log.violations)
-        violations["never_accepted"] += abs(log.unique_won_count - log.unique_accepted_count)
+        violations["never_accepted"] += abs(
+            log.unique_won_count - log.unique_rejected_count - log.unique_accepted_count
+        )
     return CheckResult(
         int(np.count_nonzero(accept_counts)) + sum(log.unique_accepted_count for log in logs),
         sum(log.accepted_id_sum for log in logs) % 2**64,

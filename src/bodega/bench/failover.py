@@ -169,7 +169,9 @@ async def measure_failover(testbed: Testbed, options: BenchOptions) -> dict[str,
             probe_stalls["reconnect"] = probe.compute_stall_seconds(start_times["reconnect"])
         summary = await testbed.router.call_leader(GetLedgerSummary())
         mismatches = {
-            "healthy_session_expired": max(0, get_session_count(options) - 1 - len(summary.sessions)),
+            "healthy_session_expired": max(
+                summary.timed_out_session_count, get_session_count(options) - 1 - len(summary.sessions)
+            ),
             "probe_not_won": sum(not sample.is_won for sample in probe.probes),
             "leaders_not_rebalanced": sum(s >= _REBALANCE_TIMEOUT_SECONDS for s in rebalance_seconds),
         }

@@ -16,7 +16,8 @@ from bodega.bench.workload import IdArray, RecordStream, compute_tags
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, create_fake_model
 from bodega.client.session import Session
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import SessionExpiredError
+from bodega.protocol.errors import BodegaError, SessionExpiredError
+from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
 from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, WaitUntilSaved
 from bodega.protocol.tags import TagArray
@@ -98,7 +99,8 @@ class _LoadSession:
     ) -> None:
         options, self._padding_byte_count = config.options, config.padding_byte_count
         self.router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
-        self.session = Session(self.router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
+        self._test_tag = credentials.manifest.tags.test_tag
+        self.session = self._create_session()
         self._options = options
         self._log = log
         self._shard_count = credentials.manifest.shard_count
@@ -114,36 +116,59 @@ class _LoadSession:
         self._batches: collections.deque[tuple[int, IdArray, TagArray]] = collections.deque()
         self._grants: collections.deque[_Grant] = collections.deque()
         self._granted_count = 0  # Of `_grants`.
-        self._contested_ids: dict[int, list[IdArray]] = {}  # By shard.
+        self._contested_ids: dict[int, list[IdArray]] = {}  # By shard. Includes records lost to an expiry.
         self._update_count = 0
         self._submission_slots = asyncio.Semaphore(_MAX_SUBMISSIONS_PER_SESSION)
 
     async def run_phase(self, schedule: _Schedule, result: PhaseResult) -> None:
         """Claim until the schedule ends, then settle every record that was asked about."""
+        while True:
+            # An expiry must not cancel a submission: the ledger may have accepted it before.
+            async with asyncio.TaskGroup() as submissions:
+                await self._run_session(schedule, submissions, result)
+            if not self.session.has_ended:
+                return
+            await self._replace_session()
+
+    def _create_session(self) -> Session:
+        return Session(self.router, self._test_tag, is_waiting=lambda: True)
+
+    async def _replace_session(self) -> None:
+        if not isinstance(cause := await self.session.wait_until_ended(), SessionExpiredError):
+            raise cause
+        self._log.add_violations("healthy_session_expired", 1)
+        await self.session.close()
+        self.session = self._create_session()
+        self._next_offsets = [0] * self._shard_count
+        await self.session.open()
+
+    async def _run_session(
+        self, schedule: _Schedule, submissions: asyncio.TaskGroup, result: PhaseResult
+    ) -> None:
+        """Return early if the session ends. Every grant is submitted even then, and so gets a verdict."""
         # A smaller first update keeps thousands of sessions from submitting at the same time.
         min_record_count = self.router.runtime.random.randint(1, self._options.update_size)
-        async with asyncio.TaskGroup() as submissions:
-            while True:
-                if not self._batches:
-                    await self._prepare_batches(result)
-                if (start_time := await schedule.wait_for_arrival()) is None:
-                    break
-                send_time = time.monotonic()
-                await self._claim_records(*self._batches.popleft(), result)
-                if time.monotonic() - send_time > self._options.client.stall_seconds:
-                    # A client then turns to the next shard. Otherwise all would gather at the slowest one.
-                    self._drawn_count += -self._drawn_count % _RECORDS_PER_SHARD_VISIT
-                result.claim_start_times.append(start_time)
-                result.claim_latencies.append(time.monotonic() - start_time)
-                if self._granted_count >= min_record_count:
-                    await self._start_submissions(min_record_count, submissions, result)
-                    min_record_count = self._options.update_size
+        while not self.session.has_ended:
+            if not self._batches:
+                await self._prepare_batches(result)
+            if (start_time := await schedule.wait_for_arrival()) is None:
+                break
+            send_time = time.monotonic()
+            await self._claim_records(*self._batches.popleft(), result)
+            if time.monotonic() - send_time > self._options.client.stall_seconds:
+                # A client then turns to the next shard. Otherwise all would gather at the slowest one.
+                self._drawn_count += -self._drawn_count % _RECORDS_PER_SHARD_VISIT
+            result.claim_start_times.append(start_time)
+            result.claim_latencies.append(time.monotonic() - start_time)
+            if self._granted_count >= min_record_count:
+                await self._start_submissions(min_record_count, submissions, result)
+                min_record_count = self._options.update_size
+        await self._start_submissions(1, submissions, result)
+        while self._contested_ids and not self.session.has_ended:
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            for shard in list(self._contested_ids):
+                await self._retry_contested_records(shard, result)
             await self._start_submissions(1, submissions, result)
-            while self._contested_ids:
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
-                for shard in list(self._contested_ids):
-                    await self._retry_contested_records(shard, result)
-                await self._start_submissions(1, submissions, result)
 
     async def _prepare_batches(self, result: PhaseResult) -> None:
         claim_size = self._options.claim_size
@@ -184,7 +209,11 @@ class _LoadSession:
         self, shard: int, record_ids: IdArray, tags: TagArray, result: PhaseResult
     ) -> None:
         send_time = time.monotonic()
-        outcome = await self.session.claim(shard, tags)
+        try:
+            outcome = await self.session.claim(shard, tags)
+        except SessionExpiredError:
+            self._schedule_retry(shard, record_ids)
+            return
         self._log.record_claim(record_ids, outcome.states, send_time, time.monotonic())
         result.claim_count += 1
         result.settled_record_count += int(np.count_nonzero(outcome.states == TagState.DONE.value))
@@ -198,9 +227,12 @@ class _LoadSession:
             self._grants.append(_Grant(shard, outcome.offsets[is_new], won_ids[is_new]))
             self._granted_count += new_count
             self._next_offsets[shard] += new_count
-        for waiting_ids in (record_ids[outcome.states == TagState.CONTESTED.value], won_ids[~is_new]):
-            if len(waiting_ids):
-                self._contested_ids.setdefault(shard, []).append(waiting_ids)
+        self._schedule_retry(shard, record_ids[outcome.states == TagState.CONTESTED.value])
+        self._schedule_retry(shard, won_ids[~is_new])
+
+    def _schedule_retry(self, shard: int, record_ids: IdArray) -> None:
+        if len(record_ids):
+            self._contested_ids.setdefault(shard, []).append(record_ids)
 
     async def _start_submissions(
         self, min_record_count: int, tasks: asyncio.TaskGroup, result: PhaseResult
@@ -237,8 +269,13 @@ class _LoadSession:
         finally:
             self._submission_slots.release()
         result.other_waits.append((send_time, time.monotonic() - send_time))
+        if verdict.rejection == Rejection.SESSION_EXPIRED:
+            self._log.record_rejection(record_ids)
+            for grant in grants:
+                self._schedule_retry(grant.shard, grant.record_ids)
+            return
         if not verdict.accepted:
-            raise SessionExpiredError(f"an update of a healthy session was rejected: {verdict.rejection}")
+            raise BodegaError(f"an update of a healthy session was rejected: {verdict.rejection}")
         self._log.record_acceptance(record_ids, send_time)
         for shard in offsets:
             request = WaitUntilSaved(shard, verdict.ledger_position, _SAVE_WAIT_SECONDS)

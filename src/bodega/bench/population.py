@@ -8,6 +8,7 @@ import logging
 import math
 import resource
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple, Self
 
@@ -21,7 +22,7 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.client.session import Session
-from bodega.protocol.errors import OutcomeUnknownError, RetryableError, SessionExpiredError
+from bodega.protocol.errors import OutcomeUnknownError, RetryableError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import ProcessRole
@@ -103,17 +104,7 @@ class BackgroundLoad(SteadyLoad):
 
     async def start_phase(self, claims_per_second: float) -> None:
         self._phase = LoadPhase(time.monotonic(), math.inf, claims_per_second)
-        self._phase_task = asyncio.create_task(self._run_until_expiry())
-
-    async def _run_until_expiry(self) -> PhaseResult:
-        result = PhaseResult()
-        try:
-            result = await self.run_phase(self._phase)
-        except* SessionExpiredError:
-            self._log.add_violations("healthy_bystander_expired", 1)
-            # Other workers wait for the records that these sessions hold.
-            await asyncio.gather(*(load.session.close() for load in self._sessions))
-        return result
+        self._phase_task = asyncio.create_task(self.run_phase(self._phase))
 
     async def set_claim_rate(self, claims_per_second: float) -> None:
         self._phase.claims_per_second = claims_per_second
@@ -180,7 +171,9 @@ class Population:
             message = f"records are unsettled {_SETTLE_TIMEOUT_SECONDS:g} s after the load"
             raise OutcomeUnknownError(message) from None
         logs = await asyncio.gather(*(w.call_method(SteadyLoad.get_answer_log) for w in self.workers))
-        violations = violations | await steady.find_violations(self._testbed, [*logs, *other_logs])
+        load_violations = await steady.find_violations(self._testbed, [*logs, *other_logs])
+        # The maximum of each kind, because the scenario and the load may count the same expiries.
+        violations = dict(Counter(violations) | Counter(load_violations))
         start_times = np.concatenate([result.claim_start_times for result in results])
         latencies_ms = 1000 * np.concatenate([result.claim_latencies for result in results])
         other_waits = np.reshape([wait for result in results for wait in result.other_waits], (-1, 2))
