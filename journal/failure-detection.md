@@ -67,6 +67,31 @@ The last run, with 4,000 sessions and updates of 147 KB, failed. Small updates w
 two stores fell behind for good, and updates waited up to 122 s. A store that reports progress is healthy to the table, however long its queue is. Updates over 64 KiB now use all stores;
 choosing a store by its queue is not built.
 
+## A false mismatch after expiries
+
+In an overloaded run, 444 leases expired during the mass reconnection. The benchmark also reported a wrong model, and a done count that differed from its logs
+by 110,000 records, the size of 11 updates. Either the registry or the logs were wrong.
+
+That cluster's data was gone, so I reproduced the same kinds of violations with 80 sessions, leases of 3 s, and SIGSTOP of three of the four load processes for 5.5 s.
+Each update's record ids were saved before it was sent, and compared with the ledger's `ListUpdates`.
+
+| | Before the fix, one run | After, two runs |
+|---|---|---|
+| Expiries: in the ledger; reported by the load | 60; 3 (one per process) | 60; 60 |
+| Updates in the ledger whose submission was cancelled | 10, with 5,000 records | 0 |
+| `done_tag_count_differs`; `model_differs` | 5,000; 1 | 0; 0 |
+| `done_before_accepted`; `never_accepted` | 113; 16,342 | 0; 0 |
+| Records that are in two of the ledger's updates | 0 of 500,133 | 0 of 780,542 and 764,172 |
+| The model and the done count equal the ledger's updates | Yes | Yes |
+
+The registry was right. The sessions of a load process share a task group, so the first `SessionExpiredError` cancelled all their submissions in flight, accepted ones too.
+That process also stopped its load and discarded its latencies, so earlier runs with expiries may understate the waits.
+
+Every submission now waits for its verdict, which the ledger gives even after an expiry. The load counts `healthy_session_expired`, opens a new session and claims the lost records again.
+The check's only change is to subtract the records of rejected updates from those won. Filling the log from the ledger would have been shorter, but would have checked the registry against itself.
+
+The whole failover scenario, with 41 sessions and one load process stopped, then reported its 20 expiries and nothing else. The overloaded run of 4,000 sessions was not repeated.
+
 ## What was not unified
 
 - **The claimer's probes stay.** I replaced them by the gateway's list of leaderless groups, and a fault test failed: a shard can be slow while it has a leader, as when it
