@@ -9,6 +9,7 @@ import pytest
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.session import Session
 from bodega.node.self_check import describe_packet_loss
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.tags import compute_shards
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import LEDGER_GROUP
@@ -216,16 +217,21 @@ def test_packet_loss_is_reported_only_if_most_answering_nodes_have_it():
 def test_packet_loss_at_a_high_sending_rate_is_no_defect(monkeypatch, byte_count, is_defect):
     async def scenario(cluster):
         server, sample_numbers = cluster.find_leader(LEDGER_GROUP), itertools.count()
+        store = cluster.servers[f"{server.peer.name}-store"]
 
         def read_segment_counts(transports):
             if not any(transport.endpoint.peer == server.peer for transport in transports):
                 return {}
             number = next(sample_numbers)
-            return dict.fromkeys(transports, (60 * number, 400 * number, byte_count * number))
+            is_store = next(iter(transports)).endpoint is store.endpoint
+            return dict.fromkeys(
+                transports, (60 * number, 400 * number, 0 if is_store else byte_count * number)
+            )
 
         monkeypatch.setattr("bodega.node.self_check.read_segment_counts", read_segment_counts)
         await asyncio.sleep(5)
         assert (cluster.find_leader(LEDGER_GROUP) is not server) == is_defect
+        assert not (await cluster.router.call_process(store.name, Ping())).defects
 
     check_scenario(scenario)
 

@@ -166,6 +166,12 @@ class SelfCheck:
 
     async def _watch_links(self) -> None:
         latch = DefectLatch(self._router.health, Defect.PACKET_LOSS)
+        # A store sends too little to recognize the congestion that its node's registries cause. Their
+        # reports apply to it too.
+        may_report = self._process.role != ProcessRole.STORE or not any(
+            process.node == self._process.node and process.role == ProcessRole.REGISTRY
+            for process in self._router.topology.processes.values()
+        )
         totals: dict[asyncio.Transport, _SegmentCounts] = {}
         # For each interval: the increase of each field of _SegmentCounts, by the peer's node.
         samples: collections.deque[tuple[collections.Counter[str], ...]]
@@ -195,7 +201,7 @@ class SelfCheck:
                 evidence = describe_packet_loss(
                     resent, {node: sent[node] for node in nodes.values() if sent[node]}
                 )
-            latch.record_sample(self._loop.time(), evidence)
+            latch.record_sample(self._loop.time(), evidence if may_report else None)
 
     def _list_server_transports(self) -> dict[asyncio.Transport, str]:
         """Return the connections to other nodes, with each node's name.
