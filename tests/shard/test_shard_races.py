@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import weakref
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -300,13 +301,25 @@ def test_damaged_or_newer_checkpoint_is_refused_and_left_untouched(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
-def test_position_without_events_is_committed_once(tmp_path):
+def test_position_without_events_is_committed_once(tmp_path, monkeypatch):
+    monkeypatch.setattr("bodega.shard.feed._MAX_DELAY_SECONDS", 0.01)
+    monkeypatch.setattr("bodega.shard.feed_subscription.compute_batch_delay", lambda _: 0.005)
+
     async def scenario(harness):
+        feed = harness.leader._leader.feed
+        read_events = harness.ledger.call_leader = mock.Mock(wraps=harness.ledger.call_leader)
+
+        async def wait_for_reads(read_count):
+            read_events.reset_mock()
+            await wait_until(lambda: read_events.call_count > read_count)
+
+        await wait_for_reads(1)  # A term's first batch has no delay.
         harness.ledger.append_event(None)
+        await wait_for_reads(20)
+        assert len(harness.log) == 1, "the position must be committed although no request waits for it"
         await harness.wait_until_saved()
-        with harness.leader._leader.feed.suspend_delays():
-            harness.subscription.request_read()
-            await asyncio.sleep(0.1)
+        with feed.suspend_delays():
+            await wait_for_reads(2)
         assert len(harness.log) == 1
 
     run_scenario(tmp_path, scenario)

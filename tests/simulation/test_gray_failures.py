@@ -191,7 +191,7 @@ def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect():
             terms = list_terms(cluster)
             cluster.network.conditions.member_delay_seconds = 0.8
             for node in cluster.nodes:
-                cluster.servers[f"{node}-store"].disk.sync_seconds = 0.26
+                slow_down_disk(cluster, node, sync_seconds=0.26)
             for server in cluster.servers.values():
                 server.endpoint.loop.callback_seconds = 0.002
             for _ in range(16):
@@ -266,7 +266,11 @@ def test_successors_are_warm_and_groups_return_one_at_a_time_with_loaded_filters
             cluster, create_texts("record", 600), records_per_update=25, delay_seconds_per_record=0.01
         )
         await cluster.wait_until(lambda: client.has_settled)
-        await asyncio.sleep(1)  # A deferred follower gets the last entries up to 0.5 s late.
+        for group in groups:
+            for name in replicas[group][:2]:
+                shard = get_host(cluster.servers[name]).get_state_machine(group)
+                assert shard.get_metrics()["done_index_filter_bytes"] > 0
+        await asyncio.sleep(1)  # The third voter is deferred, and gets the last entries up to 0.5 s late.
         for group in groups:
             shards = [get_host(cluster.servers[name]).get_state_machine(group) for name in replicas[group]]
             metrics = [shard.get_metrics() for shard in shards]

@@ -80,7 +80,7 @@ async def join_during_takeover(cluster):
     await asyncio.gather(*(router.close() for router in counts))
 
     assert await count_lost_leases(cluster) == 1, "a healthy member has lost its lease"
-    assert sum_terms(cluster) == term_sum
+    assert sum_terms(cluster) == term_sum, "the load has caused an election"
     assert not any(s.server.get_status().metrics["overload_refusals_total"] for s in cluster.servers.values())
     assert sum(counts.values()) > 0.3 * JOIN_SECONDS / (16 * TAG_COUNT * BYTE_SECONDS)
     assert min(counts.values()) > 0.5 * sum(counts.values()) / JOINER_COUNT
@@ -99,8 +99,17 @@ def test_mass_join_costs_only_time():
     assert list_failures(seed=0) == []
 
 
-def test_mass_join_collapses_without_credits_and_retry_budget(monkeypatch):
-    monkeypatch.setattr(RetryBudget, "compute_max_delay", lambda *_: 0.0)
+def disable_credits(monkeypatch):
     monkeypatch.setattr(limits, "MAX_UNCREDITED_BYTES", 2**30)
     monkeypatch.setattr(channel, "_MAX_UNCREDITED_BYTES_WITH_SLACK", 2**30)
+
+
+def test_mass_join_causes_elections_without_credits(monkeypatch):
+    disable_credits(monkeypatch)
+    assert any("has caused an election" in failure for failure in list_failures(seed=0))
+
+
+def test_mass_join_collapses_without_credits_and_retry_budget(monkeypatch):
+    disable_credits(monkeypatch)
+    monkeypatch.setattr(RetryBudget, "compute_max_delay", lambda *_: 0.0)
     assert any("has lost its lease" in failure for failure in list_failures(seed=0))

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.protocol.health_messages import HealthReport, Ping
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.topology import ProcessRole, Topology
@@ -26,17 +26,23 @@ async def echo_elements(peer, request):
     return request.elements
 
 
+async def encode_peer(peer, request):
+    return msgspec.msgpack.encode(peer)
+
+
 @contextlib.asynccontextmanager
 async def serve_gateway():
     gateway = describe_process("server-1", ProcessRole.GATEWAY)
-    async with serve_handlers(gateway, {}, Role.GATEWAY):
+    async with serve_handlers(gateway, {EvaluateElements: encode_peer}, Role.GATEWAY):
         yield gateway
 
 
-async def ping_gateway(gateway, runtime=None):
+async def fetch_identity(gateway, runtime=None):
+    """Return the `Peer` as which the gateway has authenticated the member."""
     router = MemberRouter(runtime or create_peer_runtime(MEMBER), Topology(1, {gateway.name: gateway}, {}))
     try:
-        return await asyncio.wait_for(router.call_gateway(Ping()), 60)
+        reply = await asyncio.wait_for(router.call_gateway(EvaluateElements(b"")), 60)
+        return msgspec.msgpack.decode(reply, type=Peer)
     finally:
         await router.close()
 
@@ -72,10 +78,10 @@ def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
             monkeypatch.setenv("https_proxy", f"http://user:secret%E2%82%AC@127.0.0.1:{port}")
             published = msgspec.structs.replace(gateway, member_address="registry.test:443")
             if status == 200:
-                assert await ping_gateway(published) == HealthReport()
+                assert await fetch_identity(published) == MEMBER
             else:
                 with pytest.raises(AccessDeniedError, match=r"HTTPS_PROXY.*407") as refusal:
-                    await ping_gateway(published)
+                    await fetch_identity(published)
                 assert "secret" not in str(refusal.value)
             assert requests[0].startswith("CONNECT registry.test:443 ")
             assert "Basic dXNlcjpzZWNyZXTigqw=" in requests[0]
@@ -89,10 +95,10 @@ def test_malformed_proxy_is_named_unless_no_proxy_covers_the_host(monkeypatch):
             monkeypatch.setenv("https_proxy", "gopher://127.0.0.1:1")
             monkeypatch.setenv("no_proxy", "other.test,127.1.0.0/16,127.0.0.1:1")
             with pytest.raises(InputError, match="HTTPS_PROXY must be"):
-                await ping_gateway(gateway)
+                await fetch_identity(gateway)
             for no_proxy in ["127.0.0.1", gateway.address, "::1/128, 127.0.0.0/30"]:
                 monkeypatch.setenv("no_proxy", no_proxy)
-                assert await ping_gateway(gateway) == HealthReport()
+                assert await fetch_identity(gateway) == MEMBER
 
     asyncio.run(run_scenario())
 
@@ -112,10 +118,10 @@ def test_socks5h_proxy_resolves_the_name_or_refuses_the_password(monkeypatch, pa
         async with serve_gateway() as gateway, serve_relay(gateway.address, negotiate_socks) as port:
             monkeypatch.setenv("https_proxy", "")
             monkeypatch.setenv("all_proxy", f"socks5h://user:{password}@127.0.0.1:{port}")
-            return await ping_gateway(msgspec.structs.replace(gateway, member_address="registry.test:443"))
+            return await fetch_identity(msgspec.structs.replace(gateway, member_address="registry.test:443"))
 
     if password == "right":
-        assert asyncio.run(run_scenario()) == HealthReport()
+        assert asyncio.run(run_scenario()) == MEMBER
     else:
         with pytest.raises(AccessDeniedError, match="authentication failure"):
             asyncio.run(run_scenario())
@@ -170,7 +176,7 @@ def test_second_address_is_used_if_the_first_drops_packets():
                 mock.patch("socket.getaddrinfo", return_value=addresses),
             ):
                 named = msgspec.structs.replace(gateway, address=f"server.test:{port}")
-                assert await ping_gateway(named) == HealthReport()
+                assert await fetch_identity(named) == MEMBER
 
     asyncio.run(run_scenario())
 
@@ -181,7 +187,7 @@ def test_expired_certificate_ends_the_retries():
             identity = certificates.issue_identity(AUTHORITY, MEMBER)
         async with serve_gateway() as gateway:
             with pytest.raises(AccessDeniedError, match="certificate expired"):
-                await ping_gateway(gateway, create_runtime(identity))
+                await fetch_identity(gateway, create_runtime(identity))
 
     asyncio.run(run_scenario())
 
