@@ -8,13 +8,13 @@ A standby waited for the pending bytes at 50 MB/s before it took over, which is 
 ## Design
 
 The active aggregator chooses a version's updates and sends one `FoldSlice` per slice to any aggregator, itself included. The request
-holds the base version and the updates with their weights, so the answer depends on nothing else. The helper reads that slice of each
+holds the base version and the updates with their weights, so the answer depends on nothing else. The called aggregator reads that slice of each
 update, uploads the result and returns the receipts. One compare-and-swap publishes all slices.
 
 | Option | Verdict |
 |---|---|
 | Fixed slices per aggregator, each reporting to the ledger | Rejected on paper. The ledger would have to store the proposed range and partial results, and a dead owner would need a lease. |
-| **Stateless calls, with affinity and work stealing** | Chosen. No new replicated state. A slice whose helper fails, or takes three times as long as the slowest finished one, is computed again. |
+| **Stateless calls, with affinity and work stealing** | Chosen. No new replicated state. A slice whose aggregator fails, or takes three times as long as the slowest finished one, is computed again. |
 
 A standby now asks its peers whether one is active and making progress, so a takeover takes about 2 s at any size. Only the first
 aggregator by name starts active; otherwise six processes would each compute version 1.
@@ -60,6 +60,6 @@ versions and do not repair them: they are a convenience, and the newest version 
 
 ## Checks
 
-`tests/simulation/test_slices.py` kills the active aggregator, pauses a helper and kills a store after the twelfth slice.
+`tests/simulation/test_slices.py` kills the active aggregator, pauses another and kills a store after the twelfth slice.
 `benchmarks/aggregator_faults.py` at commit e90254b does the same to real processes, with a 128 MiB model, and checks the exact sum. A `mean` run of
 version 0.1.0, with F16 master weights in one blob and two pending updates, continued with the expected values and passed the audit.

@@ -97,4 +97,5 @@ The whole failover scenario, with 41 sessions and one load process stopped, then
 - **The claimer's probes stay.** I replaced them by the gateway's list of leaderless groups, and a fault test failed: a shard can be slow while it has a leader, as when it
   loads its filters. Pushing that list would also have cost 8,000 frames per election.
 - **`call_leader` keeps its hedged loop**, with the common backoff. Abandoning a silent leader is simpler, but sends a busy one each request twice.
-- **A leader whose log write takes 1 s still hands over by itself**, without the comparison with other nodes. In the simulator, disks that all took 0.26 s per sync caused a change of leader, probably by this rule.
+- **A leader whose log write takes 1 s still hands over by itself**, without the comparison with other nodes. In the simulator, with every disk at 0.26 s per sync, the overload scenario
+  moved a leadership in six of ten seeds. Without this rule one seed failed. With the registries' disks at 0.15 s none did, and that is what the test covers.

@@ -76,7 +76,7 @@ None gives a wrong answer. Each was reproduced on one host at commit d65677f, by
 
 | | Scenario | Measured | Cause |
 |---|---|---|---|
-| 1 | `reproduce_tcp_backoff.py` | After a partition of 30 s or 60 s had healed, half of the shards stayed down for 25 s or 49 s. In the run, a shard was down for 28.5 s although two of its voters were connected. | Raft messages are notifications, and only a call's timeout resets a connection. Between two processes that exchange no calls, TCP's retransmission backoff (up to 120 s) decides. No simulated network backs off. |
+| 1 | `reproduce_tcp_backoff.py` at commit 4c48f5f | After a partition of 30 s or 60 s had healed, half of the shards stayed down for 25 s or 49 s. In the run, a shard was down for 28.5 s although two of its voters were connected. | Raft messages are notifications, and only a call's timeout resets a connection. Between two processes that exchange no calls, TCP's retransmission backoff (up to 120 s) decides. No simulated network backs off. |
 | 2 | `low-disk` | With one server of three low on space, a third of the records are never trained. In the run, a takeover waited until the disk was freed. | The shard's leader refuses grants and keeps its leadership. |
 | 3 | `holder-without-stores` | A member that cannot reach the stores keeps its claims for ever, past the progress timeout. A healthy member with the same records never finishes, and `status` says healthy. | Waiting for any service call counts as progress, without a bound. |
 | 4 | `unreachable-leader` | A member that reaches two servers of three cannot open a session. In the run, no update was accepted for the 45 s of that partition. | Only renewals are relayed to a leader. |
@@ -199,7 +199,7 @@ Four checks had become weaker, and were restored:
 | The planted bug `forget_verdicts` | It needed a second planted bug to reach a second verdict | Caught alone in `retry_accepted_update`; the pair stays, and the second bug alone does not trigger it |
 | The claim table's compaction | The test forced a rebuild, and no longer saw one happen by itself | It waits for one |
 | Refused claims do not accumulate | The size was checked only after a final rebuild | Checked after each claim |
-| `scale_trainers.py check` | It allowed 0.2 s of clock skew by default, after a run had failed | 0 unless a measured skew is given |
+| `scale_trainers.py check` at commit 4c48f5f | It allowed 0.2 s of clock skew by default, after a run had failed | 0 unless a measured skew is given |
 
 ## Short run on the final source (commit a17128d, seed 81770)
 

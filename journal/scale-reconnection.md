@@ -45,7 +45,7 @@ A trace of every probe claim over 1 s showed two kinds of stall. The election's 
 | A cheaper key exchange | The group is the host's policy. Session tickets keep the key exchange, and resuming without it gives up forward secrecy. |
 | Pace handshakes on the event loop | It already was paced, at 16 per iteration, which is 50 ms of each. Fewer would starve them. |
 | A separate port for peers | A second address in every topology and firewall. An ALPN name in the ClientHello does the same without. |
-| Handshakes on threads of low priority | Built. Neither asyncio nor uvloop can hand over a finished `SSLObject`, so `tls_stream.py` drives `ssl.MemoryBIO` itself. |
+| Handshakes on threads of low priority | Built. Neither asyncio nor uvloop can hand over a finished `SSLObject`, so `tls_stream.py` at commit 4c48f5f drives `ssl.MemoryBIO` itself. |
 | Reconnect before leadership returns | Built. Clients redial a broken connection at a random time within 20 s, and a process declines to be the preferred leader while its connection count grows by 1.5% a second. |
 
 I first wanted to use the rate of handshakes as that signal. But idle connections are closed, so 4,000 real clients make about

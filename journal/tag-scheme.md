@@ -26,7 +26,7 @@ These points come from a survey of the papers' abstracts, code and logs made at 
 - **RFC 9497** standardises the OPRF, with test vectors and an optional proof. It also bounds how much an
   evaluation oracle weakens the key: by half of log2(queries) bits, so 18 bits after 80 billion queries.
 - **Jarecki, Krawczyk and Xu** (ePrint 2021/273) show that the cheaper fixed-base blinding lets a server that
-  lies about its public key test a guess. A probe had it save only 7% with libsodium, so we did not use it.
+  lies about its public key test a guess. In an experiment it saved only 7% with libsodium, so we did not use it.
 
 ## Options
 

@@ -37,7 +37,7 @@ not a reviewed proof, and one reason why the scheme is not the default.
 
 The start-up self-test passed, as did 100,000 random products. Then our test of low-order elements failed on
 u = -1: crypto_mb 2026.2 returned nonzero products that varied with the scalar. The first guess was a missing
-low-order check. `experiments/tagging_crypto_mb_edge_cases.py` showed that the arithmetic itself is wrong:
+low-order check. `experiments/tagging_crypto_mb_edge_cases.py` at commit 4c48f5f showed that the arithmetic itself is wrong:
 
 | Elements | Products that differ from libsodium's |
 |---|---|
