@@ -213,24 +213,24 @@ def test_packet_loss_is_reported_only_if_most_answering_nodes_have_it():
     assert describe_packet_loss(resent, dict.fromkeys("ab", 1000)) is None
 
 
-@pytest.mark.parametrize(("byte_count", "is_defect"), [(2_000_000, False), (2_000, True)])
-def test_packet_loss_at_a_high_sending_rate_is_no_defect(monkeypatch, byte_count, is_defect):
+@pytest.mark.parametrize(("registry_byte_count", "is_defect"), [(2_000_000, False), (2_000, True)])
+def test_packet_loss_at_a_high_sending_rate_is_no_defect(monkeypatch, registry_byte_count, is_defect):
     async def scenario(cluster):
         server, sample_numbers = cluster.find_leader(LEDGER_GROUP), itertools.count()
-        store = cluster.servers[f"{server.peer.name}-store"]
+        store, gateway = (cluster.servers[f"{server.peer.name}-{role}"] for role in ("store", "gateway"))
+        byte_counts = {store.endpoint: 0, gateway.endpoint: 2_000_000}
 
         def read_segment_counts(transports):
-            if not any(transport.endpoint.peer == server.peer for transport in transports):
+            if not any(transport.endpoint.peer.name == server.peer.name for transport in transports):
                 return {}
             number = next(sample_numbers)
-            is_store = next(iter(transports)).endpoint is store.endpoint
-            return dict.fromkeys(
-                transports, (60 * number, 400 * number, 0 if is_store else byte_count * number)
-            )
+            byte_count = byte_counts.get(next(iter(transports)).endpoint, registry_byte_count)
+            return dict.fromkeys(transports, (60 * number, 400 * number, byte_count * number))
 
         monkeypatch.setattr("bodega.node.self_check.read_segment_counts", read_segment_counts)
         await asyncio.sleep(5)
         assert (cluster.find_leader(LEDGER_GROUP) is not server) == is_defect
+        assert bool((await cluster.router.call_process(gateway.name, Ping())).defects) == is_defect
         assert not (await cluster.router.call_process(store.name, Ping())).defects
 
     check_scenario(scenario)

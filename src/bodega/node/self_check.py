@@ -42,7 +42,7 @@ _LOSS_WINDOW_INTERVALS = 3
 _METRIC_WINDOW_INTERVALS = 24
 _LOSS_FRACTION = 0.08
 _MIN_RESENT_COUNT = 6
-# TCP stays below this rate if it loses _LOSS_FRACTION at random. A faster sender overflows a queue itself.
+# Random loss soon slows most registries below this rate. A faster sender probably causes its own loss.
 _CONGESTION_BYTES_PER_SECOND = 4 * 2**20
 _MIN_SEGMENT_COUNT = 50  # Fewer give no meaningful metric.
 _MAX_SAMPLED_CONNECTIONS = 32
@@ -190,10 +190,12 @@ class SelfCheck:
             sent_count = sum(sent.total() for _, sent, _ in samples) if resent_count else 0
             self.metrics["tcp_retransmitted_fraction"] = resent_count / max(sent_count, _MIN_SEGMENT_COUNT)
             evidence = None
+            is_node_reported = self._router.health.is_reported(self._process.name)
+            max_byte_rate = math.inf if is_node_reported else _CONGESTION_BYTES_PER_SECOND
             # Congestion loses packets in bursts or at a high rate. Moving the load would only move the loss.
             if resent_count >= _MIN_RESENT_COUNT and all(
                 resent.total() >= _LOSS_FRACTION * sent.total()
-                and byte_counts.total() < _CONGESTION_BYTES_PER_SECOND * BATCH_INTERVAL_SECONDS
+                and byte_counts.total() < max_byte_rate * BATCH_INTERVAL_SECONDS
                 for resent, sent, byte_counts in list(samples)[-_LOSS_WINDOW_INTERVALS:]
             ):
                 window = zip(*list(samples)[-_LOSS_WINDOW_INTERVALS:], strict=True)
