@@ -191,7 +191,9 @@ def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect():
             terms = list_terms(cluster)
             cluster.network.conditions.member_delay_seconds = 0.8
             for node in cluster.nodes:
-                slow_down_disk(cluster, node, sync_seconds=0.26)
+                # At 0.26 s, a registry's queued log writes take 1 s, and its leaderships may move.
+                slow_down_disk(cluster, node, sync_seconds=0.15)
+                cluster.servers[f"{node}-store"].disk.sync_seconds = 0.26
             for server in cluster.servers.values():
                 server.endpoint.loop.callback_seconds = 0.002
             for _ in range(16):
