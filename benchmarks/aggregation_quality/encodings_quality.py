@@ -1,7 +1,8 @@
 """Held-out loss with each encoding of uploads and downloads, beside that of exact ones.
 
 It drives the production quantizer, weighting and folding. All variants of a seed share its schedule and its
-records. The two distilgpt2 problems read Debian's dict-gcide, like `text`.
+records. The distilgpt2 problems read Debian's dict-gcide, like `text`, and train with BF16 autocast, except
+`distilgpt2-f32`.
 """
 
 import argparse
@@ -10,6 +11,7 @@ import gzip
 import itertools
 import multiprocessing
 import time
+import zlib
 from pathlib import Path
 
 import ml_dtypes
@@ -22,18 +24,18 @@ from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS, decode_rounded_slice
 from bodega.protocol.quantization import dequantize_blocks, quantize_values
 
 MODEL_NAME = "distilbert/distilgpt2"
-LANGUAGE_PROBLEMS = ("distilgpt2", "distilgpt2-lora")
+LANGUAGE_PROBLEMS = ("distilgpt2", "distilgpt2-f32", "distilgpt2-lora")
 ROW_TOKEN_COUNT = 24
 LANGUAGE_HELD_OUT_COUNT = 256
 
 
 class LanguageModel(torch.nn.Module):
-    def __init__(self, model):
+    def __init__(self, model, use_autocast):
         super().__init__()
-        self.model = model
+        self.model, self.use_autocast = model, use_autocast
 
     def forward(self, rows):
-        with torch.autocast("cpu", enabled=self.training):
+        with torch.autocast("cpu", enabled=self.training and self.use_autocast):
             return torch.stack([self.model(part, labels=part).loss for part in rows.split(32)]).mean()
 
     def state_dict(self):
@@ -60,7 +62,8 @@ def create_language_problem(name, data_directory, record_count):
     tokens = torch.tensor(transformers.AutoTokenizer.from_pretrained(MODEL_NAME)(text)["input_ids"])
     rows = tokens.unfold(0, ROW_TOKEN_COUNT, ROW_TOKEN_COUNT)
     rows = rows[torch.randperm(len(rows))][: problems.HELD_OUT_COUNT + record_count]
-    problem = problems.Problem(LanguageModel(model), rows, problems.create_adam(1e-3 if is_adapter else 1e-4))
+    model = LanguageModel(model, use_autocast=not name.endswith("f32"))
+    problem = problems.Problem(model, rows, problems.create_adam(1e-3 if is_adapter else 1e-4))
     problem.held_out_rows = problem.held_out_rows[:LANGUAGE_HELD_OUT_COUNT]
     return problem
 
@@ -90,7 +93,9 @@ class EncodedProblem:
         if self.download_encoding != "bf16":
             return self.round_values(values, self.download_encoding.removeprefix("plain-"))
         data = memoryview(bytes(encode_rounded_slice(b"", {"values": values}, ["values"])))
-        return np.frombuffer(b"".join(decode_rounded_slice(data, self.random)), np.float32)
+        # As in the client, all tasks that start from one version get the same low bits.
+        random = np.random.default_rng(zlib.crc32(values.ravel()[:MIN_ENCODED_ELEMENTS]))
+        return np.frombuffer(b"".join(decode_rounded_slice(data, random)), np.float32)
 
     def round_values(self, values, encoding):
         if encoding == "exact":
