@@ -37,7 +37,19 @@ What differs is the position within a rounding interval. Exact weights lie anywh
 Downloaded weights all lie at the centre, and the trainer sees nothing of its own steps until they reach half an interval.
 
 The client therefore widens each nonzero value to a random F32 value that rounds to it. This costs no bytes, and doubles the variance of the rounding error. That row is one seed, with a prototype of the decoder.
-The runs of three seeds together with int4, and of a trainer without autocast, did not finish in time; they are the first thing to measure.
+
+The default could stay only if int4 together with the production decoder came within 0.005 of the exact loss, as a mean of three seeds. Otherwise downloads would have become exact. It stayed:
+
+| distilgpt2 | Exact, seeds 1 to 3 | int4 and BF16 with random low bits | Mean difference |
+|---|---|---|---|
+| All weights, BF16 autocast | 4.14157, 4.08445, 4.11051 | 4.14120, 4.08340, 4.11053 | **-0.0005** |
+| All weights, no autocast | 4.14128, 4.08394, 4.11100 | 4.14032, 4.08507, 4.11213 | +0.0004 |
+| LoRA, BF16 autocast | 3.93612, 3.96155, 3.98421 | 3.93637, 3.96274, 3.98549 | +0.0009 |
+
+Without the random low bits, the first row was +0.011. Its exact runs were repeated and matched the earlier ones in all five decimals, so the LoRA row reuses its earlier exact losses.
+The second row matters because an F32 forward pass sees the added noise, which autocast rounds away.
+The benchmark at first drew new low bits for each task, which could have averaged out their error. The client derives them from the version, so in these runs all tasks of a version share them.
+Longer runs, longer tasks and larger models are not measured.
 
 The aggregator writes the BF16 copy as a third blob per slice: 2 bytes per parameter beside the 12 of weights and state. Converting in the store on each read would save those, but cost CPU per download, and leave the member no digest to check.
 
