@@ -173,8 +173,13 @@ class RegistryService:
 
     async def _compute_state_digest(self, peer: Peer, request: GetStateDigest) -> StateDigest:
         await self.host.wait_for_exact_index(request.group, request.at_index, request.wait_seconds)
+        service = self._get_group_service(request.group)
         try:
-            return StateDigest(*await self._get_group_service(request.group).compute_state_digest())
+            return StateDigest(*await service.compute_state_digest())
+        except FileNotFoundError:
+            if self.host.get_state_machine(request.group) is cast(StateMachine, service):
+                raise
+            raise OutcomeUnknownError(f"a snapshot replaced {request.group} during its digest") from None
         except CorruptionError as error:
             self.host.report_corruption(request.group, error)
             raise
