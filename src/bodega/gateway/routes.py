@@ -19,6 +19,7 @@ class RouteReporter:
     def __init__(self, router: Router, leaders: LeaderTable) -> None:
         self._router = router
         self._health = router.health
+        self._health.adopts_gateway_suspects = False  # Two gateways would confirm each other permanently.
         self._leaders = leaders
 
     async def run(self) -> None:

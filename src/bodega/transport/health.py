@@ -30,6 +30,7 @@ class HealthTable:
         self._late_replies: dict[str, tuple[float, float]] = {}  # The raised ping timeout, and its expiry.
         self._defects: dict[str, tuple[Defect, ...]] = {}  # Only of the peers that report any.
         self._defective_nodes: set[str] = set()
+        self.adopts_gateway_suspects = True
         self._suspects_by_gateway: dict[str, tuple[str, ...]] = {}
         self._gateway_suspects: frozenset[str] = frozenset()
 
@@ -59,7 +60,7 @@ class HealthTable:
             self.changed.notify_waiters()
 
     def record_gateway_suspects(self, gateway: str, names: tuple[str, ...]) -> None:
-        self._suspects_by_gateway[gateway] = names
+        self._suspects_by_gateway[gateway] = names if self.adopts_gateway_suspects else ()
         if (
             suspects := frozenset[str]().union(*self._suspects_by_gateway.values())
         ) != self._gateway_suspects:
