@@ -3,6 +3,8 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 # A test starts up to 20 processes, so more workers than this only slow each other down.
 MAX_TEST_WORKERS ?= 8
+# Otherwise pytest counts the cores of the machine, even those that this process may not use.
+export PYTEST_XDIST_AUTO_NUM_WORKERS ?= $(shell nproc)
 
 EXTRAS_BIN := .venv-extras/bin
 EXTRAS_INSTALLED := .venv-extras/.installed

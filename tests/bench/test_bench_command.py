@@ -36,7 +36,11 @@ def test_repeated_sigterm_stops_the_cluster_without_a_traceback(tmp_path):
     options = ["--scenario", "hot-tags", "--sessions", "30", "--duration", "1", "--directory", str(tmp_path)]
     command = [sys.executable, "-m", "bodega", "bench", *options]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        assert any("phase quiet" in line for line in process.stderr)
+        output = ""
+        while "phase quiet" not in output:
+            line = process.stderr.readline()
+            assert line, output
+            output += line
         process.terminate()
         time.sleep(0.05)
         process.terminate()
