@@ -1,5 +1,61 @@
 # The crowd benchmark, and the runs of version 0.3.0
 
+## Problem
+
+The main figure came from [16 fast members](whole-job-benchmark.md), which send few, large requests. A collective has 4,000 slow ones, so its cost is per request and per connection.
+No benchmark had let them all register at once either, although every run begins that way.
+
+## Why three phases
+
+`bodega bench --scenario crowd` runs production clients through three phases, because each has another bottleneck and one average would hide two of them.
+
+1. **The join.** All members register at once, which saturates the servers. Cost says little here. The figures are the rate, the latencies of members that already train, and lost leases.
+2. **Training alone**, once the join's merges have ended. This is the cost of renewals, claims and submissions, which tagging would otherwise dwarf.
+3. **Training while new members tag and register as many records from raw text.** Over a run each record is tagged, registered and claimed once, so equal rates give a record's whole cost.
+   This is the main figure. It divides by the lower of the two rates, so joiners that fall behind cannot improve it.
+
+The 4,000 members' 600 million records are pre-tagged, since tagging them would take the key service alone two CPU-hours with AVX2. Raw text gets other tags than a pre-tagged record,
+so **the five raw-text joiners share records only with each other**. Real joiners would also meet records that the crowd holds or has trained; this benchmark does not measure that.
+
+Each member has 1,500 unique records per shard. The earlier shape, `--crowd-shape many-shards`, has 190, which makes claims smaller and more frequent than real corpora do. The runs below do not cover it, nor `--aggregation mean`.
+
+## The crowd's runs
+
+`bodega bench --scenario crowd --server-cpus 0-8 --client-cpus 10-31` ran alternately on 20dc028, which is version 0.2.0 with this benchmark, and on d7dbbc2.
+The host was an idle AMD Zen 3 virtual machine with 32 CPUs and without AVX-512 IFMA.
+
+| | 20dc028, run 1 | Run 2 | Run 3 | d7dbbc2, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|---|
+| Violations, which include lost healthy leases | 41 | 1,024 | 0 | 0 | 0 | 0 |
+| **Join:** million tags registered per second | 3.15 | 2.13 | 4.28 | 6.50 | 6.09 | 5.43 |
+| First batch, p99 in s | | | 96 | 3.68 | 1.75 | 2.59 |
+| Submission, p99 in s | | | 40 | 0.83 | 0.92 | 0.93 |
+| Any claim, p99 in s | | | 3.84 | 2.25 | 2.25 | 2.30 |
+| Urgent claim, p99 in s | | | | 0.60 | 0.78 | 0.79 |
+| **Training alone:** server cores | 2.42 | 2.88 | 2.55 | 1.31 | 1.25 | 1.28 |
+| Registries' cores | | | 1.73 | 0.54 | 0.53 | 0.63 |
+| Gateways' cores | | | 0.55 | 0.68 | 0.63 | 0.56 |
+| Stores' cores | | | 0.26 | 0.09 | 0.08 | 0.09 |
+| **Training and tagging:** server CPU-s per million records | | | 36.8 | 19.4 | 18.4 | 18.8 |
+| Key service's cores | | | 4.82 | 2.57 | 2.50 | 2.55 |
+| Registries' cores | | | 1.80 | 0.78 | 0.71 | 0.73 |
+| Gateways' cores | | | 0.49 | 0.42 | 0.37 | 0.37 |
+| Stores' cores | | | 0.22 | 0.09 | 0.08 | 0.09 |
+| Claims per second | | | 244 | 127 | 130 | 135 |
+| Any claim, p99 in s | | | 0.054 | 2.06 | 2.05 | 2.12 |
+| Urgent claim, p99 in s | | | | 0.030 | 0.019 | 0.018 |
+| Submission, p99 in s | | | 0.10 | 0.66 | 0.61 | 0.62 |
+| Trainers' idle time | | | 0.17% | 0.17% | 0.17% | 0.17% |
+
+20dc028 does not tell urgent claims from others. Of its first two runs only the progress lines remain: my script failed to parse the output of a run with violations, which has more text after the result's JSON.
+So the kinds of those violations are unknown, although this join is known to cost 0.2.0 healthy leases. Its other figures come from its one clean run, which had the fastest join.
+
+- The total and the cost of training both fell by half. The key service gave 11.4 of the 18 CPU-s saved, and the registries 5.4.
+- The goal of 11 CPU-s is missed on this CPU, where the key service alone takes 12.8. All other servers take 6.0.
+- Training misses its goal of one core. The gateways did not get cheaper in that phase, and now take half. They cost less in the next phase, which has more load; I did not find out why.
+- Urgent claims during the join take three times their goal of 0.25 s.
+- Batching has a price. After the join, the p99 of a submission rose from 0.1 to 0.6 s, and that of a claim from 54 ms to 2.1 s. Trainers were no more idle for it.
+
 ## The whole job and the steady load
 
 Each of three rounds ran 12c6ecb (version 0.2.0), the baseline 2460ae4, the peer and 9bbae0a in turn, on an idle AMD Zen 3 virtual machine with 32 CPUs and without AVX-512 IFMA.
