@@ -91,3 +91,36 @@ The same rounds ran `bodega bench --server-cpus 0-5 --client-cpus 8-19`, without
 | | 3 | 1.57 | 3.32 | 32 |
 
 The ranges overlap, so these runs show no change in the steady load's cost. Its goal of 1.1 is missed.
+
+## With IFMA
+
+These runs are of d148416 on an AMD Zen 5 virtual machine with 32 CPUs, five of which ran tests. The crowd had `--server-cpus 0-8 --client-cpus 14-31`, did not alternate with 0.2.0, and had no violation.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| **Join:** million tags registered per second | 3.42 | 3.79 | 3.78 |
+| First batch, p99 in s | 6.15 | 4.73 | 4.71 |
+| Submission, p99 in s | 1.00 | 0.90 | 0.98 |
+| Urgent claim, p99 in s | 0.62 | 0.58 | 0.68 |
+| **Training alone:** server cores | 1.32 | 1.39 | 1.44 |
+| **Training and tagging:** server CPU-s per million records | 11.9 | 12.6 | 12.5 |
+| Key service's cores | 0.72 | 0.78 | 0.77 |
+| Registries' cores | 1.02 | 1.07 | 1.06 |
+| Gateways' cores | 0.51 | 0.53 | 0.52 |
+| Stores' cores | 0.11 | 0.12 | 0.12 |
+
+The goal of 11 CPU-s is missed here too, and so is the join's rate. The servers other than the key service cost 8.6 CPU-s, against 6.0 on the idle Zen 3.
+These runs cannot tell how much of that is due to the host and how much to the tests beside them.
+
+The whole job with 12 million records did alternate, and every model was exact. CPU figures are in CPU-seconds per million records.
+
+| Commit | Round | Servers | Key service | Registries | Clients | Records/s |
+|---|---|---|---|---|---|---|
+| d148416 | 1 | 7.96 | 3.82 | 2.82 | 21.11 | 615,000 |
+| | 2 | 7.66 | 3.84 | 2.62 | 20.64 | 641,000 |
+| | 3 | 8.01 | 3.91 | 2.79 | 21.13 | 592,000 |
+| 12c6ecb | 1 | 9.19 | 4.70 | 3.21 | 22.71 | 586,000 |
+| | 2 | 9.08 | 4.75 | 3.08 | 22.43 | 597,000 |
+| | 3 | 8.35 | 4.51 | 2.73 | 21.20 | 656,000 |
+
+The servers' median fell by 12% and the clients' by 6%. The rates overlap.
