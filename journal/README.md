@@ -6,6 +6,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 ## Goal and overall design
 
 - [The main job and the number to optimize](main-job-and-target.md)
+- [The crowd benchmark, and the runs of version 0.3.0](crowd-benchmark.md)
 - [The whole job as the main benchmark](whole-job-benchmark.md)
 - [Where a member's wall time goes in the main job](main-job-throughput.md)
 - [A ledger and shards, not two-phase commit](ledger-and-shards.md)
@@ -102,6 +103,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Why trainers waited](trainer-idle-time.md)
 - [Failover and mass reconnection with 4,000 clients](scale-reconnection.md)
 - [Surviving a mass join](overload.md)
+- [Why the peak rate fell](peak-regression.md)
 - [One view of health](failure-detection.md)
 - [A warm successor, and the return of leadership](leader-warm-up.md)
 
