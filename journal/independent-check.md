@@ -325,3 +325,106 @@ Left out: a destroyed server and healing, clock skew, peak load, captured traffi
 Three later changes to tests were reviewed, and none is weaker. `forget_flushed_tags` must still violate P2, in a scenario that always reaches a flushed tag.
 The audit's test waits for the copy that it damages. In `test_weighting.py`, a lone trainer's norm of 1e9 among idle sessions and a deferral that ended after 10 s
 were replaced, because the rule now defers both on purpose; four new tests cover that.
+
+## Version 0.3.0: what is promised, and how it is checked
+
+The earlier rules stay. `make test-independent` runs a `sum` and a `mean` check on one host, and all 36 mutations, in CI. On 2 cores it passed
+three times of three, in 5.6, 5.8 and, from a fresh clone with the install, 7.4 minutes.
+
+| Promise or mechanism | Check |
+|---|---|
+| All 4,000 members join within 30 s, and no healthy lease is lost | `crowd.py` runs production clients, 190 per process, each with its own record. The report has the waits for the opening and the first batch. |
+| Uploads are quantized once, without bias | The recorder decodes the int4 blocks that were sent, from docs/protocol.md alone. Each value is within one step of the delta, and the mean of 132,000 copies within 0.03 steps. Every attempt has the ledger's digest. |
+| Each quantized update is in the model once | The exported model equals an F64 computation from the decoded values, within 1e-4. A task's download may also differ by BF16's rounding. The model has two slices, and an update two chunks. |
+| A task goes on after a lost lease only if it wins all of its tags | Some clients block their event loop for 1.3 leases, with and without rivals. An update changes sessions only unchanged and after its rejection. The sum over distinct records stays exact. |
+| An outlier is refused, and its records stay untrained | A third of the `mean` jobs submit one. It must not be in the ledger. Any other refusal fails the client. |
+| No accepted update is erased; shares follow the work | Two thirds of the members state tokens. A share is at most the bound that follows from the work since its base version, and at least 1/21 of that. |
+| The ledger's history is in segments | Segments of 16 updates on one host, and of 64 in the `mean` run on machines. The ledger's list must match the clients' record. |
+
+Two bugs planted in a copy of the product were caught: rounding to the nearest code, and encoding an update again for its new session.
+A pause used to excuse every session of its job; now it excuses only those that it overlaps.
+
+### Review of the changes to the checkers since 12c6ecb
+
+| Change | Judgement |
+|---|---|
+| A lease counts from a request's first attempt, and a repeated opening may return the same session | Weaker, by exactly what docs/protocol.md now states. A case each tests that such a lease may end then, and not earlier. |
+| An update may move to another session | As strict, with the new rule for resubmissions. The independent checker did not compare the digests; it does now. |
+| `mean`: derived rounds, momentum and look-ahead; no clipping | Stricter. Neither checker had a lower bound on a share; the independent one has now. |
+| A task's weights were rounded to BF16 after averaging | Wrong, since that rounds twice. Reverted; the member rounds each value. |
+
+### Bugs that it found
+
+None gave a wrong answer.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| In the join, a claim of one tag waited 17.8 s | From the code: claims of members that had just lost tags queued behind their own registrations | 96d63e7. No claim in the final run's join took 3 s. |
+| A registered tag was taken over after 29.75 s, within P4 by chance | From the code and the member's polls: each change of gateway restarted a wait of up to 15 s. The simulator has too few members for that wait. | 22b7431. A run with 18 gateway kills before the fix reached only 12.9 s, so its evidence is a unit test. |
+| Seed 33790078: a follower stayed one entry behind | A deferred follower counted as in sync while it was probing, so a lost probe was never repeated | 8962efc |
+| Seeds 41050431 and 41170175: a handler of the audit raised `FileNotFoundError` | A snapshot replaced the ledger's segments during their verification | 927dacc |
+| With one disk at 20 IOPS, 318 submits took 3 to 6.6 s | **Every gateway suspected every store, from the start.** Gateways that start before the registries dial each other, and then confirmed each other's suspects permanently. | 996f28d. Afterwards none took 3 s, and the suspects followed the faults. |
+| `status` advised removing a healthy node for packet loss, 19 s after another was killed | Probably retransmissions to the dead node | It now counts only nodes that answer. Not checked again. |
+
+The slow disk shows why each stall needs a cause: two runs had passed with it. The ledger's receipts showed that most members who preferred
+the slow store still used it, and pinging the gateways showed why.
+
+### Three zones (commit 996f28d, seed 507)
+
+Twelve virtual machines: six servers of 4 cores in three zones, two with a key service and an aggregator each, and four of 8 cores for members,
+80 ms from the others. A `sum` cluster (12 shards, three cores per server, default settings) and a `mean` cluster (6 shards, one core, int4 and BF16, frequent checkpoints)
+ran side by side for 310 s. In `sum`, 3,999 members joined within 30 s, beside 18 fast clients with faults. The servers were then 69 to 88% busy, network tunnels included, and the
+members' machines up to 92%. The rate peaked at 737,000 accepted records/s, and fell to 250,000 by 240 s as members finished.
+
+| Seconds | Fault |
+|---|---|
+| 50, 78, 100 | The ledger leader's server is killed; a server is paused; a zone is cut off |
+| 122, 142, 160 | The ledger leader's disk does 20 IOPS; a server loses 15% of its packets; a gateway is killed |
+| 168, 188, 228 | A full disk; half of a server's files are corrupted; a server is wiped |
+| 240, 264, 295 | An aggregator and a key service are killed; a zone loses power; every server loses power |
+
+| | `sum` | `mean` |
+|---|---|---|
+| Jobs; kills; pauses | 4,109; 21; 24 | 91; 15; 23 |
+| Record occurrences; distinct | 171,189,850; 123,549,109 | 14,867,936; 9,957,816 |
+| Updates accepted; of those, after a lost lease | 25,454; 5 | 726; 7 |
+| Outliers refused | | 33 |
+| The crowd's first batch: median, p99 | 2.0 s, 8.0 s | |
+| Takeover of a contested tag: median, maximum | 0.54 s, 7.9 s | 0.22 s, 0.6 s |
+| Takeover of a registered tag | 0.59 s, 19.4 s | 0 s, 4.2 s |
+| Leases lost by running clients | 0 | 0 |
+| Violations; audit findings; leaks in 17.8 GB | 0; 0; 0 | 0; 0; 0 |
+
+The 19.4 s was not traced; it fits one turn of 15 s and an overdue one of 4 s. These are all stalls over 3 s. **The first three miss the target.**
+
+| Stall | Fault | Cause |
+|---|---|---|
+| 124 claims, up to 5.0 s; 21 submits, 3.7 s | The kill, at the highest load | The new leaders served after 2 s. The longest claims then failed twice more, 1.2 s apart, which fits members that leave a saturated gateway as silent. Most were for the shard whose new leader also led the ledger. |
+| 10 claims, 3.5 s; 4 submits, 3.4 s | 5 to 12 s after that kill | The five other servers were saturated; one of their gateways left a ping unanswered for 0.8 s. |
+| 4 claims, 3.2 s; 2 submits of 1.1 MB, 4.0 s | The zone is cut off | Leaders served after 1.7 s, but those claims were given up only after 2.7 s. That fits a claim's batch interval plus 1 s of silence. The submits were not traced; in an earlier run, such uploads restarted at another store. |
+| 15.3 s; `mean` 22.7 s | Every server loses power, for 5 s | No majority. Registries took up to 8 s to start, or 15 s on the one core of `mean`, and elections 2 s. |
+
+The record does not name a call's gateway, so what "fits" is inferred.
+
+### The earlier runs of this version
+
+| Source | Differences | Result |
+|---|---|---|
+| ac87be9 | Similar faults | Passed. In the join, openings took up to 8.1 s and submits 9.9 s. |
+| 4d54874 | 80 ms between the servers too. A zone paused, then one killed; a one-way cut; an old disk; a restart on a full disk. | Passed. The zone's pause stalled claims 4.5 s and submits 7.2 s, and the join claims 8.5 s. |
+| Just before 22b7431 | 80 ms between the servers too. 18 gateway kills; a zone loses power. | The audit failed, because that zone never restarted: the test had not synced its copies of `node.toml`. No other rule fired. |
+| 00907c7, d148416 | The final run's faults | Passed, with the slow disk's stall. The kill stalled claims 4.9 and 4.5 s. The first batch's p99 was 7.9 and 11.0 s. |
+| d148416 | As 4d54874 | Stopped unchecked, once it had shown the gateways' suspects |
+
+No running client lost its lease in any checked run.
+
+| Simulator | Fresh seeds | Failed |
+|---|---|---|
+| Four commits before d148416 | 20,700 | 33790078 |
+| d148416 | 20,000 | 41050431, 41170175 |
+| 996f28d | 18,500 | None |
+
+Batches of 250 or 300 seeds that had not ended in time were stopped, and are not counted.
+
+Left out: a destroyed server and healing, clock skew, captured traffic, int8, the ratio limit on outliers, and a join that lasts for hours. The crowd brought ready tags, so
+the key service was never saturated. The final source was not run with 80 ms between the servers.
