@@ -422,9 +422,9 @@ No running client lost its lease in any checked run.
 |---|---|---|
 | Four commits before d148416 | 20,700 | 33790078 |
 | d148416 | 20,000 | 41050431, 41170175 |
-| 996f28d | 18,500 | None |
+| 996f28d | 20,250 | None |
 
-Batches of 250 or 300 seeds that had not ended in time were stopped, and are not counted.
+Before 996f28d, batches of 250 or 300 seeds that had not ended in time were stopped, and are not counted.
 
 Left out: a destroyed server and healing, clock skew, captured traffic, int8, the ratio limit on outliers, and a join that lasts for hours. The crowd brought ready tags, so
 the key service was never saturated. The final source was not run with 80 ms between the servers.
