@@ -17,7 +17,7 @@ No benchmark had let them all register at once either, although every run begins
 The 4,000 members' 600 million records are pre-tagged, since tagging them would take the key service alone two CPU-hours with AVX2. Raw text gets other tags than a pre-tagged record,
 so **the five raw-text joiners share records only with each other**. Real joiners would also meet records that the crowd holds or has trained; this benchmark does not measure that.
 
-Each member has 1,500 unique records per shard. The earlier shape, `--crowd-shape many-shards`, has 190, which makes claims smaller and more frequent than real corpora do. The runs below do not cover it, nor `--aggregation mean`.
+Each member has 1,500 unique records per shard. The earlier shape, `--crowd-shape many-shards`, has 190, which makes claims smaller and more frequent than real corpora do.
 
 ## The crowd's runs
 
@@ -111,6 +111,19 @@ These runs are of d148416 on an AMD Zen 5 virtual machine with 32 CPUs, five of 
 
 The goal of 11 CPU-s is missed here too, and so is the join's rate. The servers other than the key service cost 8.6 CPU-s, against 6.0 on the idle Zen 3.
 These runs cannot tell how much of that is due to the host and how much to the tests beside them.
+
+Two variants ran once each, without a violation. The `mean` run also has smaller corpora, so its higher cost need not come from the rule alone.
+In the `many-shards` join one registry logged a stale ledger feed, although no fault was injected.
+
+| | `--aggregation mean --records 100000` | `--crowd-shape many-shards` |
+|---|---|---|
+| **Join:** million tags registered per second | 3.49 | 0.96 |
+| First batch, p99 in s | 3.84 | 10.4 |
+| Submission, p99 in s | 0.85 | 2.34 |
+| Urgent claim, p99 in s | 1.08 | 3.99 |
+| **Training alone:** server cores | 2.07 | 2.12 |
+| **Training and tagging:** server CPU-s per million records | 14.8 | 15.8 |
+| Claims per second | 150 | 946 |
 
 The whole job with 12 million records did alternate, and every model was exact. CPU figures are in CPU-seconds per million records.
 
