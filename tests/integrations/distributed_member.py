@@ -2,6 +2,7 @@
 
 import itertools
 import sys
+from pathlib import Path
 
 import pytest
 import torch
@@ -16,6 +17,7 @@ from bodega.integrations.pytorch import (
     load_weights,
     submit_weights,
 )
+from tests.cluster.commands import wait_until
 from tests.integrations.counting_model import CountingModel
 
 
@@ -52,6 +54,17 @@ def train_steps(task, module, model):
     return submit_weights(task, model)
 
 
+def list_gloo_threads():
+    return {path for path in Path("/proc/self/task").glob("*/comm") if "gloo" in read_thread_name(path)}
+
+
+def read_thread_name(path):
+    try:
+        return path.read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
 def main(framework, credentials_path, records_path, directory):
     args = TrainingArguments(
         directory,
@@ -63,10 +76,12 @@ def main(framework, credentials_path, records_path, directory):
         lr_scheduler_type="constant",
         max_grad_norm=0,
         save_strategy="no",
+        eval_strategy="epoch",
         use_cpu=True,
     )
     model = LabelledModel()
     parallel_model = torch.nn.parallel.DistributedDataParallel(model) if framework == "pytorch" else None
+    initial_threads = set(Path("/proc/self/task").glob("*/comm"))
     with DistributedClient(credentials_path, [records_path], directory) as client:
         unwrapped_model = LabelledModel()
         try:
@@ -82,6 +97,13 @@ def main(framework, credentials_path, records_path, directory):
                 TaskDataset(next(client.iter_tasks(8)), split_row=split_badly)
         with pytest.raises(bodega.InputError, match="unexpected"):
             load_weights(next(client.iter_tasks(8)), model if client.client else torch.nn.Linear(1, 1))
+        if parallel_model and (plain_task := next(client.iter_tasks(8)).local_task):
+            for function, module in itertools.product(
+                [load_weights, submit_weights], [parallel_model, model]
+            ):
+                with pytest.raises(bodega.InputError, match="DistributedDataParallel of 2 ranks"):
+                    function(plain_task, module)
+            load_weights(plain_task, unwrapped_model)  # Each rank may be a member of its own.
         token_counts = []
         # A task of one record has fewer windows than ranks, or an odd number of them.
         for max_records in itertools.chain([1] * 8, itertools.repeat(13)):
@@ -92,9 +114,12 @@ def main(framework, credentials_path, records_path, directory):
             if parallel_model:
                 assert train_steps(task, parallel_model, parallel_model).accepted
             else:
-                assert train_task(task, model, args, split_row=split_row).accepted
+                eval_dataset = split_row({"id": 1})
+                assert train_task(task, model, args, split_row=split_row, eval_dataset=eval_dataset).accepted
         if client.client:
             print(f"sessions: {client.client.get_statistics().session_count}, tokens: {sum(token_counts)}.")
+        assert list_gloo_threads() - initial_threads
+    wait_until(lambda: not list_gloo_threads() - initial_threads)
     torch.distributed.destroy_process_group()
 
 

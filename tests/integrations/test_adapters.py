@@ -70,6 +70,12 @@ def test_other_frozen_weights_and_adapter_settings_are_refused(start_run):
         load_weights(task, create_model(lora_dropout=0.5))
 
 
+def test_order_of_the_names_in_a_setting_is_ignored(start_run):
+    _, client = start_run(create_model(modules_to_save=["ln_f", "wpe"]))
+    with client:
+        load_weights(next(client.iter_tasks()), create_model(modules_to_save=["wpe", "ln_f"]))
+
+
 def save_model_as_release_0_2(model, path):
     tensors = {name: tensor for name, tensor in model.named_parameters() if tensor.requires_grad}
     frozen_tensors = {name: tensor for name, tensor in model.named_parameters() if name not in tensors}

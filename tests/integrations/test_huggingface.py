@@ -59,6 +59,12 @@ def train_remaining_records(client, args, model=None, **trainer_options):
         {"max_steps": 1000},
         {"num_train_epochs": 0.5, "train_sampling_strategy": "group_by_length"},
         {"eval_strategy": "steps", "eval_steps": 1},
+        {"train_sampling_strategy": "batch_rebalance", "gradient_accumulation_steps": 5},
+        {
+            "train_sampling_strategy": "batch_rebalance",
+            "gradient_accumulation_steps": 5,
+            "dataloader_drop_last": True,
+        },
     ],
     ids=lambda options: ",".join(f"{name}={value}" for name, value in options.items()),
 )
@@ -108,6 +114,30 @@ def test_mixed_precision_leaves_the_model_unwrapped(counting_run, create_argumen
         train_remaining_records(client, create_arguments(bf16=True), model)
     assert counting_run.fetch_counts() == ONCE_EACH
     assert model.forward.__func__ is LabelledModel.forward
+
+
+def test_fifth_task_has_the_settings_of_the_first(counting_run, create_arguments):
+    class PrecisionModel(LabelledModel):
+        def forward(self, input_ids, labels, **_):
+            self.has_autocast = torch.is_autocast_enabled("cpu")
+            return super().forward(input_ids, labels)
+
+    class SettingsCallback(TrainerCallback):
+        def on_train_end(self, args, state, control, optimizer, **_):
+            rates = [group["lr"] for group in optimizer.param_groups]
+            settings.append((model.has_autocast, rates, args.gradient_accumulation_steps))
+
+    model, settings = PrecisionModel(), []
+    args = create_arguments(bf16=True, accelerator_config={"gradient_accumulation_kwargs": {"num_steps": 2}})
+    options = {
+        "optimizer_cls_and_kwargs": (torch.optim.SGD, {"params": [{"params": model.parameters(), "lr": 1}]}),
+        "callbacks": [SettingsCallback()],
+    }
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(RECORD_COUNT // 5):
+            train_task(task, model, args, encode_row, **options)
+    assert settings == [(True, [1], 2)] * 5
+    assert counting_run.fetch_counts() == ONCE_EACH
 
 
 @pytest.mark.parametrize("fused", [False, True])
@@ -228,4 +258,21 @@ def test_accumulation_by_accelerate_stays_aligned_after_a_short_step(counting_ru
                         optimizer.step()
                         optimizer.zero_grad()
             assert submit_weights(task, model).record_count == len(dataset)
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_accelerate_unscales_the_gradients_once_in_every_task(counting_run, monkeypatch):
+    accelerator, model = Accelerator(cpu=True), CountingModel()
+    # Accelerate enables FP16 only on a GPU.
+    monkeypatch.setattr(Accelerator, "mixed_precision", "fp16")
+    accelerator.scaler, accelerator.native_amp = torch.amp.GradScaler("cpu"), True
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(RECORD_COUNT // 5):
+            load_weights(task, model)
+            optimizer = accelerator.prepare(torch.optim.SGD(model.parameters(), lr=1))
+            for (ids,) in iter_steps(TaskDataset(task, lambda row: row["id"]), optimizer, batch_size=4):
+                accelerator.backward(model(ids)["loss"])
+                accelerator.clip_grad_norm_(model.parameters(), 100)
+                optimizer.step()
+            submit_weights(task, model)
     assert counting_run.fetch_counts() == ONCE_EACH

@@ -31,6 +31,12 @@ class Ranks:
         self.index: int = 0 if group is None else group.rank()
         self.count: int = 1 if group is None else group.size()
 
+    def close(self) -> None:
+        """Join the group's threads. One that frees a tensor during the interpreter's exit aborts it."""
+        group, self._group = self._group, None
+        if group is not None and torch.distributed.is_initialized():
+            torch.distributed.destroy_process_group(group)
+
     def gather_values(self, value: ResultT) -> list[ResultT]:
         values = [value] * self.count
         if self.count > 1:
@@ -147,7 +153,8 @@ class DistributedClient:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._resources.close()
+        with contextlib.closing(self._ranks):
+            self._resources.close()
 
     def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> Iterator[DistributedTask]:
         """See `Client.iter_tasks`. `max_records` counts the records of all ranks."""

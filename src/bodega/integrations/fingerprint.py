@@ -8,6 +8,7 @@ import json
 import re
 import weakref
 from collections.abc import Collection, Mapping
+from typing import Any
 
 import torch
 
@@ -98,8 +99,14 @@ def _check_adapter_config(model: torch.nn.Module, config_text: str) -> None:
     expected, found = json.loads(config_text), read_adapter_config(model)
     # A setting that only one side has comes from another version of PEFT.
     for name in sorted(expected.keys() & found.keys() - _LOCAL_ADAPTER_SETTINGS):
-        if found[name] != expected[name]:
+        if _normalize_setting(found[name]) != _normalize_setting(expected[name]):
             raise InputError(f"the adapter has {name}={found[name]!r}, but the run has {expected[name]!r}")
+
+
+def _normalize_setting(value: Any) -> object:
+    """PEFT writes a set of names, such as `target_parameters`, in the order of the process's hash seed."""
+    is_name_list = isinstance(value, list) and all(isinstance(item, str) for item in value)
+    return set(value) if is_name_list else value
 
 
 def _check_trainable_count(shared_tensors: NamedTensors, metadata: Mapping[str, str]) -> None:

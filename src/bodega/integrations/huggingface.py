@@ -1,6 +1,5 @@
 """Hugging Face: trains one task with transformers.Trainer. With LoRA, only the adapter is exchanged."""
 
-import copy
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal, TypeAlias, overload
@@ -15,6 +14,7 @@ from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.step_tracker import check_learning_rate
 from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset
 from bodega.integrations.token_counts import TokenCounter, count_batch_tokens, sum_token_counts
+from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
 from bodega.integrations.weights import Submission, load_weights, submit_weights
 from bodega.protocol.errors import InputError
 
@@ -70,14 +70,12 @@ def train_task(
     load_weights(task, model)
     dataset = TaskDataset(task, transform, split_row=split_row)
     if dataset and dataset.can_start_step:
-        args = copy.copy(args)
+        args = copy_arguments(args)
         # Trainer seeds every generator, so each task would repeat the same order and dropout masks.
         args.seed = dataset.derive_seed(args.seed)
         args.data_seed = None if args.data_seed is None else dataset.derive_seed(args.data_seed)
-        trainer = _TaskTrainer(dataset, count_tokens, model=model, args=args, **trainer_options)
-        trainer.train_one_epoch()
-        # With mixed precision, each Trainer would add another wrapper around `model.forward`.
-        trainer.accelerator.unwrap_model(model, keep_fp32_wrapper=False)
+        with isolate_model(model):
+            _TaskTrainer(dataset, count_tokens, model=model, args=args, **trainer_options).train_one_epoch()
     return submit_weights(task, model, wait=wait)
 
 
@@ -110,6 +108,7 @@ class _TaskTrainer(Trainer):
 
     def __init__(self, dataset: TaskDataset, count_tokens: TokenCounter, **options: Any) -> None:
         super().__init__(train_dataset=_IndexedDataset(dataset, range(len(dataset))), **options)
+        self.optimizer_cls_and_kwargs = copy_optimizer_options(options.get("optimizer_cls_and_kwargs"))
         self.data_collator = _IndexedCollator(self.data_collator)
         self._dataset = dataset
         self._count_tokens = count_tokens
@@ -119,7 +118,9 @@ class _TaskTrainer(Trainer):
     def train_one_epoch(self) -> None:
         """Train the task, then the remaining windows of the records that it has trained partly."""
         args = self.args
-        if len(self._dataset) < args.train_batch_size:
+        drops_whole_steps = args.train_sampling_strategy == "batch_rebalance"
+        batch_count = args.gradient_accumulation_steps if drops_whole_steps else 1
+        if len(self._dataset) < args.train_batch_size * batch_count:
             args.dataloader_drop_last = False  # Otherwise the last records would never be trained.
         self._train_until_applied()
         args.dataloader_drop_last, args.max_steps, args.num_train_epochs = False, -1, 1
@@ -140,27 +141,47 @@ class _TaskTrainer(Trainer):
     def _train_indexes(self, indexes: Sequence[int]) -> None:
         self.train_dataset = _IndexedDataset(self._dataset, indexes)
         self._step_callback.clear_batches()
-        with self._dataset.ignore_padding(len(indexes), self.model.parameters()):
-            self.train()
+        try:
+            with self._dataset.ignore_padding(len(indexes), self.model.parameters()):
+                self.train()
+        finally:  # Trainer leaves this hook on the model after an exception.
+            if noise_hook := getattr(self, "neftune_hook_handle", None):
+                noise_hook.remove()
 
     def get_train_dataloader(self) -> DataLoader[Any]:
         """Under DDP, Accelerate's loader would fill the last batches with repeated records."""
         args = self.args
-        if args.world_size == 1:
+        if args.world_size > 1:
+            batches = self._dataset.plan_rank_batches(
+                range(len(self.train_dataset)),
+                args.train_batch_size,
+                shuffle=args.train_sampling_strategy != "sequential",
+                drop_last=args.dataloader_drop_last,
+            )
+        elif args.train_sampling_strategy == "batch_rebalance":
+            batches = self._plan_rebalanced_batches()
+        else:
             return super().get_train_dataloader()
-        batches = self._dataset.plan_rank_batches(
-            range(len(self.train_dataset)),
-            args.train_batch_size,
-            shuffle=args.train_sampling_strategy != "sequential",
-            drop_last=args.dataloader_drop_last,
-        )
         return DataLoader(
             self.train_dataset,
             batch_sampler=batches,
             collate_fn=self._get_collator_with_removed_columns(self.data_collator, description="Training"),
             num_workers=args.dataloader_num_workers,
             pin_memory=args.dataloader_pin_memory,
+            prefetch_factor=args.dataloader_prefetch_factor,
+            multiprocessing_context=args.dataloader_multiprocessing_context,
         )
+
+    def _plan_rebalanced_batches(self) -> list[list[int]]:
+        """Trainer's sampler pads its last step with repeated records, each in a batch of its own."""
+        sampler: Any = self._get_train_sampler()
+        sampler.set_epoch(self.args.seed)
+        batches, planned_indexes = [], set[int]()
+        for batch in sampler:
+            if planned_indexes.isdisjoint(batch):
+                planned_indexes.update(batch)
+                batches.append(batch)
+        return batches
 
     def create_scheduler(self, num_training_steps: int, optimizer: Any = None) -> Any:
         """Leave out the first step of a warmup, whose learning rate is 0."""

@@ -10,6 +10,7 @@ import torch
 
 from bodega.client.optimizer_steps import has_learning_rate, is_step_skipped
 from bodega.integrations.task_dataset import TaskDataset
+from bodega.integrations.wrappers import find_accelerator, remove_previous_optimizers
 from bodega.protocol.errors import InputError
 
 
@@ -54,6 +55,8 @@ class StepTracker:
     def __init__(self, dataset: TaskDataset, optimizer: torch.optim.Optimizer) -> None:
         self._dataset = dataset
         self._accelerate_state: Any = getattr(optimizer, "gradient_state", None)
+        if (accelerator := find_accelerator(optimizer)) is not None:
+            remove_previous_optimizers(accelerator, optimizer)
         # Accelerate's wrapper has no hooks, and calls the step of the optimizer that it wraps.
         while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
             optimizer = wrapped

@@ -20,6 +20,7 @@ from bodega.integrations.model_tensors import (
     list_wrapped_tensors,
     view_as_tensor,
 )
+from bodega.integrations.wrappers import check_rank_count
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
 
@@ -29,6 +30,7 @@ Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None
 def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
     """Set `model` to the task's model version. Call this at the start of every task."""
     task = as_distributed_task(task)
+    check_rank_count(model, task.ranks.count)
 
     def copy_weights(task: Task) -> tuple[list[str], Mapping[str, str]]:
         arrays = task.load_model()
@@ -62,6 +64,7 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
     than data, limits the run (journal/overlapped-transfers.md).
     """
     task = as_distributed_task(task)
+    check_rank_count(model, task.ranks.count)
     if task.ranks.count > 1:
         parameters = {name: tensor for name, tensor in list_tensors(model).items() if tensor.requires_grad}
         if len(set(task.ranks.gather_values(hash_tensors(parameters)))) > 1:
