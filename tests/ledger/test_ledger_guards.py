@@ -41,6 +41,10 @@ def check_ledger(tmp_path):
     return lambda scenario: asyncio.run(run_scenario(scenario))
 
 
+async def refuse_confirmation():
+    raise errors.NotLeaderError("deposed")
+
+
 def apply_command(ledger, command):
     return ledger.propose_command(commands.encode_command(command)).result()
 
@@ -63,9 +67,6 @@ def apply_command(ledger, command):
     ids=lambda request: type(request).__name__,
 )
 def test_deposed_leader_gives_no_answer_that_its_successor_could_have_changed(check_ledger, request_message):
-    async def refuse_confirmation():
-        raise errors.NotLeaderError("deposed")
-
     async def run_scenario(ledger):
         ledger.confirm_leadership = refuse_confirmation
         peer = OWNER if isinstance(request_message, messages.AcceptUpdate) else NODE
@@ -297,3 +298,12 @@ def test_damaged_index_is_found_before_any_lookup(tmp_path, operation):
         await service.close()
 
     asyncio.run(run_scenario())
+
+
+def test_deposed_leader_gives_a_member_no_version_to_export(check_ledger):
+    async def run_scenario(ledger):
+        ledger.confirm_leadership = refuse_confirmation
+        with pytest.raises(errors.NotLeaderError, match="deposed"):
+            await ledger.call(messages.GetModelVersion(), OWNER)
+
+    check_ledger(run_scenario)

@@ -29,7 +29,7 @@ from bodega.protocol.errors import (
     TagKeyMismatchError,
 )
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.identity import Peer
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
@@ -216,8 +216,7 @@ class LedgerLeader:
                 await self._wait_until(self._model_signal, is_published, request.wait_seconds)
             finally:
                 self._awaited_update_numbers -= collections.Counter([request.min_update_number])
-        if peer.role != Role.MEMBER:  # Any published version is a valid start for a member's task.
-            await self._leadership.confirm_leadership()
+        await self._leadership.confirm_leadership()
         return live.model
 
     async def list_model_versions(
