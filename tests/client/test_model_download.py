@@ -21,7 +21,13 @@ def test_finished_member_downloads_the_final_model(cluster, create_member, tmp_p
     output_path = tmp_path / "output" / "model.safetensors"
     with pytest.raises(bodega.InputError, match="existing directory"):
         bodega.download_model(credentials, output_path)
+    for other_path in (credentials, data):
+        content = other_path.read_bytes()
+        with pytest.raises(bodega.InputError, match="not overwritten"):
+            bodega.download_model(credentials, other_path)
+        assert other_path.read_bytes() == content
     output_path.parent.mkdir()
+    output_path.touch()
     run_command("model", "download", "--credentials", credentials, "--output", output_path)
     assert list(output_path.parent.iterdir()) == [output_path]
     np.testing.assert_array_equal(

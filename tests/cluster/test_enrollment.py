@@ -12,6 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from bodega.client import enrollment
+from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster import invitations
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
@@ -21,6 +22,7 @@ from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, TagKe
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.process_messages import GetProcessStatus
+from bodega.protocol.tensors import encode_tensors
 from bodega.transport import certificates, member_issuer
 from bodega.transport.channel import FutureCall
 from bodega.transport.framing import FrameKind, encode_prefix
@@ -86,16 +88,18 @@ def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cl
         with pytest.raises(TagKeyMismatchError, match="bodega refresh"):
             train_texts(second, "unrefreshed", TEXTS, path)
         (corpus_path := tmp_path / "corpus.txt").write_text(TEXTS[0])
+        model_data = encode_tensors(create_fake_model())
+        (model_path := tmp_path / "model.safetensors").write_bytes(model_data)
         for arguments in (
             ["lookup", TEXTS[0]],
             ["overlap", corpus_path],
-            ["model", "download", "--output", corpus_path],
+            ["model", "download", "--output", model_path],
         ):
             assert (
                 "bodega refresh"
                 in run_command(*arguments, "--credentials", path, expected_exit_code=2).stderr
             )
-        assert corpus_path.read_text() == TEXTS[0]
+        assert model_path.read_bytes() == model_data
         (tmp_path / "member.toml.tmp").write_text("unrelated")
         run_command("refresh", "--credentials", path)
         assert [file.read_text() for file in tmp_path.glob("*.tmp")] == ["unrelated"]

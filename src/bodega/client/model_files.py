@@ -8,7 +8,7 @@ from bodega.client.adapter_export import convert_to_adapter
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import ADAPTER_CONFIG_KEY
-from bodega.protocol.tensors import Tensors, view_file
+from bodega.protocol.tensors import Tensors, read_header_length, view_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.temporary_files import open_output_file
 
@@ -34,12 +34,22 @@ def write_model_file(path: Path, data: BufferList) -> None:
 
 
 def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
-    """In a run that trains a PEFT adapter, a directory stands for the adapter's file in it."""
+    """In a run that trains a PEFT adapter, a directory stands for the adapter's file in it.
+
+    Only a model may be replaced, since another file may be the only copy of a private key or of records.
+    """
     path = path.resolve()
     if ADAPTER_CONFIG_KEY in metadata and path.is_dir():
         path /= ADAPTER_FILE_NAME
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
         raise InputError(f"--output {path} must name a regular file in an existing directory")
+    if path.exists() and (byte_count := path.stat().st_size):
+        try:
+            read_header_length(map_file(path), byte_count)
+        except (OSError, InputError) as error:
+            raise InputError(
+                f"--output {path} exists and is not a readable safetensors file; it was not overwritten"
+            ) from error
     return path
 
 
