@@ -191,6 +191,10 @@ class StoreCluster:
         await stack.enter_async_context(serve_handlers(self.ledger.topology.processes[name], handlers))
         await wait_until(lambda: self.get_metric(name, "is_synchronized"))
 
+    async def restart_store(self, name, disk=None):
+        await self.stop_process(name)
+        await self.start_store(name, disk)
+
     def start_aggregator(self, name="aggregator"):
         context = self._create_context(name, None)
         self._start_service(context, Aggregator(context))

@@ -1,12 +1,11 @@
 """Finds accepted updates that no store has, and lets aggregation pass them. See docs/operator-guide.md."""
 
-import asyncio
 from typing import NamedTuple
 
-from bodega.node.blob_copies import find_blobs, iter_accepted_updates
-from bodega.protocol.errors import RetryableError
+from bodega.node.blob_copies import iter_accepted_updates
 from bodega.protocol.ledger_messages import AcceptedUpdate, DiscardUpdate, GetLedgerSummary, GetModelVersion
 from bodega.protocol.topology import ProcessRole
+from bodega.transport.blobs import locate_blobs
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 
@@ -24,22 +23,17 @@ async def find_lost_updates(router: Router) -> LostUpdates:
         async for update in iter_accepted_updates(router, aggregated_number, summary.accepted_update_count)
         if not update.is_lost
     }
-    keys = list(updates)
-    silent_stores = []
-
-    async def ask_store(store: str) -> None:
-        try:
-            for key in await find_blobs(router, store, keys):
-                updates.pop(key, None)
-        except RetryableError:
-            silent_stores.append(store)
-
-    await asyncio.gather(*map(ask_store, router.topology.get_process_names(ProcessRole.STORE)))
+    stores = router.topology.get_process_names(ProcessRole.STORE)
+    stores_by_key, silent_stores = await locate_blobs(router, stores, list(updates))
     # The stores delete what has been aggregated meanwhile.
     if model := await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS):
         aggregated_number = model.last_update_number
-    lost_updates = [update for update in updates.values() if update.update_number > aggregated_number]
-    return LostUpdates(lost_updates, sorted(silent_stores))
+    lost_updates = [
+        update
+        for key, update in updates.items()
+        if update.update_number > aggregated_number and not stores_by_key[key]
+    ]
+    return LostUpdates(lost_updates, silent_stores)
 
 
 async def discard_updates(router: Router, updates: list[AcceptedUpdate]) -> None:

@@ -10,7 +10,6 @@ from bodega.cluster.diagnosis import MISSING_MODEL_PROBLEM, Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
-from bodega.node.blob_copies import find_blobs
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import ConflictError, RetryableError
 from bodega.protocol.ledger_messages import (
@@ -21,6 +20,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
+from bodega.transport.blobs import find_blobs
 from bodega.transport.router import Router
 
 _POLL_TIMEOUT_SECONDS = 1.5

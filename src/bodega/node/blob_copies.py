@@ -14,8 +14,9 @@ from bodega.protocol.ledger_messages import (
     ListUpdates,
     ModelVersion,
 )
-from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobKey, FindBlobs
+from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobKey
 from bodega.protocol.topology import ProcessRole, Topology
+from bodega.transport.blobs import find_blobs, locate_blobs
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 
@@ -88,12 +89,7 @@ async def count_version_copies(router: Router, topology: Topology) -> list[Versi
     request = ListModelVersions(0, is_retained=True)
     models = await router.call_leader(request, CALL_TIMEOUT_SECONDS)
     keys = [location.key for model in models for location in model.weight_locations]
-    stores = topology.get_process_names(ProcessRole.STORE)
-    found = await asyncio.gather(*(_find_reachable_blobs(router, store, keys) for store in stores))
-    stores_by_key: dict[BlobKey, set[str]] = {key: set() for key in keys}
-    for store, found_keys in zip(stores, found, strict=True):
-        for key in found_keys:
-            stores_by_key[key].add(store)
+    stores_by_key, _ = await locate_blobs(router, topology.get_process_names(ProcessRole.STORE), keys)
 
     def is_moving(location: BlobLocation) -> bool:
         expected_stores = topology.get_blob_stores(location.name, location.receipt_stores)[
@@ -114,16 +110,6 @@ async def count_version_copies(router: Router, topology: Topology) -> list[Versi
         for model in models
         if model.version in versions or model is models[-1]
     ]
-
-
-async def find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:
-    """Return those of `keys` that `store` holds."""
-    found_keys = []
-    for start in range(0, len(keys), MAX_BATCH_BLOBS):
-        batch = keys[start : start + MAX_BATCH_BLOBS]
-        is_held = await router.call_process(store, FindBlobs(batch))
-        found_keys += [key for key, is_key_held in zip(batch, is_held, strict=True) if is_key_held]
-    return found_keys
 
 
 async def _find_reachable_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:

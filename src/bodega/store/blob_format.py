@@ -11,6 +11,7 @@ import os
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -20,6 +21,8 @@ from bodega.protocol.store_messages import BlobKey
 
 STORE_FORMAT_VERSION = 1
 CHECKSUM_BYTES = 8
+# Of a lost file, sector or inode. Others, such as EMFILE, say nothing of the copy.
+DAMAGE_ERRNOS = frozenset({errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN})
 
 _HEADER = struct.Struct("<IQ")
 _MAX_METADATA_BYTES = 2**24
@@ -50,6 +53,11 @@ class StoredBlob(msgspec.Struct, gc=False, eq=False):
     data_offset: int
 
 
+class FileScan(NamedTuple):
+    blobs: list[StoredBlob]
+    is_complete: bool  # Otherwise the file may hold further blobs.
+
+
 _encode_metadata = msgspec.msgpack.Encoder().encode
 _decode_metadata = msgspec.msgpack.Decoder(tuple[BlobInfo, bytes]).decode
 compute_checksum = xxhash.xxh3_64_digest
@@ -62,9 +70,10 @@ def encode_record_prefix(info: BlobInfo, checksums: bytes) -> bytes:
     return prefix + bytes(-len(prefix) % 8)
 
 
-def scan_records(path: Path, report_damage: Callable[[Path], None] = lambda path: None) -> list[StoredBlob]:
+def scan_records(path: Path, report_damage: Callable[[Path], None] = lambda path: None) -> FileScan:
     """Return intact records up to the first damaged header. Blobs of several chunks are not verified."""
     blobs = []
+    intact_byte_count = record_offset = 0
     with _suppress_lost_data(), path.open("rb", buffering=_SCAN_BUFFER_BYTES) as file:
         file_size = os.fstat(file.fileno()).st_size
         while len(header := file.read(_HEADER.size)) == _HEADER.size:
@@ -80,10 +89,17 @@ def scan_records(path: Path, report_damage: Callable[[Path], None] = lambda path
                 break
             if len(checksums) > CHECKSUM_BYTES or compute_checksum(file.read(info.byte_count)) == checksums:
                 blobs.append(StoredBlob(info, checksums, path, data_offset))
+                intact_byte_count += data_offset + info.byte_count - record_offset
             else:
                 report_damage(path)
-            file.seek(data_offset + info.byte_count)
-    return blobs
+            record_offset = file.seek(data_offset + info.byte_count)
+        return FileScan(blobs, intact_byte_count == file_size)
+    report_damage(path)
+    return FileScan(blobs, False)
+
+
+def is_blob_intact(blob: StoredBlob) -> bool:
+    return all(read_chunk(blob, offset) for offset in range(0, blob.info.byte_count, MAX_BLOB_CHUNK_BYTES))
 
 
 def read_chunk(blob: StoredBlob, offset: int) -> bytes | None:
@@ -128,9 +144,8 @@ def _read_range(path: Path, offset: int, byte_count: int) -> bytes:
 
 @contextlib.contextmanager
 def _suppress_lost_data() -> Iterator[None]:
-    """Suppress the errors of a lost file or sector. Others, such as EMFILE, say nothing of the copy."""
     try:
         yield
     except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.EIO):
+        if error.errno not in DAMAGE_ERRNOS:
             raise

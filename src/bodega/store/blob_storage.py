@@ -1,6 +1,7 @@
 """A store's local blobs: durable writes, verified reads, space reclamation and the scrub."""
 
 import asyncio
+import dataclasses
 import logging
 import os
 from collections.abc import Awaitable, Callable, Iterable
@@ -18,7 +19,7 @@ from bodega.protocol.tensors import UpdateValidator
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.store import blob_format
-from bodega.store.blob_format import STORE_FORMAT_VERSION, BlobInfo, StoredBlob
+from bodega.store.blob_format import DAMAGE_ERRNOS, STORE_FORMAT_VERSION, BlobInfo, FileScan, StoredBlob
 from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_log import SEGMENT_SUFFIX, BlobLog
 from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
@@ -32,6 +33,15 @@ _MAX_UNSENT_CHUNKS = 64
 _MAX_RECENT_BYTES = 32 * 2**20
 
 
+@dataclasses.dataclass(slots=True)
+class SuspectFile:
+    """A file that has failed a read. It is not deleted until suspect_files.py releases it."""
+
+    blobs: list[StoredBlob]  # The copies that were dropped from the index.
+    possible_keys: list[BlobKey] | None  # Of the records that start-up could not read. None for any key.
+    next_read_time: float = 0.0
+
+
 class BlobStorage:
     def __init__(
         self, data_directory: Path, disk: Disk, schema: dict[str, TensorSpec], settings: StoreSettings
@@ -40,6 +50,7 @@ class BlobStorage:
         self.partial_uploads: dict[tuple[BlobKey, int], PartialUpload] = {}  # By key and size.
         self.free_byte_count = 0  # Less what admitted uploads will still write.
         self.corrupt_blob_count = 0
+        self.suspect_files: dict[Path, SuspectFile] = {}
         self._directory = data_directory / "blobs"
         self._disk = disk
         self._schema = schema
@@ -55,7 +66,7 @@ class BlobStorage:
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
     async def load_files(self) -> None:
-        """Wait out a full or failing disk."""
+        """Index the copies that match their checksums. Wait out a full or failing disk."""
         files = None
         while files is None:
             try:
@@ -63,8 +74,10 @@ class BlobStorage:
             except OSError as error:
                 logger.error("cannot load %s; retrying: %s", self._directory, error)
                 await asyncio.sleep(_LOAD_RETRY_SECONDS)
-        for path, blobs in files.items():
+        for path, (blobs, is_complete) in files.items():
             self.index.add_file(path)
+            if not is_complete:
+                self.suspect_files[path] = SuspectFile([], None)
             for blob in blobs:
                 self.index.add_blob(blob)
         self._measure_free_space()
@@ -185,6 +198,17 @@ class BlobStorage:
                     self._drop_corrupt_blob(blob)
         return intact_blobs
 
+    async def read_suspect_file(self, path: Path) -> list[StoredBlob]:
+        """Return the copies in `path` that are durable and intact now."""
+        # These may follow a damaged header, which ends a scan. The scrub then moves them.
+        segment_blobs = list(self.suspect_files[path].blobs) if path.suffix == SEGMENT_SUFFIX else []
+
+        def read_file() -> list[StoredBlob]:
+            scan = self._load_file(path, lambda path: None)
+            return [*scan.blobs, *filter(blob_format.is_blob_intact, segment_blobs)]
+
+        return await asyncio.to_thread(read_file)
+
     def _get_recent_blob(self, key: BlobKey) -> bytes | None:
         return self._recent_blobs.get(key) or self._older_blobs.get(key)
 
@@ -210,8 +234,8 @@ class BlobStorage:
             path: blobs for path, blobs in self.index.file_blobs.items() if path is not self.log.active_path
         }
         for path, blobs in sealed_files.items():
-            if not blobs:
-                await asyncio.to_thread(path.unlink, missing_ok=True)
+            if not blobs and path not in self.suspect_files:
+                await asyncio.to_thread(_delete_file, path)
                 del self.index.file_blobs[path]
         self._measure_free_space()
         # Most blobs are deleted within seconds, so the newest segments empty without being copied.
@@ -235,7 +259,8 @@ class BlobStorage:
     async def _scrub_file(self, path: Path, blobs: list[StoredBlob]) -> None:
         """Check that a restart would find `blobs`, and that their bytes are intact."""
         seconds_per_byte = 1 / self._settings.scrub_bytes_per_second
-        offsets = {record.data_offset for record in await asyncio.to_thread(blob_format.scan_records, path)}
+        scan = await asyncio.to_thread(blob_format.scan_records, path)
+        offsets = {record.data_offset for record in scan.blobs}
         unlisted_blobs = [blob for blob in blobs if blob.data_offset not in offsets]
         if path.suffix == SEGMENT_SUFFIX:
             if unlisted_blobs:
@@ -313,8 +338,10 @@ class BlobStorage:
             upload.changed.notify_waiters()
 
     async def _discard_upload(self, upload: PartialUpload) -> None:
-        self._forget_upload(upload)
-        await asyncio.to_thread(upload.path.unlink, missing_ok=True)
+        """Do nothing if `upload` has ended meanwhile: its file may be a finished copy."""
+        if self.partial_uploads.get((upload.info.key, upload.info.byte_count)) is upload:
+            self._forget_upload(upload)
+            await asyncio.to_thread(_delete_file, upload.path)
 
     def _create_validator(self, info: BlobInfo) -> UpdateValidator | None:
         """Only aggregators write models, and the store does not look inside them."""
@@ -347,13 +374,14 @@ class BlobStorage:
 
     def _drop_corrupt_blob(self, blob: StoredBlob) -> None:
         if self.index.blobs.get(blob.info.key) is blob:  # Otherwise it was deleted or moved during the read.
-            logger.error("dropping the corrupt or missing copy of %s in %s", blob.info.name, blob.path)
+            logger.error("the copy of %s in %s is corrupt or unreadable", blob.info.name, blob.path)
             self.index.remove_blob(blob.info.key)
+            self.suspect_files.setdefault(blob.path, SuspectFile([], [])).blobs.append(blob)
             self.log.report_damage(blob.path)
             self.corrupt_blob_count += 1
 
     def _count_damaged_record(self, path: Path) -> None:
-        logger.error("ignoring a record in %s that does not match its checksum", path)
+        logger.error("ignoring a record in %s that is corrupt or unreadable", path)
         self.corrupt_blob_count += 1
 
     def _create_directory(self) -> None:
@@ -367,21 +395,46 @@ class BlobStorage:
         for directory in self._directory.parents[:2]:
             self._disk.sync_directory(directory)
 
-    def _scan_directory(self) -> dict[Path, list[StoredBlob]]:
+    def _scan_directory(self) -> dict[Path, FileScan]:
         self._create_directory()
         files = {}
         for path in sorted(self._directory.iterdir()):
             if path.suffix == PARTIAL_SUFFIX:
-                path.unlink()
+                _delete_file(path)
             elif path.suffix in (SEGMENT_SUFFIX, BLOB_SUFFIX) and path.stem.isdigit():
-                # A killed process leaves unsynced records in the page cache. A retry must not get a
-                # receipt for them before they are durable.
-                with path.open("r+b", buffering=0) as file:
-                    try:
-                        self._disk.sync_file(file.fileno())
-                    except OSError:  # The next scan must read the disk, not pages that failed to reach it.
-                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                        raise
-                files[path] = blob_format.scan_records(path, self._count_damaged_record)
+                files[path] = self._load_file(path, self._count_damaged_record)
         self._disk.sync_directory(self._directory)
         return files
+
+    def _load_file(self, path: Path, report_damage: Callable[[Path], None]) -> FileScan:
+        """Sync the file, and verify every chunk in it."""
+        try:
+            file = path.open("r+b", buffering=0)
+        except OSError as error:
+            if error.errno not in DAMAGE_ERRNOS:
+                raise
+            report_damage(path)
+            return FileScan([], False)
+        # A killed process leaves unsynced records in the page cache. A retry must not get a
+        # receipt for them before they are durable.
+        with file:
+            try:
+                self._disk.sync_file(file.fileno())
+            except OSError:  # The next scan must read the disk, not pages that failed to reach it.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                raise
+        scan = blob_format.scan_records(path, report_damage)
+        if path.suffix == BLOB_SUFFIX and not all(map(blob_format.is_blob_intact, scan.blobs)):
+            report_damage(path)
+            return FileScan([], False)
+        return scan
+
+
+def _delete_file(path: Path) -> None:
+    """Leave a file with a damaged inode to `fsck`, so that it does not block other deletions."""
+    try:
+        path.unlink(missing_ok=True)
+    except OSError as error:
+        if error.errno not in DAMAGE_ERRNOS:
+            raise
+        logger.error("cannot delete %s until the next start: %s", path, error)

@@ -54,6 +54,7 @@ class Collector:
         self.pass_finished = ChangeSignal()
         self._name = name
         self._nonce = router.runtime.random.randbytes(8)
+        self._reported_incarnation = b""
         self._router = router
         self._storage = storage
         self._index = storage.index
@@ -73,6 +74,11 @@ class Collector:
         return self._nonce + self._storage.corrupt_blob_count.to_bytes(4, "little")
 
     @property
+    def is_incarnation_reported(self) -> bool:
+        """Whether `is_missing` covers every blob that the ledger takes on a receipt for a lost copy."""
+        return self._reported_incarnation == self.incarnation
+
+    @property
     def has_ledger_contact(self) -> bool:
         return bool(self.pass_count) and asyncio.get_running_loop().time() < self._contact_deadline
 
@@ -83,6 +89,21 @@ class Collector:
 
     def is_retained(self, key: BlobKey) -> bool:
         return key in self._retained_keys
+
+    def is_missing(self, key: BlobKey) -> bool:
+        """Tell whether the ledger needs the blob and this store lacks it. It may belong on other stores."""
+        return key not in self._index.blobs and (
+            key in self.pending_updates
+            or key in self._retained_keys
+            or (self.model is not None and key in self.model.blob_keys)
+        )
+
+    def list_needed_keys(self) -> list[BlobKey]:
+        model_keys = self._retained_keys.union(self.model.blob_keys if self.model else ())
+        return [*sorted(model_keys), *self.pending_updates]
+
+    async def wait_for_pass(self, pass_count: int) -> None:
+        await self.pass_finished.wait_until(lambda: self.pass_count >= pass_count)
 
     async def run(self) -> None:
         while True:
@@ -101,13 +122,14 @@ class Collector:
         session_ids = list(dict.fromkeys([*self._index.session_blobs, *uploading_ids, *idle_ids]))
         download_names, self.download_names = sorted(self.download_names), set()
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
+        incarnation = self.incarnation
         retention = await call_ledger(
             self._router,
             GetBlobRetention(
                 session_ids,
                 self._listed_session_id,
                 self._name,
-                self.incarnation,
+                incarnation,
                 download_names,
                 max(self.retained_models, default=-1),
             ),
@@ -134,6 +156,7 @@ class Collector:
                 ),
                 default=aggregated_number,
             )
+        self._reported_incarnation = incarnation
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)

@@ -37,12 +37,13 @@ class Repairer:
     ) -> None:
         self.missing_blob_count = 0
         self.repaired_blob_count = 0
-        self.has_caught_up = False  # It has every needed blob that it lacked at its start.
         self.lost_versions: dict[int, float] = {}  # Retained versions that no store had, and when.
         self._name = context.process_name
         self._router = context.router
         self._storage = storage
         self._collector = collector
+        self._is_missing = collector.is_missing
+        self._repaired_incarnation = b""
         self._settings = settings
         self._batch_size = compute_batch_size(update_byte_count)
         self._reader = BlobReader(context.router, excluded_store=context.process_name)
@@ -51,22 +52,26 @@ class Repairer:
         self._assignment_topology: Topology | None = None
         self._retained_assignments: dict[int, list[BlobLocation]] = {}  # This store's slices, by version.
 
+    @property
+    def has_caught_up(self) -> bool:
+        """Whether it has every needed blob that it lacked at its start, or whose copy it has lost since."""
+        return self._repaired_incarnation == self._collector.incarnation
+
     async def run(self) -> None:
         """Repair after each pass of the collector."""
-        pass_count = 0
+        collector, pass_count = self._collector, 0
         while True:
-            await self._wait_for_pass(pass_count + 1)
+            await collector.wait_for_pass(pass_count + 1)
             locations = self._find_missing_blobs(is_first_pass=not pass_count)
-            pass_count = self._collector.pass_count
+            pass_count = collector.pass_count
+            incarnation = collector.incarnation if collector.is_incarnation_reported else b""
             due_count = len(locations) + _MAX_RETAINED_BLOBS_PER_PASS
             locations += self._iter_missing_retained_blobs()
             self.missing_blob_count = len(locations)
             await self._repair_blobs(locations[:due_count])
             self.missing_blob_count = sum(self._is_missing(location.key) for location in locations)
-            self.has_caught_up = self.has_caught_up or not self.missing_blob_count
-
-    async def _wait_for_pass(self, pass_count: int) -> None:
-        await self._collector.pass_finished.wait_until(lambda: self._collector.pass_count >= pass_count)
+            if not self.missing_blob_count:
+                self._repaired_incarnation = incarnation
 
     def _find_missing_blobs(self, is_first_pass: bool) -> list[BlobLocation]:
         """A copy with a receipt is due at once. The third waits, as most blobs are needed only briefly."""
@@ -127,14 +132,6 @@ class Repairer:
                         (part.byte_count for part in model.slices), default=0
                     )
                     yield from locations if spare_byte_count > 0 else ()
-
-    def _is_missing(self, key: BlobKey) -> bool:
-        model = self._collector.model
-        return key not in self._storage.index.blobs and (
-            key in self._collector.pending_updates
-            or self._collector.is_retained(key)
-            or (model is not None and key in model.blob_keys)
-        )
 
     async def _repair_blobs(self, locations: list[BlobLocation]) -> None:
         size = self._batch_size

@@ -27,6 +27,7 @@ from bodega.store.collector import Collector
 from bodega.store.repair import Repairer
 from bodega.store.replication import Replicator
 from bodega.store.settings import StoreSettings
+from bodega.store.suspect_files import SuspectFileResolver
 from bodega.store.uploads import UploadReceiver
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
@@ -57,6 +58,7 @@ class StoreService:
             context, storage, collector, self._admission, self._replicator, self._check_loaded
         )
         self._repairer = Repairer(context, storage, collector, settings, estimate_update_bytes(schema))
+        self._suspect_resolver = SuspectFileResolver(context.router, storage, collector, self._repairer)
         self._is_loaded = False
         self._member_read_counts: collections.Counter[int] = collections.Counter()
 
@@ -81,6 +83,7 @@ class StoreService:
             "replication_count": len(self._replicator.replications),
             "pending_update_count": len(self._collector.pending_updates),
             "missing_blob_count": self._repairer.missing_blob_count,
+            "suspect_file_count": len(self._storage.suspect_files),
             "lost_version_count": len(self._repairer.lost_versions),
             "receipts_total": self._receiver.receipt_count,
             "refused_uploads_total": self._receiver.refusal_count,
@@ -98,6 +101,7 @@ class StoreService:
             tasks.create_task(self._collector.run())
             tasks.create_task(self._replicator.run())
             tasks.create_task(self._repairer.run())
+            tasks.create_task(self._suspect_resolver.run())
             tasks.create_task(self._storage.run_scrub())
 
     async def _read_chunk(self, peer: Peer, request: ReadChunk) -> BlobChunk:

@@ -19,8 +19,10 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import (
+    MAX_BATCH_BLOBS,
     BlobChunk,
     BlobKey,
+    FindBlobs,
     ReadBlobs,
     ReadChunk,
 )
@@ -56,6 +58,34 @@ async def download_blob(
     location = BlobLocation(blob_name, digest, tuple(receipt_stores))
     await BlobReader(router).copy_blob(location, lambda _offset, chunk: buffer.write(chunk.data))
     return buffer.getvalue()
+
+
+async def find_blobs(router: Router, store: str, keys: list[BlobKey]) -> list[BlobKey]:
+    """Return those of `keys` that `store` holds."""
+    found_keys = []
+    for start in range(0, len(keys), MAX_BATCH_BLOBS):
+        batch = keys[start : start + MAX_BATCH_BLOBS]
+        is_held = await router.call_process(store, FindBlobs(batch))
+        found_keys += [key for key, is_key_held in zip(batch, is_held, strict=True) if is_key_held]
+    return found_keys
+
+
+async def locate_blobs(
+    router: Router, stores: Iterable[str], keys: list[BlobKey]
+) -> tuple[dict[BlobKey, set[str]], list[str]]:
+    """Return for each key those of `stores` that hold it, and the stores that did not answer."""
+    stores_by_key: dict[BlobKey, set[str]] = {key: set() for key in keys}
+    silent_stores = []
+
+    async def ask_store(store: str) -> None:
+        try:
+            for key in await find_blobs(router, store, keys):
+                stores_by_key[key].add(store)
+        except RetryableError:
+            silent_stores.append(store)
+
+    await asyncio.gather(*map(ask_store, stores))
+    return stores_by_key, sorted(silent_stores)
 
 
 class ByteRange(NamedTuple):

@@ -1,0 +1,125 @@
+"""Copies that fail a read: they are kept until they are replaced, and never counted as intact."""
+
+import contextlib
+import errno
+import os
+from pathlib import Path
+
+import pytest
+
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.errors import NotFoundError
+from bodega.protocol.store_messages import ReadChunk
+from bodega.transport.blobs import download_blob
+from tests.store.store_cluster import LARGE_ELEMENT_COUNT, both_sizes, run_scenario
+from tests.store.test_retention import flip_last_bit
+from tests.waiting import wait_until
+
+
+@contextlib.contextmanager
+def fail_file_calls(paths, error_number, method_names=("open",)):
+    def wrap_method(method):
+        def call_method(path, *arguments, **options):
+            if path in paths:
+                raise OSError(error_number, os.strerror(error_number))
+            return method(path, *arguments, **options)
+
+        return call_method
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        for name in method_names:
+            monkeypatch.setattr(Path, name, wrap_method(getattr(Path, name)))
+        yield
+
+
+async def submit_to_all_stores(cluster):
+    _, key = await cluster.submit_update("a")
+    await cluster.wait_for_stores(key, cluster.stores)
+    await cluster.wait_for_collection()  # Until then, reads are served from memory.
+    return key
+
+
+@both_sizes
+@pytest.mark.parametrize("reader", ["download", "scrub", "start-up"])
+def test_transient_read_error_on_every_store_loses_no_copy(tmp_path, element_count, reader):
+    async def scenario(cluster):
+        key = await submit_to_all_stores(cluster)
+        paths = [path for store in cluster.stores for path in cluster.list_files(store)]
+        for store in cluster.stores:  # This seals the segments.
+            await cluster.restart_store(store)
+        with fail_file_calls(paths, errno.EIO):
+            if reader == "download":
+                with pytest.raises(NotFoundError):
+                    await download_blob(cluster.node, *key)
+            elif reader == "start-up":
+                for store in cluster.stores:
+                    await cluster.restart_store(store)
+            await cluster.wait_for_stores(key, [])
+            await cluster.wait_for_collection()
+        assert all(path.exists() for path in paths)
+        await cluster.wait_for_stores(key, cluster.stores)
+        assert hash_blob(await download_blob(cluster.node, *key)) == key[1]
+
+    run_scenario(
+        tmp_path, scenario, element_count, scrub_interval_seconds=0.05 if reader == "scrub" else 3600
+    )
+
+
+@both_sizes
+def test_store_with_a_corrupt_copy_has_not_caught_up_until_it_is_replaced(tmp_path, element_count):
+    async def scenario(cluster):
+        key = await submit_to_all_stores(cluster)
+        for is_restarted in (True, False):
+            [path] = cluster.list_files("store-0")
+            flip_last_bit(path)
+            for store in cluster.stores[1:]:
+                cluster.running[store].clear()
+            if is_restarted:
+                await cluster.restart_store("store-0")
+            else:
+                with pytest.raises(NotFoundError):
+                    await cluster.node.call_process("store-0", ReadChunk(*key, 8 * element_count))
+            await cluster.wait_for_collection()
+            assert cluster.get_metric("store-0", "blob_count") == 0
+            assert not cluster.get_metric("store-0", "has_caught_up")
+            assert path.exists()
+            for store in cluster.stores[1:]:
+                cluster.running[store].set()
+            await wait_until(lambda: cluster.get_metric("store-0", "has_caught_up"))
+            assert await cluster.find_stores(key) == cluster.stores
+            await wait_until(lambda path=path: not path.exists())
+            await cluster.wait_for_collection()
+
+    run_scenario(tmp_path, scenario, element_count, store_count=2, scrub_bytes_per_second=1)
+
+
+def test_damaged_inode_blocks_neither_the_start_nor_later_deletions(tmp_path):
+    async def scenario(cluster):
+        key = await submit_to_all_stores(cluster)
+        damaged_paths = cluster.list_files("store-0")
+        with fail_file_calls(damaged_paths, errno.EUCLEAN, ("open", "unlink")):
+            await cluster.restart_store("store-0")
+            await cluster.wait_for_stores(key, cluster.stores)
+            assert cluster.get_metric("store-0", "corrupt_blobs_total") == 1
+            repaired_path = cluster.list_files("store-0")[-1]
+            cluster.start_aggregator()
+            await wait_until(lambda: not repaired_path.exists())
+
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT)
+
+
+def test_torn_segment_is_deleted_once_the_blobs_that_it_might_hold_have_a_quorum(tmp_path):
+    async def scenario(cluster):
+        await cluster.stop_process("store-0")
+        cluster.change_topology(retiring_stores=["store-0"])
+        await cluster.submit_update("a")
+        await cluster.stop_process("store-1")
+        path = tmp_path / "store-0" / "blobs" / "000000000001.segment"
+        path.write_bytes(b"torn")
+        await cluster.start_store("store-0")
+        await cluster.wait_for_collection()
+        assert path.exists()
+        await cluster.start_store("store-1")
+        await wait_until(lambda: not path.exists())
+
+    run_scenario(tmp_path, scenario)
