@@ -1,6 +1,6 @@
 """Records in a Python sequence or a Hugging Face dataset, read in place. A line is the index plus 1."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -33,7 +33,8 @@ class Texts:
     def __post_init__(self) -> None:
         if isinstance(self.texts, str):
             raise InputError("Texts takes a sequence of strings, got one string")
-        if not hasattr(self.texts, "__getitem__"):
+        is_keyed = isinstance(self.texts, Mapping) or hasattr(self.texts, "columns")
+        if is_keyed or not hasattr(self.texts, "__getitem__"):
             raise InputError(f"Texts takes a sequence such as a list, got {type(self.texts).__name__}")
 
 
@@ -66,10 +67,19 @@ class SequenceSource:
 
     def _get_rows(self, indexes: Sequence[int]) -> list[Any]:
         if isinstance(self._records, Texts):
-            return [{self._paths[0]: self._records.texts[index]} for index in indexes]
+            return [{self._paths[0]: text} for text in _get_elements(self._records.texts, indexes)]
         if hasattr(self._records, "__getitems__"):  # PyTorch's batch protocol, which `datasets` implements.
             return list(self._records.__getitems__(list(indexes))) if indexes else []
-        return [self._records[index] for index in indexes]
+        return _get_elements(self._records, indexes)
+
+    def _encode_rows(self, rows: list[Any]) -> list[bytes]:
+        if isinstance(self._records, Texts):
+            for text_type in {type(row[self._paths[0]]) for row in rows}:
+                if not issubclass(text_type, str | bytes | None):
+                    raise InvalidRecordError(
+                        f"Texts takes strings, but the element is a {text_type.__name__}"
+                    )
+        return encode_identities(rows, self._paths, self._normalization)
 
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         for first_index in range(start.line, self._record_count, _SCAN_ROW_COUNT):
@@ -92,7 +102,7 @@ class SequenceSource:
     ) -> tuple[list[bytes], list[int], list[tuple[int, str]]]:
         """Return the identities and lines of the valid rows, and the line and reason of the others."""
         try:
-            texts = encode_identities(rows, self._paths, self._normalization)
+            texts = self._encode_rows(rows)
             if max(map(len, texts)) > MAX_RECORD_BYTES:
                 raise InvalidRecordError(OVERSIZED_REASON)
         except InvalidRecordError as error:
@@ -109,7 +119,7 @@ class SequenceSource:
     ) -> SequenceBatch:
         try:
             rows = self._get_rows((entries["line"] - 1).tolist())
-            identities = encode_identities(rows, self._paths, self._normalization)
+            identities = self._encode_rows(rows)
         except (IndexError, InvalidRecordError) as error:
             raise InputError(f"{self.get_name(0)} has changed since it was tagged: {error}") from error
         is_changed = compute_checksums(identities) != entries["checksum"]
@@ -130,3 +140,9 @@ class SequenceSource:
 
     def close(self) -> None:
         """The caller owns the sequence."""
+
+
+def _get_elements(sequence: Any, indexes: Sequence[int]) -> list[Any]:
+    if hasattr(sequence, "iloc"):  # Subscripting a pandas Series selects by label.
+        return list(sequence.iloc[list(indexes)])
+    return [sequence[index] for index in indexes]
