@@ -3,7 +3,10 @@
 import asyncio
 import multiprocessing
 import os
+import queue
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import msgspec
@@ -95,3 +98,11 @@ def test_damaged_keys_of_another_slot_are_not_copied(tmp_path):
         with open_slot(tmp_path, tagger) as second:
             check_corpus(second, TEXTS)
     assert 0 < tagger.text_count <= SMALL_SETTINGS.max_chunk_weight
+
+
+def test_concurrent_clients_of_one_process_tag_each_record_once(tmp_path):
+    write_json_lines(tmp_path / "a.jsonl", TEXTS)
+    barrier, counts = threading.Barrier(3), queue.SimpleQueue()
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(lambda _: tag_with_peers(tmp_path, barrier, counts), range(3)))
+    assert sum(counts.get() for _ in range(3)) == len(TEXTS)

@@ -8,8 +8,11 @@ releases those of a client that dies, and the waiting clients move on to another
 import contextlib
 import errno
 import fcntl
+import io
 import os
+import struct
 import threading
+import weakref
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -18,6 +21,18 @@ from bodega.client.tag_cache.frame_log import open_private_file
 from bodega.client.tag_cache.key_store import KeyReader, KeyStore
 
 _LOCK_FILE_NAME = "tagging.lock"  # Empty. A chunk's lock is a byte that its digest selects.
+_FLOCK = struct.Struct("hhqqi0q")  # Linux's struct flock: type, whence, start, length, pid.
+
+_lock_files: weakref.WeakSet[io.FileIO] = weakref.WeakSet()
+
+
+def _close_inherited_lock_files() -> None:
+    """A forked child's copy of a descriptor would keep the locks of a dead parent."""
+    for file in _lock_files:
+        file.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_lock_files)
 
 
 class PeerKeys:
@@ -28,14 +43,20 @@ class PeerKeys:
         self._key_store = key_store
         self._readers: dict[Path, KeyReader] = {}
         self._readers_lock = threading.Lock()
-        self._descriptor = open_private_file(root / _LOCK_FILE_NAME)
+        self._lock_file = io.FileIO(open_private_file(root / _LOCK_FILE_NAME), "r+b")
+        _lock_files.add(self._lock_file)
+
+    def _set_lock(self, lock_type: int, digest: bytes, attempt: int) -> None:
+        """The lock belongs to the open file. That of `lockf` would be shared by all clients of a process."""
+        request = _FLOCK.pack(lock_type, os.SEEK_SET, _get_offset(digest, attempt), 1, 0)
+        fcntl.fcntl(self._lock_file, fcntl.F_OFD_SETLK, request)
 
     def lock_chunks(self, digests: Iterable[bytes], attempt: int) -> list[bytes]:
-        """Return the digests that no other process has locked with the same `attempt`, now locked."""
+        """Return the digests that no other client has locked with the same `attempt`, now locked."""
         locked_digests = []
         for digest in digests:
             try:
-                fcntl.lockf(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, _get_offset(digest, attempt))
+                self._set_lock(fcntl.F_WRLCK, digest, attempt)
             except OSError as error:
                 if error.errno not in (errno.EACCES, errno.EAGAIN):
                     raise
@@ -45,7 +66,7 @@ class PeerKeys:
 
     def unlock_chunks(self, digests: Iterable[bytes], attempt: int) -> None:
         for digest in digests:
-            fcntl.lockf(self._descriptor, fcntl.LOCK_UN, 1, _get_offset(digest, attempt))
+            self._set_lock(fcntl.F_UNLCK, digest, attempt)
 
     def copy_keys(self, digests: Iterable[bytes]) -> set[bytes]:
         """Copy the chunks that another client has tagged into this client's file. Return their digests."""
@@ -71,7 +92,7 @@ class PeerKeys:
         with self._readers_lock:
             for reader in self._readers.values():
                 reader.close()
-        os.close(self._descriptor)
+        self._lock_file.close()
 
 
 def _get_offset(digest: bytes, attempt: int) -> int:
