@@ -5,6 +5,8 @@ import json
 import pytest
 
 import bodega
+from bodega.client.opening import load_credentials
+from bodega.protocol.manifest import IDENTITY_VERSION
 from tests.cluster.commands import run_command
 
 
@@ -37,3 +39,27 @@ def test_closing_names_a_file_that_was_added(create_member, tmp_path, caplog):
     with bodega.Client(credentials, tmp_path / "*.jsonl"):
         (tmp_path / "late.jsonl").write_text('{"text": "late"}\n')
     assert "late.jsonl" in caplog.text
+
+
+def test_lookup_takes_records_as_their_files_have_them(create_member, tmp_path):
+    credentials, data = create_member("typed", [])
+    rows = [{"q": tmp_path.name, "a": answer} for answer in (42, 0.5, True, None)]
+    data.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    (letter := tmp_path / "letter.txt").write_text(f"Dear {tmp_path.name}\n", "utf-8-sig")
+    fields = ["--text-field", "q", "--text-field", "a"]
+    run_command("train", "--credentials", credentials, data, *fields)
+    run_command("train", "--credentials", credentials, letter, "--format", "text-file")
+
+    def look_up_states(*arguments):
+        result = run_command("lookup", "--credentials", credentials, "--json", *arguments)
+        return {row["state"] for row in json.loads(result.stdout)}
+
+    assert look_up_states("--structured", *(json.dumps(list(row.values())) for row in rows)) == {"done"}
+    assert look_up_states(letter.read_text("utf-8")) == {"done"}
+    assert look_up_states(*fields, *map(json.dumps, rows)) == {"done"}
+    assert look_up_states("--text-field", "q", json.dumps({"q": [tmp_path.name, 42]})) == {"unclaimed"}
+
+
+def test_a_new_run_has_the_current_identity_version(create_member):
+    credentials, _ = create_member("versioned", [])
+    assert load_credentials(credentials).manifest.tags.identity_version == IDENTITY_VERSION

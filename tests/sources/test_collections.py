@@ -8,8 +8,9 @@ import pyarrow.parquet
 import pytest
 
 from bodega import InputError
-from bodega.client.sources.columnar import read_columnar
-from bodega.client.sources.options import SourceFormat, SourceOptions
+from bodega.client.sources.discovery import FileFinder
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.parsing import iter_payload_blocks
 from bodega.client.sources.source import iter_texts
 
 NANOSECONDS = pyarrow.timestamp("ns")
@@ -43,7 +44,10 @@ def test_held_out_split_is_not_trained(write_files, names):
     write_files(names)
     with pytest.raises(InputError, match=r"holds the splits (train, valid|dev, train)"):
         read_texts("a")
-    assert read_texts("a/**/*.txt") == names
+    for pattern in ("a/**/*.txt", "a/*", "a/**", "*"):
+        with pytest.raises(InputError, match=r"holds the splits (train, valid|dev, train)"):
+            read_texts(pattern)
+    assert read_texts(names) == read_texts([name.replace("txt", "*") for name in names]) == names
 
 
 def test_declared_splits_are_refused_but_titles_are_not_splits(write_files):
@@ -136,6 +140,6 @@ def test_other_columns_do_not_make_a_table_unreadable(tmp_path, column, expected
 
 
 def read_other_column(path):
-    with path.open("rb") as file:
-        blocks = read_columnar(file, SourceFormat(path.suffix[1:]), SourceOptions())
-        return [msgspec.msgpack.decode(payload)["other"] for block in blocks for payload in block.payloads]
+    (file,) = FileFinder(SourceOptions(), None).find_files(str(path))
+    blocks = iter_payload_blocks(file, SourceOptions())
+    return [msgspec.msgpack.decode(payload)["other"] for block in blocks for payload in block.payloads]

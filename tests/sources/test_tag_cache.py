@@ -308,7 +308,7 @@ def test_distinct_count_compares_both_words(tmp_path):
     keys = np.random.default_rng(0).integers(20, size=(1000, 2), dtype=np.uint64) << np.uint64(59)
     expected_count = len(set(map(tuple, keys.tolist())))
     assert (
-        count_distinct_keys([keys[:600].tobytes(), keys[600:].tobytes()], 1000, 300, tmp_path)
+        count_distinct_keys(lambda: [keys[:600].tobytes(), keys[600:].tobytes()], 1000, 300, tmp_path)
         == expected_count
     )
 
@@ -343,3 +343,10 @@ def test_keys_cached_by_the_first_release_are_reused(tmp_path):
     )
     texts = ["first\r\n", "caf\u00e9"]
     assert run_and_count_tagged(write_json_lines(tmp_path / "a.jsonl", texts), tmp_path, texts) == 0
+
+
+def test_the_cache_may_be_deleted_while_it_is_in_use(tmp_path):
+    texts = TEXTS + TEXTS[:1] * 300
+    with closing(open_corpus(write_json_lines(tmp_path / "a.jsonl", texts), tmp_path / "state")) as corpus:
+        shutil.rmtree(tmp_path / "state")
+        check_corpus(corpus, texts)

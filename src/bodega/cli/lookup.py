@@ -1,8 +1,10 @@
 """`bodega lookup`: whether a record has been trained."""
 
 import asyncio
+import contextlib
 import json
 import sys
+from itertools import chain, islice
 from pathlib import Path
 
 import click
@@ -13,11 +15,14 @@ from bodega.client.opening import load_credentials, open_tagger
 from bodega.client.outage_monitor import log_outages
 from bodega.client.queries import look_up_tags
 from bodega.client.sources.identity import InvalidRecordError, encode_row
+from bodega.client.sources.payloads import decode_json
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
 from bodega.protocol.shard_messages import TagState
 from bodega.tagging.keys import derive_tags
 
+# Most advanced first.
 _STATE_NAMES = {TagState.DONE: "done", TagState.CONTESTED: "claimed", TagState.UNCLAIMED: "unclaimed"}
 _PREVIEW_LENGTH = 60
 
@@ -31,8 +36,22 @@ _PREVIEW_LENGTH = 60
     is_flag=True,
     help="Each TEXT is JSON: a field's list or object, or the array of several fields' values.",
 )
+@click.option(
+    "--text-field",
+    "field_paths",
+    multiple=True,
+    metavar="FIELD",
+    help="Each TEXT is a whole row as a JSON object, and this field identifies it, as in `bodega train`. "
+    "Repeat it for several fields.",
+)
 @json_option
-def look_up_records(credentials: Path, texts: tuple[str, ...], is_structured: bool, as_json: bool) -> None:
+def look_up_records(
+    credentials: Path,
+    texts: tuple[str, ...],
+    is_structured: bool,
+    field_paths: tuple[str, ...],
+    as_json: bool,
+) -> None:
     """Tell whether each TEXT is done (in an accepted update), claimed or unclaimed.
 
     A TEXT is a whole record, compared after the run's normalization. `-` reads one from standard input as
@@ -43,11 +62,15 @@ def look_up_records(credentials: Path, texts: tuple[str, ...], is_structured: bo
     member = load_credentials(credentials)
     try:
         records = [sys.stdin.buffer.read().decode() if text == "-" else text for text in texts]
-        rows = [{"TEXT": json.loads(text) if is_structured else text} for text in records]
-        identities = [encode_row(row, ["TEXT"], member.manifest.tags.normalization) for row in rows]
-    except (ValueError, RecursionError, InvalidRecordError) as error:
-        raise InputError(f"a TEXT is not valid UTF-8{' JSON' if is_structured else ''}: {error}") from error
-    states = asyncio.run(_fetch_states(member, identities))
+        normalization = member.manifest.tags.normalization
+        groups = [_list_identities(text, is_structured, field_paths, normalization) for text in records]
+    except (UnicodeError, InvalidRecordError) as error:
+        expected_form = "UTF-8 JSON" if is_structured or field_paths else "UTF-8"
+        raise InputError(f"a TEXT is not a valid {expected_form} record: {error}") from error
+    answers = iter(asyncio.run(_fetch_states(member, list(chain.from_iterable(groups)))))
+    states = [
+        _STATE_NAMES[min(islice(answers, len(group)), key=list(_STATE_NAMES).index)] for group in groups
+    ]
     if as_json:
         rows = [{"text": text, "state": state} for text, state in zip(records, states, strict=True)]
         click.echo(json.dumps(rows))
@@ -56,9 +79,28 @@ def look_up_records(credentials: Path, texts: tuple[str, ...], is_structured: bo
         click.echo(f"{state}\t{text[:_PREVIEW_LENGTH]!r}{'...' if len(text) > _PREVIEW_LENGTH else ''}")
 
 
-async def _fetch_states(credentials: Credentials, texts: list[bytes]) -> list[str]:
+def _list_identities(
+    text: str, is_structured: bool, field_paths: tuple[str, ...], normalization: Normalization
+) -> list[bytes]:
+    """Return the identity of each row that `text` stands for."""
+    if field_paths:
+        return [encode_row(decode_json(text.encode()), field_paths, normalization)]
+    if not is_structured:
+        # A text file's byte-order mark is not part of its record, but a field's U+FEFF is.
+        rows = [{"TEXT": text}, {"TEXT": text.removeprefix("\ufeff")}]
+    else:
+        rows = [{"TEXT": (value := decode_json(text.encode()))}]
+        if isinstance(value, list) and len(value) > 1:
+            rows.append({f"TEXT[{index}]": element for index, element in enumerate(value)})
+    identities = {encode_row(rows[0], ["TEXT"], normalization)}
+    with contextlib.suppress(InvalidRecordError):  # A list of nulls is a record, but null fields are not.
+        identities.add(encode_row(rows[-1], list(rows[-1]), normalization))
+    return sorted(identities)
+
+
+async def _fetch_states(credentials: Credentials, texts: list[bytes]) -> list[TagState]:
     manifest = credentials.manifest
     async with open_tagger(credentials, worker_count=0) as (router, tagger), log_outages(router, tagger):
         tags = derive_tags(await tagger.compute_record_keys(texts), manifest.tags.run_salt)
         states = await look_up_tags(router, manifest.shard_count, tags)
-    return [_STATE_NAMES[TagState(state)] for state in states.tolist()]
+    return list(map(TagState, states.tolist()))

@@ -87,6 +87,7 @@ async def open_member_corpus(
     tagging_worker_count: int | None,
 ) -> AsyncIterator[MemberCorpus]:
     root = get_default_state_directory(credentials) if state_directory is None else Path(state_directory)
+    root = root.absolute()  # The trainer may change the working directory.
     with lock_state_directory(root, source) as directory:
         async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
             corpus = await asyncio.to_thread(

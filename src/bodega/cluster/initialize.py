@@ -38,6 +38,7 @@ from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.manifest import (
+    IDENTITY_VERSION,
     Aggregation,
     Encoding,
     Normalization,
@@ -231,7 +232,7 @@ def _choose_tag_key(
         raise InputError(f"{path} is for tag scheme {tags.scheme}, not tag_scheme={options.tag_scheme}")
     if previous_tags and tags.public_key != previous_tags.public_key:
         raise InputError(f"the members of {options.previous_run_path} have pinned another tag key")
-    return tags, tag_key
+    return tags.replace_identity_version(IDENTITY_VERSION), tag_key
 
 
 def _plan_local_machines(

@@ -4,6 +4,11 @@ import enum
 
 import msgspec
 
+# Of the rules that take a record's identity from a file. A run keeps the version that it was created with.
+# Version 2 parses the JSON type of Parquet and Arrow.
+IDENTITY_VERSION = 2
+_IDENTITY_SEPARATOR = "+identity."
+
 
 class TagScheme(enum.StrEnum):
     RISTRETTO255 = "ristretto255"  # RFC 9497 OPRF.
@@ -45,10 +50,24 @@ class TagManifest(msgspec.Struct, frozen=True):
 
     scheme: TagScheme
     public_key: bytes  # For the shared-key scheme, a fingerprint of the key.
+    # It may end with the identity version, as in "18.0.0+identity.2". Releases up to 0.3.0 would ignore
+    # a new field, but they refuse a unicode_version that is not their own.
     unicode_version: str
     run_salt: bytes  # Derives this run's tags from the cached, run-independent record keys.
     test_tag: bytes  # The tag of the fixed test record.
     normalization: Normalization = Normalization.EXACT  # Absent from the files of release 0.1.0.
+
+    @property
+    def unicode_table_version(self) -> str:
+        return self.unicode_version.partition(_IDENTITY_SEPARATOR)[0]
+
+    @property
+    def identity_version(self) -> int:
+        return int(self.unicode_version.partition(_IDENTITY_SEPARATOR)[2] or 1)
+
+    def replace_identity_version(self, identity_version: int) -> "TagManifest":
+        suffix = f"{_IDENTITY_SEPARATOR}{identity_version}" if identity_version > 1 else ""
+        return msgspec.structs.replace(self, unicode_version=self.unicode_table_version + suffix)
 
 
 class TensorSpec(msgspec.Struct, frozen=True):

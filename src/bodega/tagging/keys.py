@@ -63,7 +63,7 @@ def check_tag_key(tag_manifest: TagManifest, tag_key: bytes) -> None:
 
 def get_cache_identity(tag_manifest: TagManifest) -> str:
     """Return a file-name-safe string that differs between manifests whose record keys differ."""
-    identity = f"{tag_manifest.scheme}-{tag_manifest.unicode_version}-{tag_manifest.public_key.hex()}"
+    identity = f"{tag_manifest.scheme}-{tag_manifest.unicode_table_version}-{tag_manifest.public_key.hex()}"
     is_exact = tag_manifest.normalization == Normalization.EXACT  # As in the caches of release 0.1.0.
     return identity if is_exact else f"{identity}-{tag_manifest.normalization}"
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import unicodedata2
 
 from bodega.protocol.errors import TagKeyMismatchError
-from bodega.protocol.manifest import Normalization, TagManifest
+from bodega.protocol.manifest import IDENTITY_VERSION, Normalization, TagManifest
 
 UNICODE_VERSION: str = unicodedata2.unidata_version
 
@@ -59,7 +59,12 @@ def encode_test_record(normalization: Normalization) -> bytes:
 
 
 def check_unicode_version(tag_manifest: TagManifest) -> None:
-    if tag_manifest.unicode_version != UNICODE_VERSION:
+    if tag_manifest not in map(tag_manifest.replace_identity_version, range(1, IDENTITY_VERSION + 1)):
+        raise TagKeyMismatchError(
+            f"the run manifest has unicode_version={tag_manifest.unicode_version!r}, but this release knows "
+            f"identity versions up to {IDENTITY_VERSION}; install the bodega release that the cluster uses"
+        )
+    if tag_manifest.unicode_table_version != UNICODE_VERSION:
         raise TagKeyMismatchError(
             f"the run manifest has unicode_version={tag_manifest.unicode_version!r}, but the installed "
             f"unicodedata2 has {UNICODE_VERSION!r}; install the bodega release that the cluster uses"

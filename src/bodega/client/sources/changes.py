@@ -5,20 +5,19 @@ signature is the same, so are its records. Otherwise each record must still be i
 touching or copying a file does not end a run.
 """
 
-import contextlib
 import os
+import threading
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-import msgspec
 import numpy as np
 import numpy.typing as npt
 
 from bodega.client.sources.discovery import SourceFile, compute_signature
 from bodega.client.sources.options import SourceOptions
-from bodega.client.sources.parsing import iter_payload_blocks
 from bodega.client.sources.range_reads import read_ranges
 from bodega.client.sources.records import IndexEntries, compute_checksums
+from bodega.client.sources.rescan import Rescan
 from bodega.protocol.errors import InputError
 
 
@@ -35,8 +34,8 @@ class ChangeDetector:
         self._files = files
         self._is_in_place = is_in_place
         self._options = options
-        # By index of a changed file that is not read in place: its signature, and its sorted checksums.
-        self._rescans: dict[int, tuple[int, npt.NDArray[np.uint64]]] = {}
+        self._rescans: dict[int, Rescan] = {}  # By index of a changed file that is not read in place.
+        self._rescan_lock = threading.Lock()
 
     def check_records(self, entries: IndexEntries) -> None:
         """Raise InputError for a record that its file no longer has."""
@@ -62,18 +61,16 @@ class ChangeDetector:
     def _verify_by_rescan(
         self, file_index: int, status: os.stat_result, checksums: npt.NDArray[np.uint64]
     ) -> npt.NDArray[np.bool_]:
-        signature = compute_signature(status)
-        if file_index not in self._rescans or self._rescans[file_index][0] != signature:
-            file = msgspec.structs.replace(self._files[file_index], change_time_ns=status.st_ctime_ns)
-            parts: list[npt.NDArray[np.uint64]] = [np.empty(0, np.uint64)]
-            with contextlib.suppress(InputError):  # The end may be half written.
-                for block in iter_payload_blocks(file, self._options):
-                    parts.append(compute_checksums(block.payloads))
-            self._rescans[file_index] = signature, np.sort(np.concatenate(parts))
-        current = self._rescans[file_index][1]
-        is_present: npt.NDArray[np.bool_] = current.searchsorted(checksums) < current.searchsorted(
-            checksums, "right"
-        )
+        file = self._files[file_index]
+        with self._rescan_lock:
+            is_present = np.zeros(len(checksums), np.bool_)
+            if rescan := self._rescans.get(file_index):
+                is_present = rescan.confirm_records(checksums, status)
+            # The starting length excludes whatever is being appended. An insertion moves records past it.
+            for byte_count in sorted({min(file.byte_count, status.st_size), status.st_size}):
+                if not is_present.all():
+                    rescan = self._rescans[file_index] = Rescan(file, self._options, status, byte_count)
+                    is_present |= rescan.confirm_records(checksums, status)
         return is_present
 
 

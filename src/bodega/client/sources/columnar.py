@@ -4,7 +4,6 @@ Dictionary, delta and run-length encodings make a file's size no bound on the si
 decoded in slices that start at one row and double while they stay within BLOCK_BYTES.
 """
 
-import io
 import mmap
 from collections.abc import Callable, Iterator
 from itertools import repeat
@@ -13,42 +12,62 @@ from typing import Any
 import pyarrow
 import pyarrow.parquet
 
-from bodega.client.sources.identity import InvalidRecordError, find_field
+from bodega.client.sources.file_content import FileContent
+from bodega.client.sources.identity import InvalidRecordError, encode_row, find_field
+from bodega.client.sources.json_columns import decode_json_values, has_json_type
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.payloads import BLOCK_BYTES, PayloadBlock
-from bodega.client.sources.streams import InvalidFileError, RowEncoder
+from bodega.client.sources.streams import InvalidFileError, RowEncoder, rename_repeated_columns
+from bodega.protocol.manifest import Normalization
 
 _ARROW_FILE_MAGIC = b"ARROW1"
 _PARQUET_MAGIC = b"PAR1"
+_BINARY_TYPES = {pyarrow.string().id: pyarrow.binary(), pyarrow.large_string().id: pyarrow.large_binary()}
+_UNPARSED_JSON_REASON = (
+    "text_field selects values of the JSON type, and this run was created by a release that tagged them "
+    "unparsed, so records that are done would be trained again; train the file in a new run, or convert it "
+    "to JSON Lines if no member has trained it in this run"
+)
 _MAX_SLICE_ROW_COUNT = 256  # Bounds the memory of the slice in which long rows follow short ones.
 
 
 def read_columnar(
-    file: io.BufferedReader, source_format: SourceFormat, options: SourceOptions
+    content: FileContent, options: SourceOptions, identity_version: int
 ) -> Iterator[PayloadBlock]:
-    reader = _ColumnarReader(file, options)
-    slices = reader.iter_parquet() if source_format is SourceFormat.PARQUET else reader.iter_arrow()
+    reader = _ColumnarReader(content, options, identity_version)
+    is_parquet = content.source_file.format is SourceFormat.PARQUET
+    slices = reader.iter_parquet() if is_parquet else reader.iter_arrow()
     try:
         yield from reader.encode_slices(slices)
     except (InvalidRecordError, pyarrow.ArrowException, OSError) as error:
         raise InvalidFileError(reader.row_count + 1, str(error).strip()) from None
+    except (MemoryError, OverflowError):
+        reason = "a length in the file is corrupt, or a record batch does not fit in memory"
+        raise InvalidFileError(reader.row_count + 1, reason) from None
 
 
 class _ColumnarReader:
-    def __init__(self, file: io.BufferedReader, options: SourceOptions) -> None:
+    def __init__(self, content: FileContent, options: SourceOptions, identity_version: int) -> None:
         self.row_count = 0
-        self._file = file
+        self._content = content
+        self._file = content.file
+        self._identity_version = identity_version
         self._paths = options.field_paths
         self._slice_row_count = 1
         self._fraction_read: float | None = None
         self._names: list[str] = []
         self._selected_indexes: set[int] = set()
         self._target_types: dict[int, Any] = {}  # By column index.
+        self._json_types: dict[str, Any] = {}  # Of the columns that contain JSON, by name.
 
     def iter_parquet(self) -> Iterator[Any]:
         # With `buffer_size` and without `pre_buffer`, memory use is independent of the row group size.
         parquet_file = pyarrow.parquet.ParquetFile(
-            self._file, buffer_size=BLOCK_BYTES, pre_buffer=False, page_checksum_verification=True
+            self._file,
+            buffer_size=BLOCK_BYTES,
+            pre_buffer=False,
+            page_checksum_verification=True,
+            arrow_extensions_enabled=True,
         )
         metadata = parquet_file.metadata
         last_group = metadata.row_group(metadata.num_row_groups - 1) if metadata.num_row_groups else None
@@ -63,6 +82,7 @@ class _ColumnarReader:
 
     def iter_arrow(self) -> Iterator[Any]:
         for batch in self._iter_arrow_batches():
+            _validate_batch(batch)
             start = 0
             while start < batch.num_rows:
                 rows = batch.slice(start, self._slice_row_count)
@@ -83,12 +103,17 @@ class _ColumnarReader:
             return
         if self._file.peek().startswith(b"FEA1"):
             raise InvalidRecordError("the file is Feather version 1; save it as version 2 or as Parquet")
-        while True:  # A stream ends at its marker, and another may follow.
-            stream = pyarrow.ipc.open_stream(self._file)
-            self._adopt_schema(stream.schema)
-            yield from stream
-            if not self._file.peek():
-                return
+        file = self._content.open_stream()
+        try:
+            while True:  # A stream ends at its marker, and another may follow.
+                stream = pyarrow.ipc.open_stream(file)
+                self._adopt_schema(stream.schema)
+                yield from stream
+                if not file.peek():
+                    return
+        except (pyarrow.ArrowException, OSError):
+            if file.peek() or not self._content.has_grown():
+                raise
 
     def _check_single_file(
         self, last_data_offset: int, magic: bytes, read_footer: Callable[[Any], Any]
@@ -112,6 +137,12 @@ class _ColumnarReader:
             name, rest = find_field(schema.names, path)
             self._selected_indexes.add(index := schema.names.index(name))
             self._names[index] = path if rest is None else name
+        self._names = rename_repeated_columns(self._names)
+        self._json_types = {
+            name: data_type
+            for name, data_type in zip(self._names, schema.types, strict=True)
+            if has_json_type(data_type)
+        }
         self._target_types = {
             index: _replace_temporal_types(data_type)
             for index, data_type in enumerate(schema.types)
@@ -140,7 +171,27 @@ class _ColumnarReader:
             if rows.num_rows == 1:
                 return [f"a value cannot be converted ({error})"]
             return [row for index in range(rows.num_rows) for row in self._convert_rows(rows.slice(index, 1))]
-        return list(map(dict, map(zip, repeat(self._names), zip(*columns, strict=True))))
+        converted_rows = map(dict, map(zip, repeat(self._names), zip(*columns, strict=True)))
+        return list(map(self._decode_json_columns, converted_rows) if self._json_types else converted_rows)
+
+    def _decode_json_columns(self, row: dict[str, Any]) -> dict[str, Any] | str:
+        try:
+            decoded_row = row | {
+                name: decode_json_values(row[name], data_type) for name, data_type in self._json_types.items()
+            }
+        except InvalidRecordError as error:
+            return f"a value of the JSON type cannot be converted: {error}"
+        if self._identity_version < 2:
+            unparsed_identity = self._encode_identity(row)
+            if unparsed_identity is not None and unparsed_identity != self._encode_identity(decoded_row):
+                raise InvalidFileError(self.row_count + 1, _UNPARSED_JSON_REASON)
+        return decoded_row
+
+    def _encode_identity(self, row: dict[str, Any]) -> bytes | None:
+        try:
+            return encode_row(row, self._paths, Normalization.EXACT)
+        except InvalidRecordError:
+            return None
 
     def _convert_column(self, index: int, column: Any) -> Any:
         if index in self._target_types:
@@ -150,6 +201,15 @@ class _ColumnarReader:
         if index in self._selected_indexes and pyarrow.types.is_nested(column.type):
             return column.to_pylist(maps_as_pydicts="strict")  # As the same record has it in JSON.
         return column.to_pylist()
+
+
+def _validate_batch(batch: Any) -> None:
+    """The IPC reader trusts a file's offsets and indexes, and a corrupt one would crash the process."""
+    batch.validate()
+    for column in batch.columns:
+        # As binary, since text that is not UTF-8 invalidates only its own record.
+        binary_type = _BINARY_TYPES.get(column.type.id)
+        (column if binary_type is None else column.view(binary_type)).validate(full=True)
 
 
 def _is_temporal(data_type: Any) -> bool:

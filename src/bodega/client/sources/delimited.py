@@ -2,71 +2,43 @@
 
 import csv
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import chain
-from typing import BinaryIO, TextIO
+from typing import Any, TextIO
 
+from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.identity import InvalidRecordError, find_field
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock
-from bodega.client.sources.streams import InvalidFileError, NumberedRow, encode_rows, open_text
+from bodega.client.sources.streams import (
+    InvalidFileError,
+    NumberedRow,
+    encode_rows,
+    open_text,
+    rename_repeated_columns,
+)
+from bodega.client.sources.table_ambiguity import (
+    UNQUOTED_HINT,
+    Ambiguity,
+    Dialect,
+    TableRow,
+    find_ambiguities,
+)
 
-_DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t"}
+_DELIMITERS = {SourceFormat.CSV: ",;\t|", SourceFormat.TSV: "\t,;|", SourceFormat.UNQUOTED_TSV: "\t,;|"}
 _CR_PLACEHOLDER = "\udc0d"  # A lone surrogate that decoding never produces.
 _DELIMITER_DECLARATION = re.compile(r'"?sep=(.)"?[,;\t]*[\r\n]*')  # Excel's optional first line.
-_MAX_HELD_ROWS = 1000
-_UNQUOTED_HINT = "if quotation marks are text, pass --format tsv-unquoted"
 _BACKSLASH_HINT = (
     "a quotation mark follows a backslash, as in Spark's and MySQL's output; write the file with doubled "
     "quotation marks instead (in Spark, escape='\"'), or as JSON Lines"
 )
 
 
-def read_delimited(
-    stream: BinaryIO, options: SourceOptions, source_format: SourceFormat
-) -> Iterator[PayloadBlock]:
+def read_delimited(content: FileContent, options: SourceOptions) -> Iterator[PayloadBlock]:
     # The csv module has only a process-wide limit, 128 KiB by default.
     csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_BYTES))
-    lines = _LineReader(open_text(stream, options, newline=""))
-    quoting = _QuotingEvidence()
-    rows = _iter_rows(lines, options, source_format, quoting)
-    return encode_rows(rows if options.format else quoting.check_rows(rows))
-
-
-class _QuotingEvidence:
-    """TSV exists with and without quoting. Without it, one text may start with a quotation mark and a later
-    one end with it, and reading that as a quoted value would merge the rows between them.
-    """
-
-    def __init__(self) -> None:
-        self.is_quoted = False
-        self._ambiguous_line: int | None = None
-
-    def observe_multiline_row(self, values: list[str], field_count: int, line: int) -> None:
-        lines = "\t".join(values).split("\n")
-        if not lines[0].count("\t") == lines[-1].count("\t") == field_count - 1:
-            self.is_quoted, self._ambiguous_line = True, None
-        elif self._ambiguous_line is None:
-            self._ambiguous_line = line
-
-    def check_rows(self, rows: Iterator[NumberedRow]) -> Iterator[NumberedRow]:
-        """Hold back an ambiguous row until a later one shows that the file uses quoting."""
-        held_rows: list[NumberedRow] = []
-        for row in rows:
-            if self.is_quoted:
-                yield from chain(held_rows, [row], rows)
-                return
-            if self._ambiguous_line is None:
-                yield row
-            elif len(held_rows) < _MAX_HELD_ROWS:
-                held_rows.append(row)
-            else:
-                break
-        if self._ambiguous_line is not None:
-            reason = f"a quoted value spans lines that also look like rows; {_UNQUOTED_HINT}"
-            raise InvalidFileError(self._ambiguous_line, f"{reason}, and otherwise --format tsv")
-        yield from held_rows
+    return encode_rows(_TableReader(content, options).iter_records())
 
 
 class _LineReader:
@@ -75,10 +47,13 @@ class _LineReader:
     The csv module would end the row there, so it is given a placeholder.
     """
 
-    def __init__(self, stream: TextIO) -> None:
+    def __init__(self, stream: TextIO, is_last_line_cut: Callable[[], bool]) -> None:
+        self._is_last_line_cut = is_last_line_cut
         self._read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
         self.has_placeholder = False
         self.has_backslash_quote = False
+        self.has_quote_or_backslash = False
+        self.is_exhausted = False
 
     def __iter__(self) -> Iterator[str]:
         is_cr_text = False
@@ -89,9 +64,14 @@ class _LineReader:
                 line = self._extend_line(line)
             if len(line) > MAX_RECORD_BYTES:  # Its truncated end may have opened or closed a quoted field.
                 raise InvalidFileError(line_number, OVERSIZED_REASON)
-            if "\\" in line and '\\"' in line:
-                self.has_backslash_quote = True
+            if line[-1] != "\n" and (is_cr_text or line[-1] != "\r") and self._is_last_line_cut():
+                break
+            if '"' in line or "\\" in line:
+                self.has_quote_or_backslash = True
+                if "\\" in line and '\\"' in line:
+                    self.has_backslash_quote = True
             yield line
+        self.is_exhausted = True
 
     def _extend_line(self, line: str) -> str:
         parts, length = [line], len(line)
@@ -102,70 +82,131 @@ class _LineReader:
         return "".join(parts[:-1]).replace("\r", _CR_PLACEHOLDER) + parts[-1]
 
 
-def _iter_rows(
-    line_reader: _LineReader, options: SourceOptions, source_format: SourceFormat, quoting: _QuotingEvidence
-) -> Iterator[NumberedRow]:
-    delimiters = _DELIMITERS[source_format]
-    lines = iter(line_reader)
-    preamble_count = 0
-    for first_line in lines:
-        header_line = first_line.removeprefix("\ufeff")
-        if declaration := _DELIMITER_DECLARATION.fullmatch(header_line):
-            delimiters = declaration[1]
-        elif header_line.strip(delimiters + " \r\n"):
-            break
-        preamble_count += 1
-    else:
-        return
-    line = preamble_count + 1
-    is_quoted = source_format is not SourceFormat.UNQUOTED_TSV
-    delimiter = _select_delimiter(header_line, delimiters, options.field_paths)
-    is_padded = delimiter in header_line and header_line.count(delimiter) == header_line.count(
-        delimiter + " "
-    )
-    reader = csv.reader(
-        chain([header_line], lines),
-        delimiter=delimiter,
-        quoting=csv.QUOTE_MINIMAL if is_quoted else csv.QUOTE_NONE,
-        skipinitialspace=is_padded,
-        strict=True,
-    )
-    try:
-        header = next(reader)
-        paths_by_index = {_find_column(header, path): path for path in options.field_paths}
-        text_index = next(iter(paths_by_index))
-        field_names = [paths_by_index.get(index, name) for index, name in enumerate(header)]
-        quoting.is_quoted = delimiter != "\t" or header_line.startswith('"')
-        field_count = len(header)
-        marked_header = ["\ufeff" + header[0], *header[1:]]
-        header_texts = (header[text_index], marked_header[text_index])
-        line = preamble_count + reader.line_num + 1
-        for values in reader:
-            if not quoting.is_quoted and preamble_count + reader.line_num > line:
-                quoting.observe_multiline_row(values, field_count, line)
-            if line_reader.has_placeholder:
-                line_reader.has_placeholder = False
-                values = [value.replace(_CR_PLACEHOLDER, "\r") for value in values]
-            text = values[text_index] if len(values) == field_count else None
-            if text and text not in header_texts and not text.isspace():
-                # Passing `strict` costs 0.2 us per row, and the lengths are known to be equal.
-                yield line, dict(zip(field_names, values))  # noqa: B905
-            elif not values or (field_count > 1 and not "".join(values).strip()):
-                pass  # A blank line, or a spreadsheet's empty row.
-            elif text is None:
-                reason = _describe_field_count(len(values), field_count, delimiter)
-                yield line, f"{reason}; {_BACKSLASH_HINT}" if line_reader.has_backslash_quote else reason
-            elif field_count > 1 and values in (header, marked_header):
-                yield line, "the row repeats the header; pass concatenated files separately"
-            else:
-                yield line, dict(zip(field_names, values, strict=True))
-            line = preamble_count + reader.line_num + 1
-    except InvalidRecordError as error:
-        raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
-    except csv.Error as error:
-        hints = [_BACKSLASH_HINT] * line_reader.has_backslash_quote + [_UNQUOTED_HINT] * (delimiter == "\t")
-        reason = "; ".join([f"invalid quoting or field size ({error})", *hints])
-        raise InvalidFileError(line, reason) from None
+class _TableReader:
+    """One pass over a table. The constructor reads up to its header."""
+
+    def __init__(self, content: FileContent, options: SourceOptions, *, is_lookahead: bool = False) -> None:
+        self._content = content
+        self._options = options
+        stream = open_text(content.open_stream(is_lookahead=is_lookahead), options, newline="")
+        self._line_reader = _LineReader(stream, lambda: content.is_last_line_cut(options))
+        self._lines = iter(self._line_reader)
+        self._header_line_number = 1
+        self._paths_by_index: dict[int, str] = {}
+        source_format = content.source_file.format
+        delimiters, header_line = _DELIMITERS[source_format], ""
+        for first_line in self._lines:
+            header_line = first_line.removeprefix("\ufeff")
+            if declaration := _DELIMITER_DECLARATION.fullmatch(header_line):
+                delimiters = declaration[1]
+            elif header_line.strip(delimiters + " \r\n"):
+                self._lines = chain([header_line], self._lines)
+                break
+            self._header_line_number += 1
+        delimiter = _select_delimiter(header_line, delimiters, options.field_paths)
+        is_padded = 0 < header_line.count(delimiter) == header_line.count(delimiter + " ")
+        self._dialect = Dialect(delimiter, source_format is not SourceFormat.UNQUOTED_TSV, is_padded)
+
+    def _create_reader(self, lines: Iterator[str]) -> Any:
+        return csv.reader(
+            lines,
+            delimiter=self._dialect.delimiter,
+            quoting=csv.QUOTE_MINIMAL if self._dialect.is_quoted else csv.QUOTE_NONE,
+            skipinitialspace=self._dialect.is_padded,
+            strict=True,
+        )
+
+    def iter_records(self) -> Iterator[NumberedRow]:
+        line_reader, paths = self._line_reader, self._options.field_paths
+        reader = self._create_reader(self._lines)
+        line = first_line = self._header_line_number
+        try:
+            if (header := next(reader, None)) is None:
+                return
+            paths_by_index = self._paths_by_index = {_find_column(header, path): path for path in paths}
+            text_index = next(iter(paths_by_index))
+            field_names = rename_repeated_columns(
+                [paths_by_index.get(index, name) for index, name in enumerate(header)]
+            )
+            field_count = len(header)
+            marked_header = ["\ufeff" + header[0], *header[1:]]
+            header_texts = (header[text_index], marked_header[text_index])
+            line = first_line + reader.line_num
+            is_checked, has_several_fields = self._content.source_file.is_dialect_declared, len(paths) > 1
+            for values in reader:
+                # The rows before this condition holds are the same in every dialect.
+                if not is_checked and (line_reader.has_quote_or_backslash or has_several_fields):
+                    self._check_ambiguities()
+                    is_checked = True
+                if line_reader.has_placeholder:
+                    line_reader.has_placeholder = False
+                    values = [value.replace(_CR_PLACEHOLDER, "\r") for value in values]
+                text = values[text_index] if len(values) == field_count else None
+                if text and text not in header_texts and not text.isspace():
+                    # Passing `strict` costs 0.2 us per row, and the lengths are known to be equal.
+                    yield line, dict(zip(field_names, values))  # noqa: B905
+                elif not values or (field_count > 1 and not "".join(values).strip()):
+                    pass  # A blank line, or a spreadsheet's empty row.
+                elif text is None:
+                    reason = _describe_field_count(len(values), field_count, self._dialect.delimiter)
+                    yield line, f"{reason}; {_BACKSLASH_HINT}" if line_reader.has_backslash_quote else reason
+                elif field_count > 1 and values in (header, marked_header):
+                    yield line, "the row repeats the header; pass concatenated files separately"
+                else:
+                    yield line, dict(zip(field_names, values, strict=True))
+                line = first_line + reader.line_num
+        except InvalidRecordError as error:
+            raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
+        except csv.Error as error:
+            self._raise_unless_growing(line, error)
+
+    def _iter_table_rows(self) -> Iterator[TableRow]:
+        """Yield the header and each row, with the lines that they were parsed from."""
+        source_lines: list[str] = []
+
+        def record_line(text: str) -> str:
+            source_lines.append(text)
+            return text
+
+        line = self._header_line_number
+        try:
+            for values in self._create_reader(map(record_line, self._lines)):
+                yield TableRow(line, values, source_lines)
+                line += len(source_lines)
+                source_lines = []
+        except csv.Error as error:
+            self._raise_unless_growing(line, error)
+
+    def _raise_unless_growing(self, line: int, error: csv.Error) -> None:
+        if self._line_reader.is_exhausted and self._content.has_grown():
+            return  # The last row was being written when the run started.
+        reasons = [f"invalid quoting or field size ({error})"]
+        if self._line_reader.has_backslash_quote:
+            reasons.append(_BACKSLASH_HINT)
+        if self._dialect.is_quoted:  # Following this hint would also settle the other ambiguities.
+            ambiguities = self._find_ambiguities(self._dialect._replace(is_quoted=False))
+            reasons += [UNQUOTED_HINT, *(f"also, {ambiguity.description}" for ambiguity in ambiguities)]
+        raise InvalidFileError(line, "; ".join(reasons)) from None
+
+    def _find_ambiguities(self, dialect: Dialect) -> list[Ambiguity]:
+        lookahead = _TableReader(self._content, self._options, is_lookahead=True)
+        lookahead._dialect, lookahead._paths_by_index = dialect, self._paths_by_index
+        rows = lookahead._iter_table_rows()
+        if (header := next(rows, None)) is None:
+            raise InvalidFileError(1, "the file was emptied while it was read")
+        return find_ambiguities(header, rows, dialect, self._paths_by_index)
+
+    def _check_ambiguities(self) -> None:
+        """Name all of them at once, since declaring the format settles all of them."""
+        if not (ambiguities := self._find_ambiguities(self._dialect)):
+            return
+        source_format = self._content.source_file.format
+        extension = "csv" if source_format is SourceFormat.CSV else "tsv"
+        renaming = f"give the file the extension .{extension} and " if self._options.format else ""
+        reasons = "; also, ".join(ambiguity.description for ambiguity in ambiguities)
+        raise InvalidFileError(
+            ambiguities[0].line, f"{reasons}; otherwise {renaming}pass --format {source_format}"
+        )
 
 
 def _find_column(header: list[str], path: str) -> int:

@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -21,14 +22,15 @@ _TABLE_LOGS = {
     ".hoodie": "a Hudi table",
     "_spark_metadata": "the output of a Spark stream",
 }
-_DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json", "dataset_dict.json", "state.json")
+_DATASET_METADATA_NAMES = ("dataset_info.json", "dataset_infos.json")
+_TEMPORARY_FILE_NAME = re.compile(r"tmp[a-z0-9_]{8}")  # From the tempfile module.
 # Hugging Face `datasets` takes a repository's splits from its README's front matter, or else from names.
 _FRONT_MATTER = re.compile(r"---\n(.*?)\n---", re.DOTALL)
 _DECLARED_SPLIT = re.compile(r"^[ -]*split: *[\"']?([\w.]+)", re.MULTILINE)
 _SPLIT_IN_PATH = re.compile(
     r"(?<![^-._/\d])(train|training|validation|valid|val|dev|test|testing|eval|evaluation)(?=[-._/\d])"
 )
-_GLOB_REMEDY = "name the files to train, or a glob that matches them"
+_GLOB_REMEDY = "name the files to train, or pass one glob for each split to train"
 
 
 class _DataFile(msgspec.Struct):
@@ -40,13 +42,38 @@ class _DatasetMetadata(msgspec.Struct):
 
     data_files: list[_DataFile] | None = msgspec.field(default=None, name="_data_files")
     splits: list[str] | dict[str, object] | None = None
+    dataset_name: str | None = None
 
 
 def check_split_names(directory: str, relative_paths: Iterable[str]) -> None:
     """Refuse a directory that has both training and held-out files."""
-    splits = {words[-1] for path in relative_paths if (words := _SPLIT_IN_PATH.findall(path))}
+    splits = _find_splits(_SPLIT_IN_PATH, relative_paths)
     if len({split.startswith("train") for split in splits}) > 1:
-        _check_single_split(directory, sorted(splits), _GLOB_REMEDY)
+        _check_single_split(directory, splits, _GLOB_REMEDY)
+
+
+def check_declared_splits(pattern: str, root: str, paths: Iterable[str]) -> None:
+    """Refuse a glob whose matches are named after several splits that a directory within `root` declares."""
+    paths_by_directory = defaultdict(list)
+    for path in paths:
+        directory = path
+        while len(directory) > len(root):
+            directory = os.path.dirname(directory)
+            paths_by_directory[directory].append(path)
+    for directory, contained_paths in paths_by_directory.items():
+        splits = _read_declared_splits(Path(directory, "README.md"))
+        for name in ("dataset_dict.json", "dataset_info.json"):
+            if os.path.isfile(os.path.join(directory, name)):
+                splits += _read_metadata(directory, name, is_required=False).splits or []
+        if len(splits) > 1:
+            alternatives = "|".join(map(re.escape, sorted(splits, key=len, reverse=True)))
+            split_in_path = re.compile(rf"(?<=[-._/])({alternatives})(?=[-._/])")
+            relative_paths = (path[len(directory) :] for path in contained_paths)
+            _check_single_split(pattern, _find_splits(split_in_path, relative_paths), _GLOB_REMEDY)
+
+
+def _find_splits(split_in_path: re.Pattern[str], relative_paths: Iterable[str]) -> list[str]:
+    return sorted({words[-1] for path in relative_paths if (words := split_in_path.findall(path))})
 
 
 def select_data_names(
@@ -65,19 +92,25 @@ def select_data_names(
         _check_single_split(directory, _read_declared_splits(Path(directory, "README.md")), _GLOB_REMEDY)
 
     has_arrow_file = any(name.endswith(".arrow") for name in names)
-    if "dataset_dict.json" in names:  # `DatasetDict.save_to_disk`.
-        splits = list(_read_metadata(directory, "dataset_dict.json").splits or [])
+    # `DatasetDict.save_to_disk`.
+    if "dataset_dict.json" in names and (
+        splits := list(_read_metadata(directory, "dataset_dict.json").splits or [])
+    ):
         if is_whole:
             _check_single_split(directory, splits, "pass the directory of one split")
+        _warn_of_unlisted_names(directory, "dataset_dict.json", splits, names, warnings)
         return _check_listed_names(directory, "dataset_dict.json", splits, names) if is_whole else splits
-    if "state.json" in names and (has_arrow_file or "dataset_info.json" in names):  # `Dataset.save_to_disk`.
-        listed_names = [file.filename for file in _read_metadata(directory, "state.json").data_files or []]
-        return _check_listed_names(directory, "state.json", listed_names, names)
+    if "state.json" in names and (has_arrow_file or "dataset_info.json" in names):
+        state = _read_metadata(directory, "state.json", is_required="dataset_info.json" in names)
+        if state.data_files is not None:  # `Dataset.save_to_disk`. Other programs use the file name too.
+            listed_names = [file.filename for file in state.data_files]
+            _warn_of_unlisted_names(directory, "state.json", listed_names, names, warnings)
+            return _check_listed_names(directory, "state.json", listed_names, names)
     if "dataset_info.json" in names and has_arrow_file:  # The cache of `load_dataset`.
+        metadata = _read_metadata(directory, "dataset_info.json")
         if is_whole:
-            splits = list(_read_metadata(directory, "dataset_info.json").splits or [])
-            _check_single_split(directory, splits, "pass the files of one split")
-        names = [name for name in names if not name.startswith(("cache-", "tmp"))]
+            _check_single_split(directory, list(metadata.splits or []), "pass the files of one split")
+        names = [name for name in names if not _is_transform_output(directory, name, metadata)]
     if has_arrow_file or "dataset_infos.json" in names:
         names = [name for name in names if name not in _DATASET_METADATA_NAMES]
 
@@ -98,6 +131,30 @@ def select_data_names(
     return [name for name in names if not _IGNORED_NAME.match(name)]
 
 
+def _is_transform_output(directory: str, name: str, metadata: _DatasetMetadata) -> bool:
+    """`Dataset.map` writes a temporary file and renames it. A dataset's own name may start like either."""
+    if _TEMPORARY_FILE_NAME.fullmatch(name):
+        return not os.path.isdir(os.path.join(directory, name))
+    split_prefixes = tuple(f"{metadata.dataset_name}-{split}" for split in metadata.splits or [])
+    return name.startswith("cache-") and name.endswith(".arrow") and not name.startswith(split_prefixes)
+
+
+def _warn_of_unlisted_names(
+    directory: str, metadata_name: str, listed_names: list[str], names: Sequence[str], warnings: list[str]
+) -> None:
+    known_names = {metadata_name, *listed_names, *_DATASET_METADATA_NAMES}
+    unlisted_names = sorted(
+        name
+        for name in names
+        if not (name in known_names or name.startswith("cache-") or _IGNORED_NAME.match(name))
+    )
+    if unlisted_names:
+        warnings.append(
+            f"ignoring {len(unlisted_names)} names in {directory} that {metadata_name} does not list, "
+            f"such as {unlisted_names[0]}; name a file to read it"
+        )
+
+
 def _create_table_error(directory: str, description: str) -> InputError:
     return InputError(
         f"{directory} is {description}, whose files may include deleted or uncommitted rows; "
@@ -105,11 +162,14 @@ def _create_table_error(directory: str, description: str) -> InputError:
     )
 
 
-def _read_metadata(directory: str, name: str) -> _DatasetMetadata:
+def _read_metadata(directory: str, name: str, *, is_required: bool = True) -> _DatasetMetadata:
+    """Unless `is_required`, the file may be another program's, and then declares nothing."""
     path = Path(directory, name)
     try:
         return msgspec.json.decode(path.read_text("utf-8-sig"), type=_DatasetMetadata)
     except (msgspec.DecodeError, UnicodeError) as error:
+        if not is_required:
+            return _DatasetMetadata()
         raise InputError(f"{path} is not the metadata of a saved dataset ({error}); name each file") from None
 
 

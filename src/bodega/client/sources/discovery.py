@@ -1,5 +1,6 @@
 """Expansion of paths, directories and globs into an ordered list of files."""
 
+import errno
 import glob
 import os
 import re
@@ -10,7 +11,12 @@ import msgspec
 import xxhash
 
 from bodega.client.sources.compression import COMPRESSIONS
-from bodega.client.sources.directory_layouts import check_split_names, select_data_names
+from bodega.client.sources.directory_layouts import (
+    check_declared_splits,
+    check_split_names,
+    select_data_names,
+)
+from bodega.client.sources.globbing import check_link, is_link_loop, is_within, iter_glob_matches, split_glob
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.state_directory import TAG_CACHE_NAME
 from bodega.protocol.errors import InputError
@@ -39,7 +45,6 @@ _DOCUMENT_KINDS = {
 }
 EXTRACTION_REMEDY = "extract its text, and convert that to JSON Lines or text files"
 _URL = re.compile(r"[A-Za-z][A-Za-z\d+.-]*://")
-_WILDCARD = re.compile(r"[*?[]")
 
 
 class SourceFile(msgspec.Struct, frozen=True, gc=False):
@@ -49,6 +54,8 @@ class SourceFile(msgspec.Struct, frozen=True, gc=False):
     byte_count: int
     change_time_ns: int
     signature: int  # See `compute_signature`.
+    # `format` says how to read an ambiguous table only if the file's extension did not require it anyway.
+    is_dialect_declared: bool = False
 
 
 def compute_signature(status: os.stat_result) -> int:
@@ -94,30 +101,38 @@ class FileFinder:
 
     def _expand_pattern(self, pattern: str) -> Iterator[str]:
         is_literal = os.path.lexists(pattern)
-        matches = [pattern] if is_literal else sorted(glob.glob(pattern, recursive=True))
-        if not is_literal:
-            _check_glob_directories(pattern)
+        root, components = (os.path.abspath(pattern), []) if is_literal else split_glob(pattern)
+        has_excluded_path = False
+
+        def is_included(path: str) -> bool:
+            nonlocal has_excluded_path
+            is_excluded = self._is_state_path(path, root) or not self._is_data_path(path, root)
+            has_excluded_path |= is_excluded
+            return not is_excluded
+
+        try:
+            matches = sorted(set(iter_glob_matches(root, components, is_included))) if pattern else []
+        except (OSError, ValueError) as error:
+            if isinstance(error, OSError) and error.errno != errno.ENAMETOOLONG:
+                raise
+            matches = []  # A record's text, passed as a path, may be too long or contain NUL.
         if not matches and (url := _URL.match(pattern)):  # The rest of a URL may hold a password.
             raise InputError(
                 f"source {url[0]}... is a URL, but only local files are read; download or mount it"
             )
         if not matches:
             raise InputError(
-                f"source {pattern!r} does not exist and matches no file "
+                f"source {pattern!r} does not exist and matches no {'data ' * has_excluded_path}file "
                 "(in Python, strings are paths; pass record texts as bodega.Texts(texts))"
             )
-        glob_root = os.path.abspath(os.path.dirname(_WILDCARD.split(pattern)[0]))
-        root = os.path.abspath(pattern) if is_literal else glob_root
-        for path in map(os.path.abspath, matches):
-            if self._is_state_path(path, root) or not self._is_data_path(path, root):
-                continue
-            if os.path.isdir(path):
-                paths = list(self._walk_directory(path, root))
-                check_split_names(path, (self._get_split_part(found[len(path) :]) for found in paths))
-                yield from paths
-            else:
-                _check_link(path)
-                yield path
+        paths: list[str] = []
+        for path in matches:
+            paths += self._walk_directory(path, root) if os.path.isdir(path) else [path]
+        split_paths = list(map(self._get_split_part, paths))
+        check_split_names(root if is_literal else pattern, (path[len(root) :] for path in split_paths))
+        if not is_literal:
+            check_declared_splits(pattern, root, split_paths)
+        yield from paths
 
     def _get_split_part(self, relative_path: str) -> str:
         """With one record per file, a file's name is a title, which says nothing about a split."""
@@ -125,9 +140,9 @@ class FileFinder:
         return os.path.join(os.path.dirname(relative_path), "") if is_document else relative_path
 
     def _is_state_path(self, path: str, root: str) -> bool:
-        if self._state_root is None or not _is_within(path, self._state_root):
+        if self._state_root is None or not is_within(path, self._state_root):
             return False
-        is_source_in_state_root = _is_within(root, self._state_root)
+        is_source_in_state_root = is_within(root, self._state_root)
         return not is_source_in_state_root or TAG_CACHE_NAME in path[len(self._state_root) :].split(os.sep)
 
     def _is_data_path(self, path: str, root: str) -> bool:
@@ -151,12 +166,9 @@ class FileFinder:
         for name in select_data_names(directory, sorted(entries), self.warnings, is_whole=True):
             entry = entries[name]
             if entry.is_symlink():
-                _check_link(entry.path)
+                check_link(entry.path)
             if entry.is_dir():
-                is_loop = entry.is_symlink() and _is_within(
-                    os.path.realpath(directory), os.path.realpath(entry)
-                )
-                if not is_loop and not self._is_state_path(entry.path, root):
+                if not is_link_loop(entry.path) and not self._is_state_path(entry.path, root):
                     yield from self._walk_directory(entry.path, root)
             elif self._options.format or _split_extensions(name)[0] in _FORMATS:
                 yield entry.path
@@ -179,8 +191,15 @@ class FileFinder:
         if not stat.S_ISREG(status.st_mode):
             raise InputError(f"{path} is not a regular file; save piped input to a file first")
         signature = compute_signature(status)
+        is_declared = bool(self._options.format) and extension in (".csv", ".tsv")
         return SourceFile(
-            path, SourceFormat(source_format), compression, status.st_size, status.st_ctime_ns, signature
+            path,
+            SourceFormat(source_format),
+            compression,
+            status.st_size,
+            status.st_ctime_ns,
+            signature,
+            is_declared,
         )
 
 
@@ -192,26 +211,6 @@ def _explain_extension(path: str) -> str:
     if extension in _DOCUMENT_KINDS:
         return f"is {_DOCUMENT_KINDS[extension]}; {EXTRACTION_REMEDY}"
     return f"has an unknown extension; pass --format if it is one of {', '.join(SourceFormat)}"
-
-
-def _check_link(path: str) -> None:
-    if os.path.islink(path) and not os.path.exists(path):
-        raise InputError(
-            f"{path} is a broken symbolic link to {os.readlink(path)}; restore or mount its target, "
-            "or remove the link"
-        )
-
-
-def _check_glob_directories(pattern: str) -> None:
-    """`glob` passes over a broken link where it expects a directory."""
-    while _WILDCARD.search(pattern := os.path.dirname(pattern)):
-        for path in glob.iglob(pattern, recursive=True):
-            _check_link(path)
-    _check_link(pattern)
-
-
-def _is_within(path: str, directory: str) -> bool:
-    return os.path.join(path, "").startswith(os.path.join(directory, ""))
 
 
 def _split_extensions(path: str) -> tuple[str, str | None]:

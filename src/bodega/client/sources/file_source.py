@@ -1,5 +1,6 @@
 """Records in files. Uncompressed UTF-8 JSON is read in place; every other format is spooled."""
 
+import contextlib
 import logging
 import os
 from collections import OrderedDict
@@ -15,6 +16,7 @@ import xxhash
 
 from bodega.client.sources.changes import ChangeDetector, create_change_error, describe_unread_files
 from bodega.client.sources.discovery import FileFinder, SourceFile, anchor_pattern
+from bodega.client.sources.file_content import ScanStoppedError
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.client.sources.options import JSON_FORMATS, SourceFormat, SourceOptions
 from bodega.client.sources.parsing import check_file, iter_payload_blocks
@@ -42,7 +44,7 @@ logger = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 128  # macOS allows a process 256 descriptors by default.
 # Increment when a file would be read differently. That invalidates the index, but not the keys.
-_PARSER_VERSION = 4
+_PARSER_VERSION = 5
 _FILE_COST_BYTES = 1024  # Bounds the number of files in a block.
 _MAX_PRECHECKED_FILES = 1000  # Their first bytes are checked before any record is trained: about 50 ms.
 
@@ -69,12 +71,14 @@ class FileSource:
         options: SourceOptions,
         normalization: Normalization,
         state_root: str | None,
+        identity_version: int,
     ) -> None:
         """Keep the order of `patterns`, and read a file that is named twice once."""
         self._patterns = list(map(anchor_pattern, patterns))  # The trainer may change the working directory.
         self._options = options
         self._normalization = normalization
         self._state_root = state_root
+        self._identity_version = identity_version
         finder = FileFinder(options, state_root)
         files = list(
             {file.path: file for pattern in patterns for file in finder.find_files(pattern)}.values()
@@ -87,10 +91,14 @@ class FileSource:
         self._is_json = np.array([file.format in JSON_FORMATS for file in files])
         self._is_in_place = self._is_json & [not file.compression for file in files] & options.is_utf8
         self._change_detector = ChangeDetector(files, self._is_in_place, options)
+        settings = msgspec.json.encode((options, normalization, identity_version))
         signatures = accumulate(
-            (f"{file.format} {file.compression} {file.signature}".encode() for file in files),
+            (
+                f"{file.format} {file.compression} {file.is_dialect_declared} {file.signature}".encode()
+                for file in files
+            ),
             lambda prefix, signature: xxhash.xxh3_64_intdigest(signature, seed=prefix),
-            initial=xxhash.xxh3_64_intdigest(msgspec.json.encode((options, normalization)), _PARSER_VERSION),
+            initial=xxhash.xxh3_64_intdigest(settings, _PARSER_VERSION),
         )
         self._fingerprints = np.fromiter(signatures, np.uint64)[1:]
         self._descriptors: OrderedDict[int, int] = OrderedDict()  # By file index, least recently used first.
@@ -104,6 +112,15 @@ class FileSource:
         return int(self._fingerprints[last_file_index]) if last_file_index < len(self._files) else None
 
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
+        with contextlib.suppress(ScanStoppedError):
+            yield from self._scan_files(start, progress)
+
+    def _parse_file(self, file_index: int, progress: ScanProgress) -> Iterator[PayloadBlock]:
+        return iter_payload_blocks(
+            self._files[file_index], self._options, self._identity_version, progress.stop
+        )
+
+    def _scan_files(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         for source_file in self._files[start.file_index + 1 : start.file_index + _MAX_PRECHECKED_FILES]:
             check_file(source_file, self._options)
         if self._options.format == SourceFormat.TEXT_FILE:
@@ -115,7 +132,7 @@ class FileSource:
             source_file = self._files[file_index]
             start_line = start.line if file_index == start.file_index else 0
             has_record, progress.first_rejection = start_line > 0, None
-            for payload_block in iter_payload_blocks(source_file, self._options):
+            for payload_block in self._parse_file(file_index, progress):
                 read_bytes = finished_bytes + (payload_block.fraction_read or 0) * source_file.byte_count
                 progress.fraction_read = max(read_bytes / total_bytes, progress.fraction_read)
                 block = self._validate_block(payload_block, file_index, start_line, progress)
@@ -134,7 +151,7 @@ class FileSource:
         payloads: list[bytes] = []
         byte_count = 0
         for file_index in range(first_index, len(self._files)):
-            block, *_ = iter_payload_blocks(self._files[file_index], self._options)
+            block, *_ = self._parse_file(file_index, progress)
             is_valid = bool(block.payloads) and len(block.payloads[0]) <= MAX_RECORD_BYTES
             if is_valid:
                 payloads += block.payloads

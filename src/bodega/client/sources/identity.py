@@ -56,11 +56,16 @@ def _iter_splits(path: str) -> Iterator[tuple[str, str | None]]:
         yield path[:index], path[index + 1 :]
 
 
-def encode_row(row: object, paths: Sequence[str], normalization: Normalization) -> bytes:
-    """Return the identity of the record that `paths` select, or raise InvalidRecordError."""
+def select_values(row: object, paths: Sequence[str]) -> list[Any]:
+    """Return the value of each of `paths`, or raise InvalidRecordError."""
     if not isinstance(row, (dict, Mapping)):
         raise InvalidRecordError(f"expected an object with field {paths[0]!r}, got {type(row).__name__}")
-    values = [row[path] if path in row else _select_value(row, path) for path in paths]
+    return [row[path] if path in row else _select_value(row, path) for path in paths]
+
+
+def encode_row(row: object, paths: Sequence[str], normalization: Normalization) -> bytes:
+    """Return the identity of the record that `paths` select, or raise InvalidRecordError."""
+    values = select_values(row, paths)
     try:
         if len(values) == 1 and isinstance(values[0], str):
             return normalize_text(values[0], normalization).encode()
@@ -167,6 +172,11 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
     if hasattr(value, "tolist"):  # NumPy and PyTorch.
         return _canonicalize_value(value.tolist(), normalization, depth + 1)
     raise InvalidRecordError(f"the selected field contains a {type(value).__name__}, which JSON cannot hold")
+
+
+def format_scalar(value: bool | float) -> str:
+    """Return the string that `value` equals among several fields."""
+    return str(_convert_scalar_to_string(_canonicalize_value(value, Normalization.EXACT, 0)))
 
 
 def _convert_scalar_to_string(value: Any) -> Any:

@@ -9,6 +9,8 @@ from typing import BinaryIO
 
 import numpy as np
 
+from bodega.client.sources.file_content import FileContent
+from bodega.client.sources.json_tables import check_row_orientation
 from bodega.client.sources.json_values import VALUES_START, read_json_values
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import BLOCK_BYTES, MAX_RECORD_BYTES, UNDECODABLE_REASON, PayloadBlock
@@ -17,17 +19,25 @@ from bodega.client.sources.streams import InvalidFileError, open_text
 _CR_BETWEEN_OBJECTS = re.compile(rb'[^\n]*?\}[ \t]*\r\s*\{[ \t]*"')
 
 
-def read_json(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
-    read_utf8 = _create_utf8_reader(stream, options)
+def read_json(content: FileContent, options: SourceOptions) -> Iterator[PayloadBlock]:
+    read_utf8 = _create_utf8_reader(content.open_stream(), options)
     data = read_utf8(BLOCK_BYTES, False)
+    blocks: Iterator[PayloadBlock]
     if VALUES_START.match(data):
-        return map(_reject_invalid_utf8, read_json_values(data, lambda size: read_utf8(size, False)))
-    if _CR_BETWEEN_OBJECTS.match(data.partition(b"\n")[0]):
+        blocks = read_json_values(data, lambda size: read_utf8(size, False), content.has_grown)
+        blocks = map(_reject_invalid_utf8, blocks)
+        if data.removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"["):
+            return blocks
+    elif _CR_BETWEEN_OBJECTS.match(data.partition(b"\n")[0]):
         raise InvalidFileError(1, "the lines end with a carriage return (CR); convert the line endings to LF")
-    return _read_lines(data, read_utf8)
+    else:
+        blocks = _read_lines(data, read_utf8, lambda: content.is_last_line_cut(options))
+    return check_row_orientation(blocks, options, content.source_file.format)
 
 
-def _read_lines(data: bytes, read_utf8: Callable[[int, bool], bytes]) -> Iterator[PayloadBlock]:
+def _read_lines(
+    data: bytes, read_utf8: Callable[[int, bool], bytes], is_last_line_cut: Callable[[], bool]
+) -> Iterator[PayloadBlock]:
     """A payload includes its LF."""
     line, offset = 1, 0
     while data:
@@ -49,6 +59,9 @@ def _read_lines(data: bytes, read_utf8: Callable[[int, bool], bytes]) -> Iterato
         is_record = np.frombuffer(data, np.uint8)[starts] == ord("{")
         for index in np.flatnonzero(~is_record).tolist():
             is_record[index] = bool(payloads[index].removeprefix(codecs.BOM_UTF8).strip())
+        is_unterminated = not payloads[-1].endswith(b"\n") and len(payloads[-1]) <= MAX_RECORD_BYTES
+        if is_unterminated and is_last_line_cut():
+            is_record[-1] = False
         if not is_record.all():
             payloads = list(compress(payloads, is_record.tolist()))
         block = PayloadBlock(payloads, lines[is_record], offsets[is_record])

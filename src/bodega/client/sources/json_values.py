@@ -17,6 +17,7 @@ from bodega.client.sources.streams import InvalidFileError
 # An array that starts with an object or a line break, or an object whose first line has no member.
 VALUES_START = re.compile(rb"(?:\xef\xbb\xbf)?\s*(?:\[[ \t]*[{\]\r\n]|\{[ \t]*[\r\n]\s*\")")
 
+_PARTIAL_TOKEN = re.compile(r"[-+.\w\\]*")
 _skip_white_space = re.compile(r"[ \t\r\n]*").match
 _decode_value = json.JSONDecoder(strict=False, parse_int=len).raw_decode  # `int` refuses long numbers.
 
@@ -27,6 +28,7 @@ class _Scanner:
         self._text = data.decode("latin-1")
         self._index = len(codecs.BOM_UTF8) if data.startswith(codecs.BOM_UTF8) else 0
         self._text_offset = 0  # Of `_text` in the stream.
+        self.is_truncated = False  # The stream has ended inside a value.
 
     def _read_more(self) -> bool:
         rest = self._text[self._index :]
@@ -61,13 +63,21 @@ class _Scanner:
             except (json.JSONDecodeError, RecursionError) as error:
                 reason = f"invalid JSON in record {line} ({getattr(error, 'msg', error)})"
                 if not has_more:
+                    self.is_truncated = isinstance(error, json.JSONDecodeError) and _is_at_end(error)
                     raise InvalidFileError(line, reason) from None
                 if len(self._text) - self._index > MAX_RECORD_BYTES:
                     raise InvalidFileError(line, f"{reason}, or {OVERSIZED_REASON}") from None
             has_more = self._read_more()
 
 
-def read_json_values(data: bytes, read_bytes: Callable[[int], bytes]) -> Iterator[PayloadBlock]:
+def _is_at_end(error: json.JSONDecodeError) -> bool:
+    """Whether the error is in the last token, so that more bytes could resolve it."""
+    return error.msg.startswith("Unterminated string") or bool(_PARTIAL_TOKEN.fullmatch(error.doc, error.pos))
+
+
+def read_json_values(
+    data: bytes, read_bytes: Callable[[int], bytes], has_grown: Callable[[], bool]
+) -> Iterator[PayloadBlock]:
     """`data` is the start of the UTF-8 stream, and matches VALUES_START."""
     scanner = _Scanner(data, read_bytes)
     is_array = scanner.skip_character("[")
@@ -80,16 +90,23 @@ def read_json_values(data: bytes, read_bytes: Callable[[int], bytes]) -> Iterato
         return PayloadBlock(payloads, lines, np.array(offsets, np.int64))
 
     while not scanner.skip_character("]" if is_array else ""):
+        if is_array and line and not scanner.skip_character(","):
+            if not scanner.peek_character() and has_grown():
+                break
+            raise InvalidFileError(line + 1, f"invalid JSON: expected ',' or ']' after record {line}")
+        try:
+            offset, payload = scanner.read_value(line + 1)
+        except InvalidFileError:
+            if scanner.is_truncated and has_grown():
+                break
+            raise
         line += 1
-        if is_array and line > 1 and not scanner.skip_character(","):
-            raise InvalidFileError(line, f"invalid JSON: expected ',' or ']' after record {line - 1}")
-        offset, payload = scanner.read_value(line)
         payloads.append(payload)
         offsets.append(offset)
         if offset + len(payload) - offsets[0] >= BLOCK_BYTES:
             yield create_block()
             payloads, offsets = [], []
-    if is_array and scanner.peek_character():
+    if is_array and not scanner.is_truncated and scanner.peek_character():
         raise InvalidFileError(
             line + 1, "data follows the JSON array; expected one array per file, or one object per line"
         )

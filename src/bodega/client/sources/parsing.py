@@ -2,13 +2,15 @@
 
 import io
 import os
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from bodega.client.sources.compression import DECOMPRESSION_ERRORS, open_decompressed
+from bodega.client.sources.compression import DECOMPRESSION_ERRORS
 from bodega.client.sources.delimited import read_delimited
 from bodega.client.sources.discovery import SourceFile
+from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.json_lines import read_json
 from bodega.client.sources.options import COLUMNAR_FORMATS, JSON_FORMATS, SourceFormat, SourceOptions
 from bodega.client.sources.payloads import PayloadBlock
@@ -16,6 +18,7 @@ from bodega.client.sources.plain_text import read_text_file, read_text_lines
 from bodega.client.sources.streams import InvalidFileError
 from bodega.client.sources.validation import PREFIX_BYTES, check_content_prefix, check_stored_prefix
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import IDENTITY_VERSION
 
 _FINE_TIMESTAMP_RESOLUTION_NS = 20_000_000  # Two ticks of a 100 Hz kernel clock.
 _COARSE_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # FAT.
@@ -27,16 +30,29 @@ def check_file(source_file: SourceFile, options: SourceOptions) -> None:
         pass
 
 
-def iter_payload_blocks(source_file: SourceFile, options: SourceOptions) -> Iterator[PayloadBlock]:
-    """Every block has `fraction_read`."""
-    _wait_for_timestamp_tick(source_file.change_time_ns)
+def iter_payload_blocks(
+    source_file: SourceFile,
+    options: SourceOptions,
+    identity_version: int = IDENTITY_VERSION,
+    stop: threading.Event | None = None,
+    byte_count: int | None = None,
+) -> Iterator[PayloadBlock]:
+    """Read the first `byte_count` bytes, by default the file's length at the start of the run.
+
+    Every block has `fraction_read`. Raises ScanStoppedError once `stop` is set.
+    """
+    if wait_seconds := compute_tick_wait_seconds(source_file.change_time_ns):
+        time.sleep(wait_seconds)
     last_line = [0]
+    byte_count = source_file.byte_count if byte_count is None else byte_count
     with _open_file(source_file, options, last_line) as file:
-        for block in _parse_file(file, source_file, options):
+        byte_count = min(byte_count, os.fstat(file.fileno()).st_size)
+        content = FileContent(file, source_file, byte_count, stop)
+        for block in _parse_file(content, options, identity_version):
             last_line[0] = int(block.lines[-1]) if len(block.lines) else last_line[0]
-            if block.fraction_read is None:  # A text wrapper closes the file when it is released.
-                offset = source_file.byte_count if file.closed else file.tell()
-                block.fraction_read = min(offset / max(source_file.byte_count, 1), 1.0)
+            block.read_offset = content.get_offset()
+            if block.fraction_read is None:
+                block.fraction_read = block.read_offset / max(byte_count, 1)
             yield block
 
 
@@ -55,29 +71,29 @@ def _open_file(
         raise InputError(f"{location}: cannot read from this line on: {error}") from error
 
 
-def _wait_for_timestamp_tick(change_time_ns: int) -> None:
-    """Return once any further write would change the file's ctime, and therefore its signature."""
+def compute_tick_wait_seconds(change_time_ns: int) -> float:
+    """Return the time after which any write would change the file's ctime, and therefore its signature."""
     is_coarse = change_time_ns % 10**9 == 0
     resolution_ns = _COARSE_TIMESTAMP_RESOLUTION_NS if is_coarse else _FINE_TIMESTAMP_RESOLUTION_NS
     age_ns = time.time_ns() - change_time_ns
-    if abs(age_ns) < resolution_ns:
-        time.sleep((resolution_ns - age_ns) / 1e9)
+    return (resolution_ns - age_ns) / 1e9 if abs(age_ns) < resolution_ns else 0.0
 
 
 def _parse_file(
-    file: io.BufferedReader, source_file: SourceFile, options: SourceOptions
+    content: FileContent, options: SourceOptions, identity_version: int
 ) -> Iterator[PayloadBlock]:
+    source_file = content.source_file
     if source_file.format in COLUMNAR_FORMATS:
         from bodega.client.sources import columnar  # Importing pyarrow costs start-up time and memory.
 
-        return columnar.read_columnar(file, source_file.format, options)
-    stream = open_decompressed(file, source_file.compression)
+        return columnar.read_columnar(content, options, identity_version)
     if source_file.compression:
-        check_content_prefix(stream.peek(), source_file, options)
+        content.verify_checksums()
+        check_content_prefix(content.open_stream(is_lookahead=True).read(PREFIX_BYTES), source_file, options)
     if source_file.format in JSON_FORMATS:
-        return read_json(stream, options)
+        return read_json(content, options)
     if source_file.format is SourceFormat.TEXT_LINES:
-        return read_text_lines(stream, options)
+        return read_text_lines(content, options)
     if source_file.format is SourceFormat.TEXT_FILE:
-        return read_text_file(stream, options)
-    return read_delimited(stream, options, source_file.format)
+        return read_text_file(content, options)
+    return read_delimited(content, options)

@@ -41,6 +41,7 @@ class PayloadBlock:
     offsets: npt.NDArray[np.int64] | None = None  # In the decompressed UTF-8 stream.
     rejections: list[tuple[int, str]] = field(default_factory=list)  # Line and reason.
     fraction_read: float | None = None  # By default, the position in the file.
+    read_offset: int = 0  # The stored bytes read so far, or 0 if the file is not read sequentially.
 
 
 class PayloadDecoder:
@@ -52,7 +53,6 @@ class PayloadDecoder:
         names = {f"field_{index}": path for index, path in enumerate(paths)}
         self._getters = list(map(attrgetter, names))
         decoder_type = msgspec.json.Decoder if is_json else msgspec.msgpack.Decoder
-        self._decode_any = decoder_type().decode
         self._decode_strings = None
         if not _ESCAPED_CHARACTER.search("".join(paths)):
             record_type = msgspec.defstruct("Record", [(name, str) for name in names], rename=names, gc=False)
@@ -80,20 +80,29 @@ class PayloadDecoder:
         return decode_identities(self.decode_identities(payloads, Normalization.EXACT))
 
     def decode_row(self, payload: bytes) -> Any:
+        if self._is_json:
+            return decode_json(payload, "; expected one object per line")
         try:
-            return self._decode_any(payload)
+            return msgspec.msgpack.decode(payload)
         except _DECODE_ERRORS as error:
-            if not self._is_json:
-                raise InvalidRecordError(f"a value cannot be converted ({error})") from None
-        # Unlike msgspec, json accepts NaN and Infinity, which json.dumps writes, and raw control characters.
-        try:
-            return json.loads(payload.decode("utf-8-sig"), strict=False, parse_int=_parse_integer)
-        except json.JSONDecodeError as error:
-            raise InvalidRecordError(
-                f"invalid JSON at column {error.pos + 1} ({error.msg}); expected one object per line"
-            ) from None
-        except (ValueError, RecursionError) as error:
-            raise InvalidRecordError(f"invalid JSON ({error})") from None
+            raise InvalidRecordError(f"a value cannot be converted ({error})") from None
+
+
+def decode_json(data: bytes, syntax_hint: str = "") -> Any:
+    """Return the value, or raise InvalidRecordError."""
+    try:
+        return msgspec.json.decode(data)
+    except _DECODE_ERRORS:
+        pass
+    # Unlike msgspec, json accepts NaN and Infinity, which json.dumps writes, and raw control characters.
+    try:
+        return json.loads(data.decode("utf-8-sig"), strict=False, parse_int=_parse_integer)
+    except json.JSONDecodeError as error:
+        raise InvalidRecordError(
+            f"invalid JSON at column {error.pos + 1} ({error.msg}){syntax_hint}"
+        ) from None
+    except (ValueError, RecursionError) as error:
+        raise InvalidRecordError(f"invalid JSON ({error})") from None
 
 
 def _parse_integer(digits: str) -> int | str:

@@ -2,19 +2,20 @@
 
 from collections.abc import Iterator
 from functools import partial
-from typing import BinaryIO, TextIO
 
+from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON, PayloadBlock
 from bodega.client.sources.streams import NUL_REASON, InvalidFileError, NumberedRow, encode_rows, open_text
 
 
-def read_text_lines(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
+def read_text_lines(content: FileContent, options: SourceOptions) -> Iterator[PayloadBlock]:
     """LF, CRLF and CR end a line. Blank lines are not records."""
-    return encode_rows(_iter_rows(open_text(stream, options, newline=None), options.field_paths[0]))
+    return encode_rows(_iter_rows(content, options))
 
 
-def _iter_rows(stream: TextIO, text_field: str) -> Iterator[NumberedRow]:
+def _iter_rows(content: FileContent, options: SourceOptions) -> Iterator[NumberedRow]:
+    stream, text_field = open_text(content.open_stream(), options, newline=None), options.field_paths[0]
     read_line = partial(stream.readline, MAX_RECORD_BYTES + 1)
     for line_number, line in enumerate(iter(read_line, ""), 1):
         if "\0" in line:
@@ -23,13 +24,16 @@ def _iter_rows(stream: TextIO, text_field: str) -> Iterator[NumberedRow]:
             yield line_number, OVERSIZED_REASON
             while line and not line.endswith("\n"):
                 line = read_line()
+        elif line[-1] != "\n" and content.is_last_line_cut(options):
+            return
         # Concatenated files have a byte-order mark at the start of a later line.
         elif (text := line.removeprefix("\ufeff").rstrip("\n")).strip(" \t"):
             yield line_number, {text_field: text}
 
 
-def read_text_file(stream: BinaryIO, options: SourceOptions) -> Iterator[PayloadBlock]:
-    """An empty file has no record."""
-    text = open_text(stream, options, newline="").read(MAX_RECORD_BYTES + 1).removeprefix("\ufeff")
+def read_text_file(content: FileContent, options: SourceOptions) -> Iterator[PayloadBlock]:
+    """An empty file has no record, and neither has one that is still being written."""
+    stream = open_text(content.open_stream(), options, newline="")
+    text = stream.read(MAX_RECORD_BYTES + 1).removeprefix("\ufeff")
     rows: list[NumberedRow] = [(1, NUL_REASON if "\0" in text else {options.field_paths[0]: text})]
-    return encode_rows(iter(rows if text else []))
+    return encode_rows(iter(rows if text and not content.has_grown() else []))

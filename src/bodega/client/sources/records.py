@@ -1,8 +1,9 @@
 """Validated records in columnar blocks, and the interface of a source."""
 
 import logging
+import threading
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 from typing import Any, Protocol, TypeAlias
 
@@ -69,6 +70,7 @@ class ScanProgress:
     invalid_record_count: int = 0
     fraction_read: float = 0.0
     first_rejection: str | None = None  # With its location.
+    stop: threading.Event = field(default_factory=threading.Event)  # Ends the scan, even within a block.
 
     def reject_records(
         self,

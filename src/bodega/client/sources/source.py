@@ -11,7 +11,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import RecordSource, ScanProgress, SourcePosition
 from bodega.client.sources.sequence_source import SequenceSource, Texts
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.manifest import IDENTITY_VERSION, Normalization
 
 
 class RecordSequence(Protocol):
@@ -30,6 +30,7 @@ def open_source(
     options: SourceOptions,
     normalization: Normalization,
     state_root: Path | None = None,
+    identity_version: int = IDENTITY_VERSION,
 ) -> RecordSource:
     """Directories and globs in `source` never match the client's own files under `state_root`."""
     value: Any = [source] if isinstance(source, str | os.PathLike) else source
@@ -49,7 +50,7 @@ def open_source(
         if not all(isinstance(element, str | os.PathLike) for element in value):
             raise InputError("source mixes paths with records")
         root_path = os.path.abspath(state_root) if state_root else None
-        return FileSource([os.fspath(pattern) for pattern in value], options, normalization, root_path)
+        return FileSource(list(map(os.fspath, value)), options, normalization, root_path, identity_version)
     return SequenceSource(value, options, normalization)
 
 

@@ -2,7 +2,7 @@
 
 import codecs
 import io
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, BinaryIO, TextIO, TypeAlias, cast
 
 import msgspec
@@ -35,6 +35,17 @@ def open_text(stream: BinaryIO, options: SourceOptions, newline: str | None) -> 
     return io.TextIOWrapper(stream, options.encoding, _ERROR_HANDLER, newline)
 
 
+def rename_repeated_columns(names: Sequence[str]) -> list[str]:
+    """Make `names` usable as keys. The last column of each name keeps it."""
+    last_indexes = {name: index for index, name in enumerate(names)}
+    unique_names = []
+    for index, name in enumerate(names):
+        while last_indexes.get(name, index) != index:
+            name = f"{name} (column {index + 1})"
+        unique_names.append(name)
+    return unique_names
+
+
 class RowEncoder:
     """Collects serialized rows into a block."""
 
@@ -51,6 +62,8 @@ class RowEncoder:
                 payload = encode_row(row)
             except UnicodeEncodeError:
                 row, payload = UNDECODABLE_REASON, UNDECODABLE_REASON.encode()
+            except (OverflowError, RecursionError) as error:  # A JSON column may exceed MessagePack's limits.
+                row, payload = f"a value cannot be converted ({error})", b""
             if isinstance(row, str):
                 block.rejections.append((line, row))
             else:

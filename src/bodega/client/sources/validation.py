@@ -20,12 +20,13 @@ from bodega.protocol.errors import InputError
 
 PREFIX_BYTES = 4096
 
+# Each mark with the codecs that decode it.
 _BYTE_ORDER_MARKS = (
-    (codecs.BOM_UTF8, "utf-8"),
-    (codecs.BOM_UTF32_LE, "utf-32"),
-    (codecs.BOM_UTF32_BE, "utf-32"),
-    (codecs.BOM_UTF16_LE, "utf-16"),
-    (codecs.BOM_UTF16_BE, "utf-16"),
+    (codecs.BOM_UTF8, ("utf-8", "utf-8-sig")),
+    (codecs.BOM_UTF32_LE, ("utf-32", "utf-32-le")),
+    (codecs.BOM_UTF32_BE, ("utf-32", "utf-32-be")),
+    (codecs.BOM_UTF16_LE, ("utf-16", "utf-16-le")),
+    (codecs.BOM_UTF16_BE, ("utf-16", "utf-16-be")),
 )
 _PLACEHOLDERS = (
     (re.compile(rb"version https://git-lfs\.github\.com/spec/"), "Git LFS", "git lfs pull"),
@@ -65,12 +66,11 @@ def check_content_prefix(prefix: bytes, source_file: SourceFile, options: Source
         raise InvalidFileError(1, "the file is a tar or zip archive; extract it and pass its directory")
     if document := _DOCUMENT.match(prefix):
         raise InvalidFileError(1, f"the file is {document.lastgroup}; {EXTRACTION_REMEDY}")
-    declared_encoding = next((name for mark, name in _BYTE_ORDER_MARKS if prefix.startswith(mark)), None)
-    if declared_encoding and not codecs.lookup(options.encoding).name.startswith(declared_encoding):
+    encodings = next((names for mark, names in _BYTE_ORDER_MARKS if prefix.startswith(mark)), None)
+    if encodings and codecs.lookup(options.encoding).name not in encodings:
         raise InvalidFileError(
             1,
-            f"the byte-order mark contradicts encoding={options.encoding!r}; "
-            f"pass --encoding {declared_encoding}",
+            f"the byte-order mark contradicts encoding={options.encoding!r}; pass --encoding {encodings[0]}",
         )
     if source_file.format is SourceFormat.TEXT_FILE:
         return

@@ -99,7 +99,11 @@ class CachedCorpus:
         self._read_lock = threading.Lock()
         with ExitStack() as stack:
             self._source = stack.enter_context(
-                closing(open_source(source, options, tag_manifest.normalization, state_root))
+                closing(
+                    open_source(
+                        source, options, tag_manifest.normalization, state_root, tag_manifest.identity_version
+                    )
+                )
             )
             try:
                 stack.enter_context(_lock_directory(self._directory))
@@ -246,7 +250,7 @@ class CachedCorpus:
         if not self.is_tagging_complete:
             raise InvariantError("count_distinct_records was called before iter_tags had ended")
         return count_distinct_keys(
-            map(self._read_window_keys, self._tagged_windows),
+            lambda: map(self._read_window_keys, self._tagged_windows),
             self.tagged_record_count,
             self._settings.distinct_count_partition_records,
             self._directory,

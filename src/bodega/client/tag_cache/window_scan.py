@@ -48,7 +48,7 @@ def iter_windows(
             return
         start, fraction_read = window.end, window.fraction_read
 
-    progress = ScanProgress(start.invalid_record_count, fraction_read)
+    progress = ScanProgress(start.invalid_record_count, fraction_read, stop=stop)
 
     def store_window(chunks: list[Chunk], *, is_last: bool) -> ScannedWindow:
         if is_last:

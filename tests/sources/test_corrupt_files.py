@@ -1,0 +1,68 @@
+"""A damaged file raises InputError, and releases no record that its checksum would have rejected."""
+
+import gzip
+import multiprocessing
+import random
+import threading
+from concurrent.futures import ProcessPoolExecutor
+
+import pyarrow
+import pytest
+
+from bodega.client.sources.compression import zstd
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.records import ScanProgress, SourcePosition
+from bodega.client.sources.source import iter_texts, open_source
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
+from tests.sources.test_formats import encode_table, read_texts
+
+COMPRESSORS = {
+    "a.txt.gz": lambda data: gzip.compress(data, 1),
+    "a.txt.zst": lambda data: zstd.compress(data, options={zstd.CompressionParameter.checksum_flag: 1}),
+}
+
+
+@pytest.mark.parametrize("name", COMPRESSORS)
+def test_a_checksum_is_verified_before_the_first_record(tmp_path, name):
+    data = bytearray(COMPRESSORS[name](random.Random(0).randbytes(2**21).hex("\n", 50).encode()))
+    data[-6 if name.endswith("gz") else -1] ^= 1
+    (tmp_path / name).write_bytes(data)
+    with pytest.raises(InputError, match=r":1: .*check"):
+        next(iter_texts(tmp_path / name))
+
+
+def test_verification_ends_when_the_scan_is_stopped(tmp_path):
+    (tmp_path / "a.txt.gz").write_bytes(gzip.compress(b"a\n")[:-1])
+    source, stop = open_source(tmp_path / "a.txt.gz", SourceOptions(), Normalization.EXACT), threading.Event()
+    stop.set()
+    assert not list(source.iter_blocks(SourcePosition(), ScanProgress(stop=stop)))
+
+
+def count_refused_bit_flips(directory, writer_name):
+    texts = pyarrow.array(["first", "second", "third"])
+    table = pyarrow.table(
+        {"text": texts, "kind": texts.dictionary_encode(), "parts": [["a"], [], ["b", "c"]]}
+    )
+    data = encode_table(getattr(pyarrow.ipc, writer_name), table)
+    for offset, byte in enumerate(data):
+        (directory / f"{offset}.arrow").write_bytes(data[:offset] + bytes([byte ^ 8]) + data[offset + 1 :])
+    refused_count = 0
+    for path in directory.iterdir():
+        try:
+            list(iter_texts(path))
+        except InputError:
+            refused_count += 1
+    return refused_count
+
+
+@pytest.mark.parametrize("writer_name", ["new_file", "new_stream"])
+def test_no_flipped_bit_in_an_arrow_file_crashes_the_process(tmp_path, writer_name):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        assert executor.submit(count_refused_bit_flips, tmp_path, writer_name).result() > 100
+
+
+def test_arrow_text_that_is_not_utf8_can_be_skipped(tmp_path):
+    table = pyarrow.table({"text": pyarrow.array([b"a", b"\xe9"]).view(pyarrow.string())})
+    data = encode_table(pyarrow.ipc.new_file, table)
+    assert read_texts(tmp_path / "a.arrow", data, skip_invalid=True) == ["a"]
