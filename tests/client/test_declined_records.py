@@ -1,7 +1,9 @@
 """Records that a member will not train stay available to others, and its run ends."""
 
 import asyncio
+import re
 
+import numpy as np
 import pytest
 
 from bodega import InputError
@@ -150,3 +152,73 @@ async def test_busy_client_frees_declined_records_after_ten_leases(harness):
             assert (await task.submit(harness.compute_delta(batch.texts[1:]))).accepted
         assert 10 < harness.get_time() - start_time < 15
         assert set(await harness.look_up_texts(client, declined_texts)) == {TagState.UNCLAIMED}
+
+
+@pytest.mark.parametrize(
+    ("indexes", "message"),
+    [([3], "not in this batch"), ([True, False], "must be an integer"), (np.ones(2, bool), "an integer")],
+)
+@simulate()
+async def test_positions_and_masks_are_refused_as_task_indexes(harness, indexes, message):
+    async with harness.create_client(TEXTS[:20]) as client:
+        task, texts = await anext(client.iter_tasks(20)), []
+        async for batch in task.iter_batches(10):
+            if texts:
+                with pytest.raises(InputError, match=message):
+                    batch.mark_declined(indexes)
+            texts += batch.texts
+        assert (await task.submit(harness.compute_delta(texts))).record_count == 20
+    await harness.check_model(TEXTS[:20])
+
+
+async def reject_asynchronously(row):
+    return False
+
+
+def reject_lazily(row):
+    yield False
+
+
+@pytest.mark.parametrize(
+    "record_filter", [reject_asynchronously, reject_lazily, lambda row: reject_asynchronously(row)]
+)
+@simulate()
+async def test_filter_with_a_deferred_result_is_refused(harness, record_filter):
+    with pytest.raises(InputError, match="would keep every record"):
+        async with harness.create_client(TEXTS, record_filter) as client:
+            await harness.train_all(client)
+    await harness.check_model([])
+
+
+@simulate()
+async def test_filter_may_return_any_computed_value(harness):
+    async with harness.create_client(TEXTS, lambda row: re.search("[^7]$", row["text"])) as client:
+        await harness.train_all(client)
+    await harness.check_model(KEPT_TEXTS)
+
+
+@pytest.mark.parametrize("loses_lease", [False, True])
+@pytest.mark.parametrize("max_records", [7, 1000])
+@simulate()
+async def test_duplicate_of_a_declined_row_is_offered(harness, max_records, loses_lease):
+    """Each text is in three rows, of which the trainer accepts one."""
+    distinct_texts = TEXTS[:60]
+    async with harness.create_client(3 * distinct_texts) as client:
+        async for task in client.iter_tasks(max_records):
+            texts = []
+            async for batch in task.iter_batches(1):
+                if loses_lease:
+                    loses_lease = False
+                    await asyncio.sleep(1)
+                    harness.disconnect(client)
+                    await asyncio.sleep(2 * LEASE_SECONDS)
+                    harness.reconnect_all()
+                copy_index, text_index = divmod(batch.record_indexes[0], len(distinct_texts))
+                if copy_index == text_index % 3:
+                    texts += batch.texts
+                else:
+                    batch.mark_declined()
+            await task.submit(harness.compute_delta(texts))
+    statistics = client.get_statistics()
+    assert (statistics.is_complete, statistics.remaining_record_count) == (True, 0)
+    await harness.check_model(distinct_texts)

@@ -70,6 +70,16 @@ def create_process_error() -> InputError:
     )
 
 
+def _convert_task_indexes(task_indexes: Iterable[int]) -> list[int]:
+    """Refuse a boolean mask, whose values would pass as the indexes 0 and 1."""
+    # `item` converts the scalars of NumPy and PyTorch.
+    indexes = [index.item() if hasattr(index, "item") else index for index in task_indexes]
+    for index in indexes:
+        if isinstance(index, bool) or not isinstance(index, int):
+            raise InputError(f"task index {index!r} must be an integer from batch.task_indexes")
+    return indexes
+
+
 class Batch:
     """Records for one training step. `task_indexes` numbers them within their task, from 0."""
 
@@ -113,7 +123,14 @@ class Batch:
 
     def mark_declined(self, task_indexes: Iterable[int] | None = None) -> None:
         """Decline this batch, or the given values of its `task_indexes`. See `Task.mark_declined`."""
-        self._records.mark_records(self.task_indexes if task_indexes is None else task_indexes, Mark.DECLINED)
+        indexes = _convert_task_indexes(self.task_indexes if task_indexes is None else task_indexes)
+        for index in indexes:
+            if index not in self.task_indexes:
+                raise InputError(
+                    f"task index {index} is not in this batch, whose task_indexes are {self.task_indexes}; "
+                    "pass values of batch.task_indexes, not positions in the batch"
+                )
+        self._records.mark_records(indexes, Mark.DECLINED)
 
 
 class EntryGroups(NamedTuple):
@@ -243,10 +260,12 @@ class TaskRecords:
 
     def mark_records(self, task_indexes: Iterable[int], mark: Mark) -> None:
         self._check_markable()
-        indexes = list(task_indexes)
+        indexes = _convert_task_indexes(task_indexes)
         for index in indexes:
             if not 0 <= index < self.handed_count:
                 raise InputError(f"task index {index} is not among the {self.handed_count} records yielded")
+            if mark == Mark.DECLINED and self._marks[index] == Mark.PARTLY_TRAINED:
+                raise InputError(f"cannot decline task index {index}: the delta has some of its windows")
         if any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes):
             self.report_progress()
         for index in indexes:

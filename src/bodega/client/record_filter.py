@@ -1,17 +1,34 @@
 """Applies a member's `record_filter`, before its records are registered or claimed."""
 
 import asyncio
-from collections.abc import Callable
+import concurrent.futures
+import inspect
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import Corpus
+from bodega.protocol.errors import InputError
 
 RecordFilter: TypeAlias = Callable[[dict[str, Any]], object]
 
 _READ_RECORD_COUNT = 256
+
+
+def _convert_result(result: object) -> bool:
+    """Refuse a result that has not been computed yet, since it is true whatever its value will be."""
+    if isinstance(result, bool):
+        return result
+    if isinstance(result, Awaitable | Iterator | AsyncIterator | concurrent.futures.Future):
+        if inspect.iscoroutine(result):
+            result.close()
+        raise InputError(
+            f"record_filter returned an object of type {type(result).__name__}, which would keep every "
+            "record; it must be a plain function that returns true or false, also with AsyncClient"
+        )
+    return bool(result)
 
 
 async def match_records(
@@ -22,7 +39,7 @@ async def match_records(
     def match_chunk(chunk: range) -> list[bool]:
         rows = corpus.read_records(np.arange(chunk.start, chunk.stop)).rows
         # A generator turns the filter's StopIteration, which a future cannot carry, into RuntimeError.
-        return list(bool(record_filter(row)) for row in rows)  # noqa: C400
+        return list(_convert_result(record_filter(row)) for row in rows)  # noqa: C400
 
     is_kept: list[bool] = []
     for start in range(0, len(record_indexes), _READ_RECORD_COUNT):

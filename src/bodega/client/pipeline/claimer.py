@@ -106,6 +106,15 @@ class Claimer:
         self._backlog.declined_record_count += record_count
         self._backlog.changed.notify_waiters()
 
+    def queue_duplicates(self, declined: Entries) -> None:
+        """Queue the next row with the tag of each declined entry, since the trainer may accept that one."""
+        held = declined.compress(declined["offset"] != UNCLAIMED_OFFSET)
+        for shard, entries in split_by_shard(held, self._backlog.shard_count):
+            duplicates = self._offset_filters[shard].release_offsets(entries["offset"])
+            self.hot_queue.append_entries(duplicates)
+            self.held_record_count += len(duplicates)
+            self._backlog.skipped_record_count -= len(duplicates)
+
     def adopt_entries(self, entries: Entries) -> None:
         """Account for entries that a task has won by itself in this session."""
         self.held_record_count += len(entries)
@@ -118,7 +127,14 @@ class Claimer:
         self._backlog.distribute_entries(Stage.FREED, entries)
 
     def requeue_records(self) -> None:
-        """After the session has ended, move the hot queue and the unanswered claims to the backlog."""
+        """After the session has ended, move the hot queue and the unanswered claims to the backlog.
+
+        The duplicates of records that are not done move too, since those records may yet be declined.
+        """
+        for shard, offset_filter in enumerate(self._offset_filters):
+            duplicates = offset_filter.pop_pending_duplicates()
+            self._backlog.skipped_record_count -= len(duplicates)
+            self._backlog.append_entries(Stage.UNIQUE, shard, duplicates)
         for call in self.calls.remove_all_calls():
             self._backlog.append_entries(Stage.UNIQUE, call.shard, call.entries)
         self._backlog.distribute_entries(Stage.UNIQUE, self.hot_queue.pop_entries(len(self.hot_queue)))

@@ -40,3 +40,12 @@ class OffsetFilter:
         is_done = self._offset_states[duplicates["offset"]] == _ACCEPTED
         self._duplicates = bytearray(duplicates.compress(~is_done).tobytes())
         return duplicates.compress(is_done)
+
+    def release_offsets(self, offsets: npt.NDArray[Any]) -> Entries:
+        """Give each of `offsets` to its next entry, now or in a later call. Return those that are known."""
+        self._offset_states[offsets] = _UNSEEN
+        return self.remove_duplicates(self.pop_pending_duplicates())
+
+    def pop_pending_duplicates(self) -> Entries:
+        duplicates, self._duplicates = decode_entries(self._duplicates), bytearray()
+        return duplicates
