@@ -219,3 +219,26 @@ def test_record_filter_leaves_records_untrained(cluster, create_member, monkeypa
     with expect_trained_once(cluster, create_member("kept", range(20))[1]):
         result = run_command("train", "--credentials", credentials, data, "--record-filter", "filters:keep")
     assert "declined 10" in result.stdout
+
+
+FORKING_TRAINER_SOURCE = """
+import multiprocessing, signal, time
+
+def train(weights, batches):
+    for batch in batches:
+        worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=(30,))
+        worker.start()
+        worker.terminate()
+        worker.join()
+        assert worker.exitcode == -signal.SIGTERM, worker.exitcode
+    return {name: 0 * tensor for name, tensor in weights.items()}
+"""
+
+
+def test_trainer_may_terminate_a_forked_worker(create_member):
+    credentials, data = create_member("a", range(200))
+    (data.parent / "custom.py").write_text(FORKING_TRAINER_SOURCE)
+    command = [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train"]
+    process = subprocess.run(command, cwd=data.parent, capture_output=True, text=True, timeout=120)
+    assert process.returncode == 0, process.stderr
+    assert "trained 200" in process.stdout

@@ -1,8 +1,11 @@
-"""Running a command that must stop the processes it has started, however it is told to end."""
+"""Signal handling for commands that start other processes."""
 
 import asyncio
+import contextlib
+import os
 import signal
-from collections.abc import Coroutine
+import threading
+from collections.abc import Coroutine, Iterator
 from typing import Any, TypeVar
 
 import click
@@ -28,3 +31,36 @@ def run_until_signalled(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return asyncio.run(run_task())
     except asyncio.CancelledError:
         raise click.Abort from None
+
+
+@contextlib.contextmanager
+def isolate_forked_processes() -> Iterator[None]:
+    """Keep processes that are forked in the block from sharing the event loop's signal handling.
+
+    A child inherits the loop's empty SIGTERM handler, so it cannot be terminated, and its wakeup descriptor,
+    through which the child's signals reach the parent. SIGINT keeps the empty handler: a terminal sends it to
+    every process of the group, and workers must finish the current batch.
+    """
+    is_active = True
+    thread_state = threading.local()
+
+    def block_signals() -> None:
+        # The child may be signalled before `reset_child` has run.
+        thread_state.mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGINT, signal.SIGTERM))
+
+    def restore_mask() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, thread_state.mask)
+
+    def reset_child() -> None:
+        nonlocal is_active
+        if is_active:
+            is_active = False  # The child's own children inherit the handlers that it installs.
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        restore_mask()
+
+    os.register_at_fork(before=block_signals, after_in_parent=restore_mask, after_in_child=reset_child)
+    try:
+        yield
+    finally:
+        is_active = False  # Fork hooks cannot be unregistered.

@@ -19,6 +19,7 @@ import msgspec
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
+from bodega.cli.signals import isolate_forked_processes
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
@@ -102,7 +103,8 @@ def train_records(
                     delay_seconds_per_record=delay_seconds_per_record,
                 )
 
-        summary = asyncio.run(_run_client(client, train))
+        with isolate_forked_processes():
+            summary = asyncio.run(_run_client(client, train))
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:
         click.echo(f"{unconfirmed_count} more updates got no verdict, and may have been accepted.", err=True)
@@ -139,7 +141,7 @@ def _load_function(option: str, name: str, *parameters: str) -> Callable[..., An
     except TypeError as error:
         raise InputError(f"{option} {name!r} must accept ({', '.join(parameters)}): {error}") from error
     if inspect.iscoroutinefunction(function):
-        raise InputError(f"{option} {name!r} is async; expected a plain function, or use bodega.AsyncClient")
+        raise InputError(f"{option} {name!r} is async; expected a plain function")
     return cast(Callable[..., Any], function)
 
 
