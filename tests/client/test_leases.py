@@ -194,3 +194,34 @@ def test_pause_during_the_start_of_the_renewal_process_is_no_timeout(create_clus
         assert process._process.poll() is None
     finally:
         process.close()
+
+
+@pytest.mark.parametrize(("stopped_seconds", "clock_rate"), [(0.65 * LEASE_SECONDS, 1.0), (0.0, 0.92)])
+@simulate()
+async def test_leases_keep_their_length_when_the_local_clock_falls_behind(
+    harness, monkeypatch, stopped_seconds, clock_rate
+):
+    clock = SimpleNamespace(lag_seconds=0.0)
+
+    def create_lease_state(get_time):
+        return LeaseState(lambda: clock_rate * get_time() - clock.lag_seconds)
+
+    monkeypatch.setattr("bodega.client.session.LeaseState", create_lease_state)
+    async with harness.create_client(TEXTS) as client:
+        await anext(client.iter_tasks(50))
+        clock.lag_seconds = stopped_seconds
+        await asyncio.sleep(10 * LEASE_SECONDS)
+        harness.disconnect(client)
+        await asyncio.sleep(0.6 * LEASE_SECONDS)
+        assert (await harness.fetch_summary()).timed_out_session_count == 0
+        harness.reconnect_all()
+
+
+def test_a_backdated_lease_counts_from_its_real_start():
+    clock = SimpleNamespace(seconds=100.0)
+    lease = LeaseState(lambda: clock.seconds)
+    lease.start_lease(Lease(1, 30.0, ledger_time_ms=0), send_time=100.0)
+    clock.seconds += 6
+    send_time_ms = lease.bound_ledger_time_ms(clock.seconds)
+    lease.confirm_renewal(clock.seconds, send_time_ms, ledger_time_ms=send_time_ms + 20_000)
+    assert lease.age_seconds == pytest.approx(20)

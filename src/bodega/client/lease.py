@@ -36,8 +36,8 @@ class LeaseState:
         self._fields = view[:LEASE_STATE_BYTES].cast("d")
 
     def start_lease(self, lease: Lease, send_time: float) -> None:
-        self._fields[_LEDGER_OFFSET_MS] = math.inf
-        self.confirm_renewal(send_time, lease.ledger_time_ms)
+        self._fields[_LEDGER_OFFSET_MS] = lease.ledger_time_ms - send_time * _MAX_LEDGER_MS_PER_SECOND
+        self._fields[_CONFIRMED_SEND_TIME] = send_time
         self._fields[_LEASE_SECONDS] = lease.lease_seconds
         self._fields[_SESSION_ID] = lease.session_id
 
@@ -56,7 +56,7 @@ class LeaseState:
 
     @property
     def age_seconds(self) -> float:
-        """The time since the last confirmed renewal was sent."""
+        """An upper bound of the time since the last confirmed lease began."""
         return self.get_time() - self._fields[_CONFIRMED_SEND_TIME]
 
     @property
@@ -74,13 +74,23 @@ class LeaseState:
         """Return the `RenewSession.send_time_ms` of a request that is sent at `local_time`, which is now."""
         return math.ceil(self._fields[_LEDGER_OFFSET_MS] + local_time * _MAX_LEDGER_MS_PER_SECOND)
 
-    def confirm_renewal(self, send_time: float, ledger_time_ms: int) -> None:
+    def confirm_renewal(self, send_time: float, send_time_ms: int, ledger_time_ms: int) -> None:
+        """`send_time_ms` is the request's bound of ledger time, and `ledger_time_ms` is from its reply."""
+        if ledger_time_ms > self.bound_ledger_time_ms(self.get_time()):
+            # The local clock has stood still, or has drifted by more than MAX_CLOCK_DRIFT.
+            previous_offset_ms, previous_start_time = math.inf, -math.inf
+        else:
+            previous_offset_ms = self._fields[_LEDGER_OFFSET_MS]
+            previous_start_time = self._fields[_CONFIRMED_SEND_TIME]
         # Each reply bounds the ledger's clock from then on, so the tightest bound is kept: that of a delayed
         # request is too high by its delay. A race between the two processes stores either valid bound.
         offset_ms = ledger_time_ms - send_time * _MAX_LEDGER_MS_PER_SECOND
-        self._fields[_LEDGER_OFFSET_MS] = min(self._fields[_LEDGER_OFFSET_MS], offset_ms)
+        self._fields[_LEDGER_OFFSET_MS] = min(previous_offset_ms, offset_ms)
+        # The ledger has backdated the lease to `send_time_ms`. A delayed request cannot be told from a wrong
+        # bound, so the difference is subtracted in both cases.
+        start_time = send_time - max(0, ledger_time_ms - send_time_ms) / 1000
         # A race between the two processes can only store the earlier time, which shortens the lease.
-        self._fields[_CONFIRMED_SEND_TIME] = max(self._fields[_CONFIRMED_SEND_TIME], send_time)
+        self._fields[_CONFIRMED_SEND_TIME] = max(previous_start_time, start_time)
         self._fields[_LACKS_PROGRESS] = 0
 
 
@@ -104,12 +114,13 @@ async def renew_lease(
 
     async def attempt_renewal(slack_seconds: float) -> None:
         send_time = lease.get_time()
-        request = RenewSession(lease.session_id, lease.progress, lease.bound_ledger_time_ms(send_time))
+        send_time_ms = lease.bound_ledger_time_ms(send_time)
+        request = RenewSession(lease.session_id, lease.progress, send_time_ms)
         try:
             with contextlib.suppress(OutcomeUnknownError):
                 reply = await router.call_leader(request, lease_seconds, slack_seconds=slack_seconds)
                 observe_mark(reply.mark)
-                lease.confirm_renewal(send_time, reply.ledger_time_ms)
+                lease.confirm_renewal(send_time, send_time_ms, reply.ledger_time_ms)
                 on_change()
         except NoProgressError:
             lease.record_lack_of_progress()  # The session lasts until the ledger reports its expiry.

@@ -37,6 +37,11 @@ _READY_OFFSET = LEASE_STATE_BYTES
 _CONFIG_OFFSET = _READY_OFFSET + 1
 
 
+def _get_boot_time() -> float:
+    """Unlike `time.monotonic`, this clock runs while the machine is suspended, as the ledger's does."""
+    return time.clock_gettime(time.CLOCK_MONOTONIC if sys.platform == "darwin" else time.CLOCK_BOOTTIME)
+
+
 class _RenewalConfig(msgspec.Struct):
     parent_pid: int
     tls: TlsIdentity
@@ -57,7 +62,7 @@ class RenewalProcess:
             self._file.write(bytes(_CONFIG_OFFSET) + config)
             self._file.flush()
         self._shared_memory = mmap.mmap(self._file.fileno(), 0)
-        self.lease = LeaseState(time.monotonic, self._shared_memory)
+        self.lease = LeaseState(_get_boot_time, self._shared_memory)
         self._process: subprocess.Popen[bytes] | None = None
 
     async def start(self) -> None:
@@ -98,7 +103,7 @@ class RenewalProcess:
 
 
 async def _renew_for_parent(config: _RenewalConfig, shared_memory: mmap.mmap) -> None:
-    lease = LeaseState(time.monotonic, shared_memory)
+    lease = LeaseState(_get_boot_time, shared_memory)
     parent = psutil.Process(config.parent_pid)
     router = MemberRouter(create_runtime(config.tls), config.topology)
 

@@ -53,7 +53,7 @@ MAX_CLOCK_DRIFT = 0.005  # How much faster than a client's clock the ledger's ma
 
 class Lease(msgspec.Struct):
     session_id: int
-    lease_seconds: float  # The session lasts at least this long from when the request was first sent.
+    lease_seconds: float  # From `ledger_time_ms`, or from a renewal's `send_time_ms` if that is earlier.
     mark: HistoryMark = START_MARK
     ledger_time_ms: int = 0  # When the request was applied.
 
