@@ -143,7 +143,7 @@ def test_quarantined_data_is_kept_and_reported_until_the_repair_ends(sweep):
         append_entry(store, log)
         sweep.disk.replace_file(directory.state_path / "old", b"old")
     sweep.acknowledge_state("intact")
-    directory.quarantine_data((1, 1))
+    directory.quarantine_data(Damage((1, 1)))
     sweep.acknowledge_state("quarantined")
     sweep.acknowledged = "repairing"
     directory.finish_repair(keeps_damaged_data=False)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import random
 import resource
@@ -306,8 +307,9 @@ def test_a_write_error_without_a_shortage_is_damage(with_ledger, monkeypatch):
 
     async def run_scenario(ledger, _):
         monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, factory=FailingConnection))
-        with pytest.raises(errors.CorruptionError, match="disk I/O error"):
+        with pytest.raises(OSError, match="disk I/O error") as raised:
             await ledger.service.save_checkpoint()
+        assert raised.value.errno == errno.EIO
 
     with_ledger(run_scenario)
 

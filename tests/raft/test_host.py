@@ -302,6 +302,41 @@ async def test_damaged_majority_does_not_recover_from_a_lagging_replica(tmp_path
         assert all(list((tmp_path / name / GROUP / "damaged" / "log").iterdir()) for name in "ab")
 
 
+@pytest.mark.parametrize("failing_names", ["ab", "abc"])
+@run_async
+async def test_majority_reopens_its_intact_data_after_an_io_error(tmp_path, failing_names):
+    async with HostCluster(tmp_path, checkpoint_bytes=3000) as cluster:
+        await cluster.check_convergence()
+        cluster.isolated = {"c"}
+        await cluster.commit_commands(60)
+        for name in failing_names:
+            cluster.hosts[name].report_corruption(GROUP, OSError(errno.EIO, "injected sync error"))
+        cluster.isolated = set()
+        await wait_until(lambda: all(cluster.get_status(name).damage_count for name in failing_names))
+        await cluster.check_convergence()
+        await wait_until(lambda: not list(tmp_path.glob(f"*/{GROUP}/damaged")))
+
+
+@run_async
+async def test_frame_is_written_again_after_its_sync_failed(tmp_path):
+    """Linux marks the pages clean after a failed sync, so a second sync alone would not write them."""
+    async with HostCluster(tmp_path, "a") as cluster:
+        await cluster.check_convergence()
+        disk, written = cluster.disks["a"], []
+        write_at = disk.write_at
+
+        def record_write(descriptor, data, offset):
+            written.append(bytes(data))
+            write_at(descriptor, data, offset)
+
+        disk.write_at, disk.next_sync_error = record_write, errno.EIO
+        with pytest.raises(OutcomeUnknownError):
+            await cluster.get_leadership("a").propose_command(b"unsynced")
+        await cluster.check_convergence()
+        assert b"unsynced" in cluster.hosts["a"].get_state_machine(GROUP).commands
+        assert sum(b"unsynced" in data for data in written) == 2
+
+
 @run_async
 async def test_newer_format_is_fatal_and_leaves_the_data(tmp_path):
     cluster = HostCluster(tmp_path, "a")

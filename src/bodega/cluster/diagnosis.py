@@ -154,6 +154,13 @@ class Diagnosis:
                     for name in voters
                     if name not in silent and not self._poll.is_caught_up(group, name)
                 ]
+            elif damaged_names := self._list_unrepairable_voters(group):
+                yield Problem(
+                    f"No leader for {group}: {_format_names(damaged_names)} moved damaged data to "
+                    f"data/PROCESS/groups/{group}/damaged, and no other replica is known to have all of it.",
+                    "Keep those directories. Put back an intact copy of one, or accept the loss with "
+                    f"`bodega node force-recovery {self._path}`.",
+                )
             elif silent and self._is_quorum_missing(group):
                 blocked.append(group)
                 missing_names |= dict.fromkeys(silent)
@@ -190,6 +197,10 @@ class Diagnosis:
                         f"{group} on {replica.process_name} reports: {replica.status.error}",
                         "Damaged data is repaired from the peers. For any other cause, read the log.",
                     )
+
+    def _list_unrepairable_voters(self, group: str) -> list[str]:
+        statuses = [replica.status for replica in self._poll.get_replicas(group)]
+        return sorted({name for status in statuses if status.is_unrepairable for name in status.waiting_for})
 
     def _is_quorum_missing(self, group: str) -> bool:
         voters = self._topology.replicas[group]

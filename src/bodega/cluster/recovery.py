@@ -12,7 +12,7 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS
 async def plan_forced_recovery(
     cluster: ClusterDirectory, groups: Collection[str]
 ) -> list[tuple[str, ForceRecovery]]:
-    """Return a request for each replica of a leaderless group, by default any, that waits for a dead peer."""
+    """Return a request for each replica of a leaderless group that waits for a dead or damaged peer."""
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router, CALL_TIMEOUT_SECONDS)
     if unknown_groups := [group for group in groups if group not in router.topology.replicas]:
@@ -20,9 +20,11 @@ async def plan_forced_recovery(
     requests = []
     for group in groups or router.topology.replicas:
         if poll.find_leader(group) is None:
+            hosts = {replica.process_name for replica in poll.get_replicas(group)}
             for replica in poll.get_replicas(group):
-                if dead_peers := [name for name in replica.status.waiting_for if name not in poll.statuses]:
-                    requests.append((replica.process_name, ForceRecovery(group, dead_peers)))
+                status = replica.status
+                if peers := [p for p in status.waiting_for if status.is_unrepairable or p not in hosts]:
+                    requests.append((replica.process_name, ForceRecovery(group, peers)))
     return requests
 
 

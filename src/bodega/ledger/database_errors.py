@@ -22,8 +22,6 @@ _TRANSFER_CODES = frozenset(
     {
         sqlite3.SQLITE_IOERR_READ,
         sqlite3.SQLITE_IOERR_SHORT_READ,
-        sqlite3.SQLITE_IOERR_WRITE,
-        sqlite3.SQLITE_IOERR_FSYNC,
         sqlite3.SQLITE_IOERR_CORRUPTFS,
     }
 )
@@ -33,7 +31,7 @@ _SCHEMA_QUERY = "SELECT type, name, tbl_name, sql FROM sqlite_master"
 
 @contextlib.contextmanager
 def translate_errors(path: Path, schema: str) -> Iterator[None]:
-    """Raise CorruptionError for damage and OSError for a shortage. Any other error passes unchanged.
+    """Raise CorruptionError for damage and OSError for a shortage or a failed write. Others pass.
 
     `schema` is the script that creates every table and index that the file at `path` may have.
     """
@@ -48,6 +46,8 @@ def translate_errors(path: Path, schema: str) -> Iterator[None]:
             raise OSError(_ERRNOS[code], str(error), str(path)) from error
         if primary_code == sqlite3.SQLITE_IOERR:
             _check_free_space(path)
+        if code in (sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_FSYNC):  # The file may be intact.
+            raise OSError(errno.EIO, str(error), str(path)) from error
         if (
             primary_code in _DAMAGE_CODES
             or code in _TRANSFER_CODES

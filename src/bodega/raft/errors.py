@@ -11,6 +11,10 @@ _RESOURCE_ERRNOS = frozenset(
 _DAMAGE_ERRNOS = frozenset({errno.EIO, errno.EBADMSG, errno.EUCLEAN})
 
 
+class RepairImpossibleError(Exception):
+    """The peers may lack entries of the log that was moved aside after an I/O error."""
+
+
 def is_resource_error(error: BaseException) -> bool:
     """Tell whether the machine ran out of something, which leaves the stored data intact."""
     return isinstance(error, OSError) and error.errno in _RESOURCE_ERRNOS

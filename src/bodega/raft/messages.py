@@ -65,6 +65,7 @@ class Damage(msgspec.Struct, frozen=True, array_like=True):
     """A replica moved its data aside. `position` is the end of the lost log, if it was readable."""
 
     position: LogPosition | None
+    is_io_error: bool = False  # No check of the content has failed, so the data may be intact.
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):

@@ -87,6 +87,11 @@ class SegmentStore:
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(WriteBatch)
 
+    def rewrite_last_segment(self) -> None:
+        """After a failed sync, a frame may be readable from a cache that no later sync writes back."""
+        for path in map(self._get_path, self._list_segments()[-1:]):
+            self._disk.replace_file(path, path.read_bytes())
+
     def load_log(self) -> tuple[Log, int]:
         """Verify every frame; return the log and the term."""
         log, term = Log(self.metadata.base), self.metadata.term

@@ -20,6 +20,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     has_replayed_log: bool = False  # Until then, its state may be far older than when it last ran.
     # The peers whose poll answers or log a recovering replica still needs.
     waiting_for: tuple[str, ...] = ()
+    is_unrepairable: bool = False  # Then `waiting_for` names the damaged voters, which are too many.
     error: str | None = None
     # How often this process has found the replica damaged, and the last cause. Repair keeps both.
     damage_count: int = 0

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import CorruptionError, InputError
-from bodega.raft.messages import Damage, Entry, LogPosition, Membership, WriteBatch
+from bodega.raft.messages import Damage, Entry, Membership, WriteBatch
 from bodega.raft.segments import FORMAT_VERSION, METADATA_NAME, LogMetadata, SegmentStore
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
@@ -91,14 +91,14 @@ class ReplicaDirectory:
         except CorruptionError:
             return Damage(None)
 
-    def quarantine_data(self, position: LogPosition | None) -> None:
+    def quarantine_data(self, damage: Damage) -> None:
         """Move the log and state to damaged/, which holds one copy.
 
         During an unfinished repair the first copy stays, since the newer data came from the peers.
         """
         if not self._repair_path.exists():
             delete_directory(self.damaged_path)
-            write_checked_file(self._disk, self._repair_path, Damage(position), FORMAT_VERSION)
+            write_checked_file(self._disk, self._repair_path, damage, FORMAT_VERSION)
         self.damaged_path.mkdir(exist_ok=True)
         self._disk.sync_directory(self.path)  # Otherwise the moves could outlive their destination.
         for path in (self.log_path, self.state_path):
@@ -108,6 +108,19 @@ class ReplicaDirectory:
                 path.rename(self.damaged_path / path.name)
         self._disk.sync_directory(self.damaged_path)
         self._disk.sync_directory(self.path)
+
+    def has_quarantined_data(self) -> bool:
+        return all((self.damaged_path / path.name).exists() for path in (self.log_path, self.state_path))
+
+    def restore_quarantined_data(self) -> None:
+        """Undo `quarantine_data`. What this deletes came from the peers, and was never acknowledged."""
+        for path in (self.state_path, self.log_path):
+            delete_directory(path)
+        self._disk.sync_directory(self.path)
+        for path in (self.log_path, self.state_path):
+            (self.damaged_path / path.name).rename(path)
+        self._disk.sync_directory(self.path)
+        self.finish_repair(keeps_damaged_data=False)
 
     def finish_repair(self, keeps_damaged_data: bool) -> None:
         self._repair_path.unlink(missing_ok=True)

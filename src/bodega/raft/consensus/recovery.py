@@ -89,6 +89,9 @@ class Recovery:
         candidates = voters if len(voters) > 1 else (*voters, *self._state.desired_voters)
         peers = [p for p in dict.fromkeys(candidates) if p != self._name and p not in self.ignored_peers]
         if not voters:
+            damaged_voters = self._list_unrepairable_voters(Membership(self._state.desired_voters))
+            if damaged_voters and all(peer in self._answers for peer in peers):
+                return RecoveryStatus(Phase.UNREPAIRABLE, damaged_voters)
             return RecoveryStatus(Phase.POLLING, tuple(peers))
         operational_count = sum(p in self._answers and not self._answers[p].is_recovering for p in peers)
         if len(voters) == 1 or operational_count < membership.majority_count:

@@ -12,7 +12,7 @@ from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.log_writer import LogWriter
 from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.runner import StateMachineRunner
-from bodega.raft.errors import is_resource_error
+from bodega.raft.errors import RepairImpossibleError, is_resource_error
 from bodega.raft.messages import AnyMessage, Heartbeat, LogBase, SnapshotMessage
 from bodega.raft.segments import SegmentStore
 from bodega.raft.storage import delete_directory
@@ -201,13 +201,23 @@ class Replica:
                 and recovery.get_status().phase is Phase.COPYING
             )
 
-        await self._recovery_progress.wait_until(lambda: has_recovered() or is_blocked_by_damaged_data())
-        if not has_recovered():
+        def needs_own_data() -> bool:
+            phase, voters = recovery.get_status()
+            return may_be_intact and phase is Phase.UNREPAIRABLE and self.core.name in voters
+
+        is_io_error = recovery.damage is not None and recovery.damage.is_io_error
+        may_be_intact = is_io_error and await run_blocking(directory.has_quarantined_data)
+        await self._recovery_progress.wait_until(
+            lambda: has_recovered() or is_blocked_by_damaged_data() or needs_own_data()
+        )
+        if not has_recovered() and needs_own_data():
+            raise RepairImpossibleError(f"no peer has every entry, so {directory.damaged_path} is reopened")
+        if not has_recovered() and is_blocked_by_damaged_data():
             logger.warning(
                 "group %s: deleting %s to free space for the repair", group, directory.damaged_path
             )
             await self._run_with_retries(delete_directory, directory.damaged_path)
-            await self._recovery_progress.wait_until(has_recovered)
+        await self._recovery_progress.wait_until(has_recovered)
         await self._run_with_retries(directory.finish_repair, bool(recovery.ignored_peers))
         self._is_repairing = False
         logger.info("group %s: repaired from its peers", group)

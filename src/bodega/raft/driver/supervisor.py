@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from bodega.protocol.errors import FormatVersionError
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.log import Log
+from bodega.raft.consensus.recovery import Phase
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.replica import Replica
-from bodega.raft.errors import is_damage_error
+from bodega.raft.errors import RepairImpossibleError, is_damage_error
+from bodega.raft.messages import Damage
 from bodega.raft.status import ReplicaStatus, Role
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 
@@ -31,6 +33,7 @@ class ReplicaSupervisor:
         self._log: Log | None = None
         self._error: str | None = None
         self._damage_count = 0
+        self._has_io_error = False  # Since the log was last opened.
         self._last_damage: str | None = None
 
     async def run(self) -> None:
@@ -52,6 +55,9 @@ class ReplicaSupervisor:
         context, directory = self._context, self._context.directory
         self._log = None
         store = await run_blocking(directory.open_store, context.settings)
+        if self._has_io_error:
+            await run_blocking(store.rewrite_last_segment)
+            self._has_io_error = False
         self._log, term = await run_blocking(store.load_log)
         damage = await run_blocking(directory.read_damage)
         marks = await run_blocking(MarkStore, context.disk, directory.path)
@@ -83,7 +89,10 @@ class ReplicaSupervisor:
         self._error = f"{type(error).__name__}: {error}"
         logger.error("group %s: replica stopped: %s", self._context.group, self._error, exc_info=error)
         if not damage_errors:
+            if isinstance(error, RepairImpossibleError):
+                await self._restore_quarantined_data()
             return
+        self._has_io_error = any(isinstance(error, OSError) for error in damage_errors)
         self._damage_count += 1
         self._last_damage = self._error
         log = self._log
@@ -91,10 +100,19 @@ class ReplicaSupervisor:
         if voters == (self._context.name,):
             self._error += "; no other voter has a copy, so the data stays in place"
             return
+        is_io_error = all(isinstance(error, OSError) for error in damage_errors)
+        damage = Damage(None if log is None else log.durable_position, is_io_error)
         try:
-            await run_blocking(self._context.directory.quarantine_data, None if log is None else log.position)
+            await run_blocking(self._context.directory.quarantine_data, damage)
         except OSError as quarantine_error:
             self._error += f"; moving the data aside failed: {quarantine_error}"
+
+    async def _restore_quarantined_data(self) -> None:
+        try:
+            await run_blocking(self._context.directory.restore_quarantined_data)
+        except OSError as error:
+            self._error = f"{self._error}; moving the data back failed: {error}"
+        self._has_io_error = True
 
     def get_status(self) -> ReplicaStatus:
         return replace(
@@ -114,6 +132,7 @@ class ReplicaSupervisor:
             role = "candidate"
         else:
             role = "follower" if core.name in log.membership.voters else "learner"
+        phase, awaited_peers = (None, ()) if core.recovery is None else core.recovery.get_status()
         return ReplicaStatus(
             role=role,
             term=core.term,
@@ -125,6 +144,7 @@ class ReplicaSupervisor:
             applied_index=core.applied_index,
             last_index=log.last_index,
             has_replayed_log=role not in ("recovering", "learner") and self.replica.has_replayed_log,
-            waiting_for=() if core.recovery is None else core.recovery.get_status().awaited_peers,
+            waiting_for=awaited_peers,
+            is_unrepairable=phase is Phase.UNREPAIRABLE,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
         )
