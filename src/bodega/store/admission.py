@@ -1,12 +1,16 @@
 """Decides whether a store takes a new blob: ownership, quotas, the aggregator's backlog and disk space."""
 
+import asyncio
+
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import GetSessionOwner
+from bodega.protocol.store_messages import BlobKey
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.settings import StoreSettings
+from bodega.store.space_limits import SpaceLimits
 from bodega.transport.accepted_updates import call_ledger
 from bodega.transport.service import ServiceContext
 
@@ -17,11 +21,9 @@ _MIN_QUOTA_BYTES = 8 * 2**30
 _QUOTA_UPDATE_COUNT = 4
 _MIN_BACKLOG_BYTES = 16 * 2**30
 _BACKLOG_UPDATE_COUNT = 32
-
-
-def compute_reserved_bytes(settings: StoreSettings, version_byte_count: int) -> int:
-    """Return what an update must leave free. Publishing a model is what frees space, so it needs room."""
-    return settings.min_free_bytes + version_byte_count
+# An aggregator that offers one slice for this long, without a longer gap, has found no store with room.
+_SLICE_TIMEOUT_SECONDS = 10.0
+_MAX_SLICE_GAP_SECONDS = 5.0
 
 
 class Admission:
@@ -32,15 +34,16 @@ class Admission:
         collector: Collector,
         settings: StoreSettings,
         update_byte_count: int,
-        reserved_byte_count: int,
+        limits: SpaceLimits,
     ) -> None:
+        self.slice_refusal_times: dict[BlobKey, tuple[float, float]] = {}  # The first and the last.
         self._name = context.process_name
         self._router = context.router
         self._storage = storage
         self._collector = collector
         self._settings = settings
         self._update_byte_count = update_byte_count
-        self._reserved_byte_count = reserved_byte_count
+        self._limits = limits
         self._quota_bytes = settings.member_quota_bytes or max(
             _MIN_QUOTA_BYTES, _QUOTA_UPDATE_COUNT * update_byte_count
         )
@@ -54,12 +57,18 @@ class Admission:
     @property
     def is_refusing_updates(self) -> bool:
         return (
-            self._storage.free_byte_count - self._update_byte_count < self._reserved_byte_count
+            self._storage.free_byte_count - self._update_byte_count < self._limits.update_bytes
             or len(self._collector.pending_updates) >= self._max_pending_count
         )
 
+    @property
+    def is_blocking_publication(self) -> bool:
+        return any(
+            last - first >= _SLICE_TIMEOUT_SECONDS for first, last in self.slice_refusal_times.values()
+        )
+
     def get_min_free_bytes(self, info: BlobInfo) -> int:
-        return self._settings.min_free_bytes // 4 if info.session_id is None else self._reserved_byte_count
+        return self._limits.model_bytes if info.session_id is None else self._limits.update_bytes
 
     async def check_owner(self, peer: Peer, session_id: int) -> None:
         owners = self._collector.session_owners
@@ -79,7 +88,21 @@ class Admission:
         if info.key not in self._storage.index.blobs:
             if info.session_id is not None:
                 self._check_quotas(info)
-            self._storage.check_space(info, self.get_min_free_bytes(info))
+            try:
+                self._storage.check_space(info, self.get_min_free_bytes(info))
+            except RequestRefusedError:
+                if info.session_id is None:
+                    self._record_slice_refusal(info.key)
+                raise
+
+    def _record_slice_refusal(self, key: BlobKey) -> None:
+        now = asyncio.get_running_loop().time()
+        self.slice_refusal_times = {
+            other_key: times
+            for other_key, times in self.slice_refusal_times.items()
+            if now - times[1] <= _MAX_SLICE_GAP_SECONDS
+        }
+        self.slice_refusal_times[key] = self.slice_refusal_times.get(key, (now, now))[0], now
 
     def _check_ledger_contact(self) -> None:
         """The leader may be unable to confirm this store's receipts, so another store serves sooner."""

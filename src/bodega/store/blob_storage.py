@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import errno
 import logging
 import os
 from collections.abc import Awaitable, Callable, Iterable
@@ -35,7 +36,7 @@ _MAX_RECENT_BYTES = 32 * 2**20
 
 @dataclasses.dataclass(slots=True)
 class SuspectFile:
-    """A file that has failed a read. It is not deleted until suspect_files.py releases it."""
+    """A file with a withdrawn or unreadable copy. It is not deleted until suspect_files.py releases it."""
 
     blobs: list[StoredBlob]  # The copies that were dropped from the index.
     possible_keys: list[BlobKey] | None  # Of the records that start-up could not read. None for any key.
@@ -44,18 +45,26 @@ class SuspectFile:
 
 class BlobStorage:
     def __init__(
-        self, data_directory: Path, disk: Disk, schema: dict[str, TensorSpec], settings: StoreSettings
+        self,
+        data_directory: Path,
+        disk: Disk,
+        schema: dict[str, TensorSpec],
+        settings: StoreSettings,
+        reserved_bytes: int = 0,
     ) -> None:
+        """An upload ends if a chunk would leave less than `reserved_bytes` and its `min_free_bytes` free."""
         self.index = BlobIndex()
         self.partial_uploads: dict[tuple[BlobKey, int], PartialUpload] = {}  # By key and size.
         self.free_byte_count = 0  # Less what admitted uploads will still write.
         self.corrupt_blob_count = 0
+        self.withdrawn_blob_count = 0
         self.suspect_files: dict[Path, SuspectFile] = {}
         self._directory = data_directory / "blobs"
         self._disk = disk
         self._schema = schema
         self._max_update_bytes = compute_max_update_bytes(schema)
         self._settings = settings
+        self._reserved_bytes = reserved_bytes
         # Small blobs written in this pass of the collector and in the previous one, when most are read.
         self._recent_blobs: dict[BlobKey, bytes] = {}
         self._older_blobs: dict[BlobKey, bytes] = {}
@@ -102,7 +111,9 @@ class BlobStorage:
             return finish_write(self._append_to_log(info, data, min_free_bytes))
         if not offset and not self.has_started(info):
             self._start_upload(info, min_free_bytes)
-        return finish_write(self._append_to_file(info, offset, data))
+        return finish_write(
+            self._append_to_file(info, offset, data, min(min_free_bytes, self._reserved_bytes))
+        )
 
     def has_started(self, info: BlobInfo) -> bool:
         key = info.key
@@ -197,6 +208,12 @@ class BlobStorage:
                 if blob.info.key not in intact_blobs:
                     self._drop_corrupt_blob(blob)
         return intact_blobs
+
+    def withdraw_blob(self, blob: StoredBlob) -> None:
+        """Void the receipts for `blob`. Its file stays for as long as the ledger may need it."""
+        self.index.remove_blob(blob.info.key)
+        self.suspect_files.setdefault(blob.path, SuspectFile([], [])).blobs.append(blob)
+        self.withdrawn_blob_count += 1
 
     async def read_suspect_file(self, path: Path) -> list[StoredBlob]:
         """Return the copies in `path` that are durable and intact now."""
@@ -297,7 +314,7 @@ class BlobStorage:
         self.partial_uploads[info.key, info.byte_count] = upload
         self.index.member_byte_counts[info.member_number] += info.byte_count
 
-    async def _append_to_file(self, info: BlobInfo, offset: int, data: bytes) -> int:
+    async def _append_to_file(self, info: BlobInfo, offset: int, data: bytes, min_free_bytes: int) -> int:
         upload_key = (info.key, info.byte_count)
         upload = self.partial_uploads.get(upload_key)
         if upload is None:
@@ -309,6 +326,11 @@ class BlobStorage:
             try:
                 if offset == upload.next_offset:
                     upload.check_chunk(data)
+                    # Stores that share a disk do not see each other's reservations.
+                    if self._disk.get_free_bytes(self._directory) - len(data) < min_free_bytes:
+                        raise OSError(
+                            errno.ENOSPC, f"low on disk space; {min_free_bytes} bytes must stay free"
+                        )
                     await loop.run_in_executor(None, upload.append_chunk, data)
                     self._check_header_size(info)
                     if upload.is_replicated and upload.next_offset < info.byte_count:
@@ -335,6 +357,7 @@ class BlobStorage:
         if self.partial_uploads.get(upload_key) is upload:
             del self.partial_uploads[upload_key]
             self.index.member_byte_counts[upload.info.member_number] -= upload.info.byte_count
+            self.free_byte_count += upload.info.byte_count - upload.next_offset
             upload.changed.notify_waiters()
 
     async def _discard_upload(self, upload: PartialUpload) -> None:
@@ -375,8 +398,7 @@ class BlobStorage:
     def _drop_corrupt_blob(self, blob: StoredBlob) -> None:
         if self.index.blobs.get(blob.info.key) is blob:  # Otherwise it was deleted or moved during the read.
             logger.error("the copy of %s in %s is corrupt or unreadable", blob.info.name, blob.path)
-            self.index.remove_blob(blob.info.key)
-            self.suspect_files.setdefault(blob.path, SuspectFile([], [])).blobs.append(blob)
+            self.withdraw_blob(blob)
             self.log.report_damage(blob.path)
             self.corrupt_blob_count += 1
 

@@ -4,7 +4,7 @@ Each deletion rests on facts that a committed ledger prefix shows and that never
 - an update, if a published version contains it;
 - any other blob of a session, if the session has expired and no pending update names that blob;
 - a slice of a model or its state, if it is not in the published version and its version is not higher. The
-  weights of the versions that the ledger retains stay for as long as there is space.
+  weights of the versions that the ledger retains stay, however short the disk is.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import collections
 import logging
 import math
 
-from bodega.protocol.blobs import parse_blob_name
+from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
 from bodega.protocol.store_messages import BlobKey
 from bodega.runtime.batch_interval import compute_batch_delay
@@ -42,7 +42,7 @@ class Collector:
         settings: StoreSettings,
         required_free_bytes: int,
     ) -> None:
-        """Below `required_free_bytes`, superseded models are deleted even if they are in use."""
+        """Below `required_free_bytes`, unretained old models are deleted even if they are in use."""
         self.model: ModelVersion | None = None
         self.retained_models: dict[int, ModelVersion] = {}  # By version. Only their weights are kept.
         self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
@@ -71,7 +71,7 @@ class Collector:
     @property
     def incarnation(self) -> bytes:
         """Differs after each start and each lost copy, so that the ledger distrusts earlier receipts."""
-        return self._nonce + self._storage.corrupt_blob_count.to_bytes(4, "little")
+        return self._nonce + self._storage.withdrawn_blob_count.to_bytes(4, "little")
 
     @property
     def is_incarnation_reported(self) -> bool:
@@ -81,11 +81,6 @@ class Collector:
     @property
     def has_ledger_contact(self) -> bool:
         return bool(self.pass_count) and asyncio.get_running_loop().time() < self._contact_deadline
-
-    @property
-    def spare_byte_count(self) -> int:
-        """The free space that superseded models may use. Negative if they must give some up."""
-        return self._storage.free_byte_count - self._required_free_bytes
 
     def is_retained(self, key: BlobKey) -> bool:
         return key in self._retained_keys
@@ -98,9 +93,12 @@ class Collector:
             or (self.model is not None and key in self.model.blob_keys)
         )
 
-    def list_needed_keys(self) -> list[BlobKey]:
-        model_keys = self._retained_keys.union(self.model.blob_keys if self.model else ())
-        return [*sorted(model_keys), *self.pending_updates]
+    def list_needed_locations(self) -> list[BlobLocation]:
+        return [
+            *(self.model.blob_locations if self.model else ()),
+            *(location for model in self.retained_models.values() for location in model.weight_locations),
+            *(update.location for update in self.pending_updates.values()),
+        ]
 
     async def wait_for_pass(self, pass_count: int) -> None:
         await self.pass_finished.wait_until(lambda: self.pass_count >= pass_count)
@@ -194,7 +192,7 @@ class Collector:
             self.session_owners.pop(session_id, None)
             for key in list(self._index.session_blobs.get(session_id, ())):
                 if key not in self.pending_updates:
-                    self._delete_blob(key)
+                    self.delete_blob(key)
 
     async def _collect_aggregated_updates(self, aggregated_number: int) -> None:
         update_count = min(aggregated_number - self.collected_update_number, _MAX_COLLECTED_UPDATES_PER_PASS)
@@ -202,7 +200,7 @@ class Collector:
             self._late_keys[update.blob_key] = None
             self.collected_update_number = update.update_number
         for key in [key for key in self._index.blobs if key in self._late_keys]:
-            self._delete_blob(key)
+            self.delete_blob(key)
         while len(self._late_keys) > _MAX_LATE_KEY_COUNT:
             self._late_keys.popitem(last=False)
 
@@ -226,10 +224,10 @@ class Collector:
             return
         now = asyncio.get_running_loop().time()
         published_keys = self.model.blob_keys
-        missing_byte_count = -self.spare_byte_count
+        missing_byte_count = self._required_free_bytes - self._storage.free_byte_count
         supersession_times = {}
         for key, blob in list(self._index.models.items()):  # The oldest come first.
-            if key in published_keys or (key in self._retained_keys and missing_byte_count <= 0):
+            if key in published_keys or key in self._retained_keys:
                 continue
             name = parse_blob_name(*key)
             if (version := name.model_version) > self.model.version:
@@ -240,9 +238,9 @@ class Collector:
                 and name.download_name not in download_names
             )
             if is_due or missing_byte_count > 0:
-                self._delete_blob(key)
+                self.delete_blob(key)
                 missing_byte_count -= blob.info.byte_count
         self._supersession_times = supersession_times
 
-    def _delete_blob(self, key: BlobKey) -> None:
+    def delete_blob(self, key: BlobKey) -> None:
         self.deleted_blob_count += self._index.remove_blob(key)

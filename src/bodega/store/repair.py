@@ -15,6 +15,7 @@ from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.settings import StoreSettings
+from bodega.store.space_limits import SpaceLimits
 from bodega.transport.blobs import BlobReader
 from bodega.transport.service import ServiceContext
 
@@ -26,6 +27,10 @@ _MAX_RETAINED_BLOBS_PER_PASS = 64  # So that a lost copy of an update does not w
 _LOST_VERSION_RETRY_SECONDS = 30.0
 
 
+def is_third_copy(topology: Topology, store: str, location: BlobLocation) -> bool:
+    return store not in location.receipt_stores and topology.is_blob_quorum(location.receipt_stores)
+
+
 class Repairer:
     def __init__(
         self,
@@ -34,6 +39,7 @@ class Repairer:
         collector: Collector,
         settings: StoreSettings,
         update_byte_count: int,
+        limits: SpaceLimits,
     ) -> None:
         self.missing_blob_count = 0
         self.repaired_blob_count = 0
@@ -45,6 +51,8 @@ class Repairer:
         self._is_missing = collector.is_missing
         self._repaired_incarnation = b""
         self._settings = settings
+        self._limits = limits
+        self._update_byte_count = update_byte_count
         self._batch_size = compute_batch_size(update_byte_count)
         self._reader = BlobReader(context.router, excluded_store=context.process_name)
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
@@ -84,6 +92,9 @@ class Repairer:
         known_times, self._absence_times, self._assignments = self._absence_times, {}, {}
         self._assignment_topology = topology
         delay_seconds = self._settings.third_copy_delay_seconds
+        has_spare_space = (
+            self._storage.free_byte_count - self._update_byte_count >= self._limits.third_copy_bytes
+        )
         locations = []
         for location in (*(model.blob_locations if model else []), *pending_locations):
             if (key := location.key) in self._storage.index.blobs:
@@ -93,10 +104,8 @@ class Repairer:
                 key, now - delay_seconds if is_first_pass else now
             )
             receipt_stores = location.receipt_stores
-            if (
-                self._name in receipt_stores
-                or time <= now - delay_seconds
-                or not topology.is_blob_quorum(receipt_stores)
+            if (has_spare_space and time <= now - delay_seconds) or not is_third_copy(
+                topology, self._name, location
             ):
                 is_assigned = known_assignments.get(key)
                 if is_assigned is None:
@@ -107,12 +116,12 @@ class Repairer:
         return locations
 
     def _iter_missing_retained_blobs(self) -> Iterator[BlobLocation]:
-        """The newest come first. A version that would use up the spare space would be deleted again."""
+        """The newest come first. Those that would take the room for the next version wait."""
         collector, topology = self._collector, self._router.topology
         min_time = asyncio.get_running_loop().time() - _LOST_VERSION_RETRY_SECONDS
         known_assignments, self._retained_assignments = self._retained_assignments, {}
         lost_versions, self.lost_versions = self.lost_versions, {}
-        spare_byte_count = collector.spare_byte_count
+        spare_byte_count = self._storage.free_byte_count - self._limits.repair_bytes
         for version, model in reversed(collector.retained_models.items()):
             if collector.model is None or version >= collector.model.version:
                 continue
@@ -159,7 +168,7 @@ class Repairer:
             if data is None:
                 await self._copy_chunks(location)
             else:
-                await self._write_chunk(key, len(data), 0, data)
+                await self._write_chunk(location, len(data), 0, data)
         except (BodegaError, TimeoutError) as error:
             if self._is_missing(key):
                 logger.warning("cannot repair %s yet: %r", key[0], error)
@@ -179,15 +188,26 @@ class Repairer:
                     chunk = await anext(chunks, None)
                 if (
                     chunk is None
-                    or await self._write_chunk(key, chunk.byte_count, offset, chunk.data) <= offset
+                    or await self._write_chunk(location, chunk.byte_count, offset, chunk.data) <= offset
                 ):
                     return
                 offset += MAX_BLOB_CHUNK_BYTES
 
-    async def _write_chunk(self, key: BlobKey, byte_count: int, offset: int, data: bytes) -> int:
+    async def _write_chunk(self, location: BlobLocation, byte_count: int, offset: int, data: bytes) -> int:
+        key = location.key
         if not self._is_missing(key):
             return 0
         update = self._collector.pending_updates.get(key)
         session_id, member_number = (update.session_id, update.member_number) if update else (None, 0)
         info = BlobInfo(*key, byte_count, session_id, member_number, self._collector.collected_update_number)
-        return await self._storage.write_chunk(info, offset, data, self._settings.min_free_bytes // 4)
+        return await self._storage.write_chunk(info, offset, data, self._get_min_free_bytes(location))
+
+    def _get_min_free_bytes(self, location: BlobLocation) -> int:
+        if is_third_copy(self._router.topology, self._name, location):
+            return self._limits.third_copy_bytes
+        model = self._collector.model
+        return (
+            self._limits.model_bytes
+            if model and location.key in model.blob_keys
+            else self._limits.repair_bytes
+        )

@@ -21,12 +21,14 @@ from bodega.protocol.store_messages import (
     ReadChunk,
 )
 from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
-from bodega.store.admission import Admission, compute_reserved_bytes
+from bodega.store.admission import Admission
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.repair import Repairer
 from bodega.store.replication import Replicator
 from bodega.store.settings import StoreSettings
+from bodega.store.space_limits import compute_space_limits
+from bodega.store.space_recovery import SpaceRecovery
 from bodega.store.suspect_files import SuspectFileResolver
 from bodega.store.uploads import UploadReceiver
 from bodega.transport.server import Handlers
@@ -42,22 +44,25 @@ class StoreService:
         settings = context.config.get_settings("store", StoreSettings)
         schema = context.config.model_schema
         update_byte_count = estimate_update_bytes(schema, context.config.manifest.upload_encoding)
-        reserved_byte_count = compute_reserved_bytes(
-            settings, estimate_version_bytes(schema, context.config.manifest)
+        limits = compute_space_limits(
+            settings, update_byte_count, estimate_version_bytes(schema, context.config.manifest)
         )
-        self._storage = storage = BlobStorage(context.data_directory, context.runtime.disk, schema, settings)
+        self._storage = storage = BlobStorage(
+            context.data_directory, context.runtime.disk, schema, settings, limits.repair_bytes
+        )
         self._index = storage.index
         self._collector = collector = Collector(
-            self._name, context.router, storage, settings, reserved_byte_count + update_byte_count
+            self._name, context.router, storage, settings, limits.update_bytes + update_byte_count
         )
-        self._admission = Admission(
-            context, storage, collector, settings, update_byte_count, reserved_byte_count
-        )
+        self._admission = Admission(context, storage, collector, settings, update_byte_count, limits)
         self._replicator = Replicator(self._name, context.router, storage, settings)
         self._receiver = UploadReceiver(
             context, storage, collector, self._admission, self._replicator, self._check_loaded
         )
-        self._repairer = Repairer(context, storage, collector, settings, estimate_update_bytes(schema))
+        self._repairer = Repairer(
+            context, storage, collector, settings, estimate_update_bytes(schema), limits
+        )
+        self._space_recovery = SpaceRecovery(context, storage, collector, self._admission)
         self._suspect_resolver = SuspectFileResolver(context.router, storage, collector, self._repairer)
         self._is_loaded = False
         self._member_read_counts: collections.Counter[int] = collections.Counter()
@@ -102,6 +107,7 @@ class StoreService:
             tasks.create_task(self._replicator.run())
             tasks.create_task(self._repairer.run())
             tasks.create_task(self._suspect_resolver.run())
+            tasks.create_task(self._space_recovery.run())
             tasks.create_task(self._storage.run_scrub())
 
     async def _read_chunk(self, peer: Peer, request: ReadChunk) -> BlobChunk:

@@ -43,7 +43,7 @@ class SuspectFileResolver:
         if not collector.is_incarnation_reported:  # The ledger may still accept a receipt for its copies.
             return
         if suspect.possible_keys is None:
-            suspect.possible_keys = collector.list_needed_keys()
+            suspect.possible_keys = [location.key for location in collector.list_needed_locations()]
         suspect.possible_keys = list(filter(collector.is_missing, suspect.possible_keys))
         suspect.blobs = [blob for blob in suspect.blobs if collector.is_missing(blob.info.key)]
         if not suspect.possible_keys and not suspect.blobs:
