@@ -12,8 +12,9 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import MAX_LOCAL_NODE_COUNT
 from bodega.cluster.launcher import launch_cluster, wait_until_serving
 from bodega.cluster.machines import MachinesFile
-from bodega.protocol.errors import InputError
-from bodega.protocol.topology import ProcessInfo
+from bodega.cluster.tag_keys import find_tag_key
+from bodega.protocol.errors import InputError, NotFoundError
+from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.config_file import read_config_file
 
 _timeout_option = click.option(
@@ -60,7 +61,7 @@ def add_nodes(
 def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout_seconds: float) -> None:
     """Move the data off nodes, running or dead, and take them out. Safe to interrupt and repeat."""
     print_progress("Moving data off the nodes...")
-    asyncio.run(nodes.remove_nodes(cluster, node_names, timeout_seconds))
+    asyncio.run(nodes.remove_nodes(cluster, node_names, timeout_seconds, print_progress))
     print_progress(f"Removed {', '.join(node_names)}. Stop `bodega serve` there, and erase the directories.")
 
 
@@ -121,6 +122,13 @@ def install_certificate(certificate_path: Path, node_directory: Path) -> None:
 async def _start_nodes(
     cluster: ClusterDirectory, processes: list[ProcessInfo], timeout_seconds: float
 ) -> None:
+    if key_nodes := [process.node for process in processes if process.role == ProcessRole.KEY_SERVICE]:
+        try:
+            find_tag_key(cluster)
+        except NotFoundError:
+            print_progress(
+                f"{', '.join(dict.fromkeys(key_nodes))} cannot serve until you run `bodega key install`."
+            )
     local_processes = [process for process in processes if cluster.is_local(process)]
     for node in dict.fromkeys(process.node for process in processes if process not in local_processes):
         print_progress(

@@ -44,7 +44,8 @@ MISSING_MODEL_PROBLEM = Problem(
 _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     "is_refusing_updates": Problem(
         "Refusing updates",
-        "Free or add disk space, or add a node. If many updates are not aggregated, check the aggregators.",
+        "Free or add disk space, add a node, or give up retained versions with `bodega model forget`. "
+        "If many updates are not aggregated, check the aggregators.",
     ),
     "lost_version_count": Problem(
         "Unable to restore a retained model version, which no store that responds has",
@@ -211,10 +212,7 @@ class Diagnosis:
             names = self._topology.get_process_names(role)
             if names and not any(name in self._poll.statuses for name in names):
                 yield Problem(description, "Start one, or add one with `bodega node add`. Nothing is lost.")
-        stores = set(self._topology.get_process_names(ProcessRole.STORE)) - set(
-            self._topology.retiring_stores
-        )
-        if len(stores - self._poll.statuses.keys()) >= min(2, (len(stores) + 1) // 2):
+        if not self._topology.is_blob_quorum(self._poll.statuses):
             yield Problem("Too few stores respond, so uploads of updates wait.", "Bring the stores back.")
         statuses = self._poll.statuses
         if names := [name for name, status in statuses.items() if status.metrics.get("has_caught_up") == 0]:

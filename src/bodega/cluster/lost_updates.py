@@ -11,7 +11,7 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 class LostUpdates(NamedTuple):
     updates: list[AcceptedUpdate]  # Not aggregated, not discarded, and on no store that answered.
-    silent_stores: list[str]
+    silent_stores: list[str]  # Except those of nodes that the operator is removing.
 
 
 async def find_lost_updates(router: Router) -> LostUpdates:
@@ -33,7 +33,9 @@ async def find_lost_updates(router: Router) -> LostUpdates:
         for key, update in updates.items()
         if update.update_number > aggregated_number and not stores_by_key[key]
     ]
-    return LostUpdates(lost_updates, silent_stores)
+    return LostUpdates(
+        lost_updates, [store for store in silent_stores if store not in router.topology.retiring_processes]
+    )
 
 
 async def discard_updates(router: Router, updates: list[AcceptedUpdate]) -> None:

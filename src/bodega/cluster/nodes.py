@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import tempfile
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,12 +12,13 @@ from msgspec.structs import replace
 from bodega.cluster import machines as machine_model
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import write_node_directory
+from bodega.cluster.lost_updates import find_lost_updates
 from bodega.cluster.machines import Machine
 from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.status import poll_cluster
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.node import topology_changes
-from bodega.node.blob_copies import count_blob_copies
+from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
 from bodega.protocol.errors import (
     ConflictError,
@@ -33,6 +35,8 @@ from bodega.transport.router import Router
 _LEDGER_TIMEOUT_SECONDS = 15.0
 _MAX_CONFLICT_COUNT = 10
 _POLL_SECONDS = 0.25
+_SUCCESSOR_TIMEOUT_SECONDS = 5.0
+_REPORT_INTERVAL_SECONDS = 5.0
 
 
 def plan_local_machines(cluster: ClusterDirectory, node_count: int) -> list[Machine]:
@@ -80,21 +84,55 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
 
 async def retire_nodes(cluster: ClusterDirectory, nodes: Collection[str]) -> None:
     """Start moving the nodes' data away. Repeating this for a node that has left changes nothing."""
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        poll = await poll_cluster(router, _SUCCESSOR_TIMEOUT_SECONDS)
 
     def retire_known_nodes(topology: Topology) -> Topology:
         known_nodes = {*topology.removed_nodes, *(process.node for process in topology.processes.values())}
         if unknown_nodes := [node for node in nodes if node not in known_nodes]:
             raise InputError(f"the cluster in {cluster.path} has no node {unknown_nodes[0]!r}")
-        return topology_changes.retire_nodes(topology, nodes)
+        updated = topology_changes.retire_nodes(topology, nodes)
+        topology_changes.check_successors(topology, nodes, poll.statuses)
+        return updated
 
     await change_topology(cluster, retire_known_nodes)
 
 
-async def remove_nodes(cluster: ClusterDirectory, nodes: Collection[str], timeout_seconds: float) -> None:
+async def iter_removal_blockers(router: Router) -> AsyncIterator[str]:
+    """Describe the data that no responding store has. A store does not leave while it might hold any."""
+    versions = await count_version_copies(router, router.topology)
+    if numbers := [str(copies.model.version) for copies in versions if not copies.copy_count]:
+        yield (
+            f"Waiting for model versions that no responding store has: {', '.join(numbers)}. "
+            "Start their stores. If their disks are lost, give each version up with `bodega model forget`."
+        )
+    if updates := (await find_lost_updates(router)).updates:
+        yield (
+            f"Waiting for {len(updates)} accepted updates that no responding store has. Start their stores. "
+            "If their disks are lost, run `bodega model skip-lost-updates`."
+        )
+
+
+async def remove_nodes(
+    cluster: ClusterDirectory,
+    nodes: Collection[str],
+    timeout_seconds: float,
+    report_blocker: Callable[[str], None],
+) -> None:
     """Move the nodes' data away, then stop those that run here and archive their directories."""
+    loop = asyncio.get_running_loop()
+    report_time = loop.time() + _REPORT_INTERVAL_SECONDS
+    report_once = functools.cache(report_blocker)
 
     async def have_left(router: Router) -> bool:
-        return all(process.node not in nodes for process in router.topology.processes.values())
+        nonlocal report_time
+        roles = {process.role for process in router.topology.processes.values() if process.node in nodes}
+        if ProcessRole.STORE in roles and loop.time() >= report_time:
+            async for description in iter_removal_blockers(router):
+                report_once(description)
+            report_time = loop.time() + _REPORT_INTERVAL_SECONDS
+        return not roles
 
     await retire_nodes(cluster, nodes)
     await _wait_for_move(cluster, have_left, timeout_seconds)
@@ -117,7 +155,10 @@ async def wait_until_placed(
 
 
 async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo]:
-    """Write an empty directory for a node whose own is lost. This works while groups wait for it."""
+    """Write an empty directory for a node whose own is lost. This works while groups wait for it.
+
+    Return the processes to start: the node's, and in a stopped cluster all local ones.
+    """
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router)
     processes = [process for process in router.topology.processes.values() if process.node == node]
@@ -131,7 +172,7 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
             f"{cluster.config_path} is older than node {node}; add another node, then remove this one"
         )
     _write_empty_node(cluster, machine)
-    return processes
+    return processes if poll.statuses else list(dict.fromkeys([*processes, *cluster.list_local_processes()]))
 
 
 def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> None:

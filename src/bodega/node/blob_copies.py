@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
-from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation
+from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.ledger_messages import (
     AcceptedUpdate,
@@ -31,7 +31,7 @@ class BlobCopies(NamedTuple):
 class VersionCopies(NamedTuple):
     model: ModelVersion
     copy_count: int  # Of the slice with the fewest, on any store.
-    is_moving: bool  # A slice exists, but not yet on all the stores that should hold it.
+    is_moving: bool  # A store that should hold a slice does not confirm it.
 
 
 async def iter_accepted_updates(
@@ -92,12 +92,7 @@ async def count_version_copies(router: Router, topology: Topology) -> list[Versi
     stores_by_key, _ = await locate_blobs(router, topology.get_process_names(ProcessRole.STORE), keys)
 
     def is_moving(location: BlobLocation) -> bool:
-        expected_stores = topology.get_blob_stores(location.name, location.receipt_stores)[
-            :RETAINED_COPY_COUNT
-        ]
-        return bool(stores_by_key[location.key]) and not stores_by_key[location.key].issuperset(
-            expected_stores
-        )
+        return not stores_by_key[location.key].issuperset(topology.get_retaining_stores(location))
 
     # The stores may have deleted the versions that were evicted meanwhile.
     versions = {model.version for model in await router.call_leader(request, CALL_TIMEOUT_SECONDS)}

@@ -47,6 +47,23 @@ def add_processes(topology: Topology, processes: list[ProcessInfo]) -> Topology:
     )
 
 
+def check_successors(topology: Topology, nodes: Collection[str], responding: Collection[str]) -> None:
+    """Raise InputError unless the `responding` processes can take over the roles of `nodes`."""
+    for role, required_count in _REQUIRED_NODE_COUNTS.items():
+        active = list_active_processes(topology, role)
+        has_state = role in (*DATA_ROLES, ProcessRole.KEY_SERVICE)
+        if not any(p.node in nodes and (has_state or p.name in responding) for p in active):
+            continue
+        remaining_nodes = {process.node for process in active}.difference(nodes)
+        silent_nodes = remaining_nodes - {process.node for process in active if process.name in responding}
+        if silent_nodes and len(remaining_nodes - silent_nodes) < required_count:
+            hint = " A new key node needs `bodega key install`." if role == ProcessRole.KEY_SERVICE else ""
+            raise InputError(
+                f"without {', '.join(nodes)}, fewer than {required_count} responding nodes would have "
+                f"the role {role}. Start {', '.join(sorted(silent_nodes))} or add a node first.{hint}"
+            )
+
+
 def retire_nodes(topology: Topology, nodes: Collection[str]) -> Topology:
     names = [name for name, process in topology.processes.items() if process.node in nodes]
     for role, node_count in _REQUIRED_NODE_COUNTS.items():
@@ -67,8 +84,11 @@ def update_activity(topology: Topology, responding: Collection[str], dead: Colle
         dead_processes = [process for process in list_active_processes(updated, role) if process.name in dead]
         for node in dict.fromkeys(process.node for process in dead_processes):
             names = [process.name for process in dead_processes if process.node == node]
-            if has_spare(updated, role, names):
-                updated = replace(updated, inactive_processes=updated.inactive_processes + names)
+            healed = _exclude_stores(replace(updated, inactive_processes=updated.inactive_processes + names))
+            if has_spare(updated, role, names) and (
+                healed.requires_two_zones or not topology.requires_two_zones
+            ):
+                updated = healed
     return topology if updated == topology else _place_data(updated)
 
 

@@ -7,6 +7,8 @@ from collections.abc import Iterable
 
 import msgspec
 
+from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation
+
 LEDGER_GROUP = "ledger"
 BLOB_REPLICA_COUNT = 3
 # With two zones, no Raft group survives the loss of either, and requiring both would stop uploads when the
@@ -90,16 +92,29 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
             )
         return [store.name for store in chosen]
 
+    def get_retaining_stores(self, location: BlobLocation) -> list[str]:
+        """Return the stores that should keep a slice of a retained version."""
+        stores = self.get_blob_stores(location.name, location.receipt_stores)
+        return stores[:RETAINED_COPY_COUNT] if self.is_blob_quorum(stores[:RETAINED_COPY_COUNT]) else stores
+
     def is_blob_quorum(self, stores: Iterable[str]) -> bool:
         """Tell whether copies on `stores` survive the loss of any one zone, or without zones of any node."""
         domains = self._failure_domains
         return len({domains[store] for store in stores if store in domains}) >= self._quorum_domain_count
 
     @functools.cached_property
+    def requires_two_zones(self) -> bool:
+        """A zone of dead stores still counts. While a cluster grows from one zone, two must be active."""
+        names = set(self.get_process_names(ProcessRole.STORE)).difference(self.retiring_processes)
+        return (
+            len({self.processes[name].zone for name in names}) >= _MIN_INDEPENDENT_ZONE_COUNT
+            and len({self.processes[name].zone for name in self.active_stores}) > 1
+        )
+
+    @functools.cached_property
     def _failure_domains(self) -> dict[str, str]:
         stores = [self.processes[store] for store in self.active_stores]
-        has_zones = len({store.zone for store in stores}) >= _MIN_INDEPENDENT_ZONE_COUNT
-        return {store.name: store.zone if has_zones else store.node for store in stores}
+        return {store.name: store.zone if self.requires_two_zones else store.node for store in stores}
 
     @functools.cached_property
     def _quorum_domain_count(self) -> int:

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Iterator
 
 from bodega.protocol.blob_sizes import compute_batch_size
-from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation, parse_blob_name
+from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import BodegaError, NotFoundError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
@@ -129,8 +129,7 @@ class Repairer:
                 locations = [
                     location
                     for location in model.weight_locations
-                    if self._name
-                    in topology.get_blob_stores(location.name, location.receipt_stores)[:RETAINED_COPY_COUNT]
+                    if self._name in topology.get_retaining_stores(location)
                 ]
             self._retained_assignments[version] = locations
             if locations := [location for location in locations if self._is_missing(location.key)]:

@@ -115,10 +115,18 @@ class Replicator:
                 outcome = []
                 return
             peers = self._list_peers(replication.info)
-            if suspects := replication.suspects:
+            if peers and (suspects := replication.suspects):
                 processes = self._router.topology.processes
+                own_zone = processes[self._name].zone
                 zones = {processes[store].zone for store in suspects if store in processes}
-                peers = sorted(peers, key=lambda peer: (peer in suspects, processes[peer].zone in zones))
+                peers = sorted(
+                    peers,
+                    key=lambda peer: (
+                        peer in suspects,
+                        processes[peer].zone == own_zone,
+                        processes[peer].zone in zones,
+                    ),
+                )
             for _ in range(min(_MAX_PEER_COUNT, len(peers))):
                 replication.peer, *peers = self._router.health.rank_peers(peers)
                 try:

@@ -5,7 +5,7 @@ import msgspec
 
 class StoreSettings(msgspec.Struct, frozen=True):
     member_quota_bytes: int = 0  # 0 for 8 GiB, or four updates if that is more.
-    min_free_bytes: int = 2**30  # Updates are refused below this; models and repairs below a quarter of it.
+    min_free_bytes: int = 2**30  # What updates leave free beside the next version; see space_limits.py.
     # New updates are refused while this much is accepted but not yet aggregated.
     max_pending_update_count: int = 200_000
     max_pending_bytes: int = 0  # 0 for 16 GiB, or 32 updates if that is more.
