@@ -1,4 +1,6 @@
 # ruff: noqa: E402
+import itertools
+
 import pytest
 
 from tests.integrations.extras import require_modules
@@ -7,7 +9,7 @@ require_modules("torch", "transformers", "accelerate")
 
 import torch
 from accelerate import Accelerator
-from transformers import TrainerCallback, TrainingArguments
+from transformers import TrainerCallback, TrainingArguments, default_data_collator
 
 import bodega
 from bodega.integrations.huggingface import train_task
@@ -276,3 +278,66 @@ def test_accelerate_unscales_the_gradients_once_in_every_task(counting_run, monk
                 optimizer.step()
             submit_weights(task, model)
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("has_new_model", [False, True])
+@pytest.mark.parametrize("failing_call", [1, 4])
+def test_retry_after_an_error_trains_the_whole_task(
+    counting_run, create_arguments, failing_call, has_new_model
+):
+    def run_out_of_memory(*_):
+        if next(call_numbers) == failing_call:
+            raise torch.OutOfMemoryError
+
+    model, call_numbers = LabelledModel(), itertools.count(1)
+    model.register_forward_pre_hook(run_out_of_memory)
+    options = {"split_row": lambda row: [encode_row(row)] * (row.pop("id") % 3)}
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        with pytest.raises(torch.OutOfMemoryError):
+            train_task(task, model, create_arguments(), **options)
+        train_task(task, LabelledModel() if has_new_model else model, create_arguments(), **options)
+        assert task._state.records.token_count == RECORD_COUNT
+    assert counting_run.fetch_counts() == [index % 3 for index in range(RECORD_COUNT)]
+
+
+def create_callback(event, action):
+    """Return a callback that calls `action` at the second `event`."""
+    event_numbers, callback = itertools.count(1), TrainerCallback()
+    setattr(callback, event, lambda *_, **__: action() if next(event_numbers) == 2 else None)
+    return callback
+
+
+@pytest.mark.parametrize("event", ["on_pre_optimizer_step", "on_optimizer_step", "on_step_end"])
+def test_progress_can_be_submitted_after_a_callback_raises(counting_run, create_arguments, event):
+    model, callback = LabelledModel(), create_callback(event, lambda: 1 / 0)
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        with pytest.raises(ZeroDivisionError):
+            train_task(task, model, create_arguments(), encode_row, callbacks=[callback])
+        assert submit_weights(task, model).accepted
+        train_remaining_records(client, create_arguments())
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("set_to_none", [False, True])
+@pytest.mark.parametrize("event", ["on_substep_end", "on_pre_optimizer_step"])
+def test_batches_whose_gradients_a_callback_clears_are_trained_later(
+    counting_run, create_arguments, event, set_to_none
+):
+    model, args = LabelledModel(), create_arguments(gradient_accumulation_steps=2)
+    callback = create_callback(event, lambda: model.zero_grad(set_to_none))
+    with counting_run.create_client() as client:
+        train_remaining_records(client, args, model, callbacks=[callback])
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_records_that_the_collator_drops_are_declined(counting_run, create_arguments):
+    def collate_items(items):
+        items = [item for item in items if item["input_ids"][0] % 5 == 0]
+        return default_data_collator(items) if items else None
+
+    with counting_run.create_client() as client:
+        results = train_remaining_records(client, create_arguments(), data_collator=collate_items)
+    assert sum(result.record_count for result in results) == RECORD_COUNT // 5
+    assert counting_run.fetch_counts() == [index % 5 == 0 for index in range(RECORD_COUNT)]

@@ -2,6 +2,7 @@
 
 # ruff: noqa: E402
 import contextlib
+import functools
 import itertools
 
 import numpy as np
@@ -15,6 +16,7 @@ import torch
 from torch.utils.data import DataLoader, IterableDataset
 
 import bodega
+from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 
@@ -114,6 +116,51 @@ def continue_after_exception(task, learner):
             learner.train_rows(batch.rows)
 
 
+def step_without_backward(task, learner, clear_gradients=torch.optim.SGD.zero_grad):
+    for step, batch in enumerate(task.iter_batches(4)):
+        if step == 2:
+            clear_gradients(learner.optimizer)
+        else:
+            learner.optimizer.zero_grad()
+            learner.compute_gradient(batch.rows)
+        learner.optimizer.step()
+
+
+def step_on_zeroed_gradient(task, learner):
+    step_without_backward(task, learner, lambda optimizer: optimizer.zero_grad(set_to_none=False))
+
+
+def step_on_previous_gradient(task, learner):
+    step_without_backward(task, learner, lambda _: None)
+
+
+def undo_step(task, learner, marks_batch=False):
+    for step, batch in enumerate(task.iter_batches(4)):
+        checkpoint = learner.model.counts.detach().clone()
+        learner.train_rows(batch.rows)
+        if step == 2:
+            learner.model.counts.data.copy_(checkpoint)
+            if marks_batch:
+                batch.mark_untrained()
+
+
+def undo_step_and_mark(task, learner):
+    undo_step(task, learner, marks_batch=True)
+
+
+def assign_gradients(task, learner):
+    counts = learner.model.counts
+    for batch in task.iter_batches(4):
+        (counts.grad,) = torch.autograd.grad(-counts[[row["id"] for row in batch.rows]].sum(), counts)
+        learner.optimizer.step()
+
+
+def step_with_closure(task, learner):
+    for batch in task.iter_batches(4):
+        learner.optimizer.zero_grad()
+        learner.optimizer.step(functools.partial(learner.compute_gradient, batch.rows))
+
+
 def warm_up_from_zero(task, learner):
     for step, batch in enumerate(task.iter_batches(4)):
         learner.optimizer.param_groups[0]["lr"] = min(step, 1)
@@ -136,7 +183,17 @@ def train_all_tasks(counting_run, train_task):
             task.submit({"counts": learner.model.counts.detach().numpy()})
 
 
-@pytest.mark.parametrize("train_task", [train_each_batch, accumulate_and_mark, skip_and_mark])
+@pytest.mark.parametrize(
+    "train_task",
+    [
+        train_each_batch,
+        accumulate_and_mark,
+        skip_and_mark,
+        undo_step_and_mark,
+        assign_gradients,
+        step_with_closure,
+    ],
+)
 def test_unambiguous_loop_is_exact(counting_run, train_task):
     train_all_tasks(counting_run, train_task)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
@@ -153,6 +210,10 @@ def test_unambiguous_loop_is_exact(counting_run, train_task):
         (drop_last_with_step_in_every_batch, "DataLoader with drop_last"),
         (collect_and_stop_at_max_steps, "no step .* batches of 23 records"),
         (continue_after_exception, "no step .* batches of 4 records"),
+        (step_without_backward, "no step .* batches of 4 records"),
+        (step_on_zeroed_gradient, "no step .* batches of 4 records"),
+        (step_on_previous_gradient, "no step .* batches of 4 records"),
+        (undo_step, "the weights lack optimizer steps"),
         (warm_up_from_zero, "no step .* batches of 4 records"),
         (read_in_forked_worker, "not in a DataLoader worker"),
         (read_in_spawned_worker, "not in a DataLoader worker"),
@@ -173,3 +234,17 @@ def test_loop_without_optimizer_is_covered_although_the_process_had_one(counting
                 counts[[row["id"] for row in batch.rows]] += 1
             task.submit({"counts": counts})
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def test_changed_statistics_do_not_hide_missing_steps(start_new_cluster, tmp_path):
+    model = torch.nn.BatchNorm1d(1)
+    save_initial_model(model, tmp_path / "initial.safetensors")
+    cluster = start_new_cluster(node_count=1, shard_count=1, model_path=tmp_path / "initial.safetensors")
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    with bodega.Client(credentials, bodega.Texts(list("1234")), tmp_path / "state") as client:
+        load_weights(task := next(client.iter_tasks()), model)
+        torch.optim.SGD(model.parameters())
+        for batch in task.iter_batches():
+            model(torch.tensor([[float(text)] for text in batch.texts])).sum().backward()
+        with pytest.raises(bodega.InputError, match=r"no step .* batches of 4 records"):
+            submit_weights(task, model)

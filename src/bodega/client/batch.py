@@ -10,8 +10,9 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
-from bodega.client.optimizer_steps import count_optimizer_steps
+from bodega.client.parameter_set import ParameterSet
 from bodega.client.pipeline.record_queue import ENTRY_BYTES, UNCLAIMED_OFFSET, Entries, decode_entries
+from bodega.client.step_log import StepLog
 from bodega.protocol.errors import InputError
 
 
@@ -32,6 +33,7 @@ def _create_mark_table(old_marks: Iterable[Mark], new_mark: Mark) -> bytes:
 
 _FINISH_TABLE = _create_mark_table([Mark.UNFINISHED], Mark.FINISHED)
 _FINISH_AFTER_STEP_TABLE = _create_mark_table([Mark.UNFINISHED], Mark.TRAINED)
+_DISCARD_TABLE = _create_mark_table([Mark.TRAINED, Mark.FINISHED, Mark.PARTLY_TRAINED], Mark.UNTRAINED)
 _UNFINISHED_BYTE = bytes([Mark.UNFINISHED])
 
 _UNFINISHED_MESSAGE = """\
@@ -42,10 +44,10 @@ submit again:
     batch.mark_untrained()  # It does not; a later task gets the records."""
 
 _WITHOUT_STEP_MESSAGE = """\
-update {update_id} was not sent: the trainer has a PyTorch optimizer, but no step with a learning rate \
-above 0 ran during the batches of {record_count} records, so it is unknown whether the delta contains \
-them. Call batch.mark_untrained() for a batch that you skip. To accumulate gradients, prefetch or shuffle, \
-use iter_steps from bodega.integrations.pytorch, or mark the records at their step:
+update {update_id} was not sent: the trainer has a PyTorch optimizer, but no step with a new gradient and \
+a learning rate above 0 ran during the batches of {record_count} records, so it is unknown whether the \
+delta contains them. Call batch.mark_untrained() for a batch that you skip. To accumulate gradients, \
+prefetch or shuffle, use iter_steps from bodega.integrations.pytorch, or mark the records at their step:
     for batch in task.iter_batches(batch_size, auto_mark=False):
         ...
         optimizer.step()
@@ -146,7 +148,7 @@ class TaskRecords:
     """
 
     def __init__(self, update_id: str, report_progress: Callable[[], None]) -> None:
-        self.is_sealed = False  # While a submission runs, and once the task is over.
+        self.steps = StepLog(update_id)
         self.owner_pid = os.getpid()
         self.token_count: int | None = None  # None unless the trainer has stated any.
         self._update_id = update_id
@@ -157,6 +159,15 @@ class TaskRecords:
         self._chunk_indexes = range(0)
         self._cut_lock = threading.Lock()
         self._unfinished_batches: dict[Batch, int] = {}  # With the optimizer step count when each was cut.
+
+    @property
+    def is_sealed(self) -> bool:
+        """True while a submission runs, and once the task is over."""
+        return self.steps.is_paused
+
+    @is_sealed.setter
+    def is_sealed(self, is_sealed: bool) -> None:
+        self.steps.is_paused = is_sealed
 
     @property
     def taken_count(self) -> int:
@@ -223,7 +234,7 @@ class TaskRecords:
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         if auto_mark:
             self._marks += _UNFINISHED_BYTE * (stop - start)
-            self._unfinished_batches[batch] = count_optimizer_steps()
+            self._unfinished_batches[batch] = self.steps.open_batch()
         else:
             self._marks += bytes(stop - start)
         return batch
@@ -231,8 +242,11 @@ class TaskRecords:
     def finish_batch(self, batch: Batch) -> None:
         """Record that the loop body of a batch that was cut with `auto_mark` has finished."""
         if not self.is_sealed:
-            has_step = self._unfinished_batches.pop(batch) != count_optimizer_steps()
-            if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if has_step else _FINISH_TABLE):
+            steps = self.steps.close_batch(self._unfinished_batches.pop(batch))
+            if steps:
+                unmarked = (index for index in batch.task_indexes if self._marks[index] == Mark.UNFINISHED)
+                self.steps.credit_records(unmarked, steps)
+            if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if steps else _FINISH_TABLE):
                 self.report_progress()
 
     def check_unambiguous(self, has_optimizer: Callable[[], bool], has_lost_lease: bool) -> None:
@@ -251,9 +265,20 @@ class TaskRecords:
             raise InputError(
                 _WITHOUT_STEP_MESSAGE.format(update_id=self._update_id, record_count=record_count)
             )
+        self.steps.check_steps()
+
+    def is_declined(self, task_index: int) -> bool:
+        return self._marks[task_index] == Mark.DECLINED
+
+    def discard_training(self, reset_parameters: ParameterSet | None) -> None:
+        """Make the records untrained, because training starts again from the task's initial weights."""
+        self._marks[:] = self._marks.translate(_DISCARD_TABLE)
+        self.token_count = None
+        self.steps.discard_steps(reset_parameters)
 
     def mark_batch(self, batch: Batch, mark: Mark) -> None:
         self._check_markable()
+        self.steps.forget_records(batch.task_indexes)
         table = _create_mark_table(set(Mark) - {Mark.DECLINED}, mark)
         if self._translate_marks(batch, table) and mark != Mark.UNTRAINED:
             self.report_progress()
@@ -270,6 +295,7 @@ class TaskRecords:
             self.report_progress()
         for index in indexes:
             self._marks[index] = mark
+        self.steps.forget_records(indexes)
 
     def add_tokens(self, token_count: int) -> None:
         self._check_markable()

@@ -3,14 +3,17 @@
 import asyncio
 import concurrent.futures
 import os
-from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable
+from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable, Mapping
 from typing import Any, NoReturn, TypeVar
 
+import numpy as np
+
 from bodega.client.batch import Batch, Mark, check_owner_process, create_process_error
-from bodega.client.optimizer_steps import check_caller_keeps_records
+from bodega.client.optimizer_steps import check_caller_keeps_records, has_created_optimizer
 from bodega.client.task_state import SubmitResult, TaskState
 from bodega.client.update_encoding import Delta, WeightChange
 from bodega.protocol.errors import InputError
+from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.tensors import Tensors
 
 ResultT = TypeVar("ResultT")
@@ -110,6 +113,19 @@ class _BaseTask:
         """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
         self._state.is_stopped = True
 
+    def _check_unambiguous(self, delta: Delta, buffer_names: Collection[str] | None) -> None:
+        """Statistics and counters change in a forward pass, so only the other tensors show a step."""
+        if isinstance(delta, Mapping) and has_created_optimizer():
+            names = {*list_buffer_names(list(map(str, delta)), self._state.manifest.model_metadata)}
+            names.update(buffer_names if isinstance(buffer_names, Collection) else ())
+            delta = {
+                name: array
+                for name, array in delta.items()
+                if name not in names
+                and not (isinstance(array, np.ndarray | np.generic) and array.dtype.kind in "biu")
+            } or delta
+        self._state.check_unambiguous(delta)
+
 
 class Task(_BaseTask):
     """One future update. It is abandoned if the next task is requested before `submit`."""
@@ -149,6 +165,7 @@ class Task(_BaseTask):
             yield batch
             if auto_mark:
                 state.records.finish_batch(batch)
+        state.records.steps.observe_weights()
 
     def submit(self, delta: Delta, *, buffer_names: Collection[str] | None = None) -> SubmitResult:
         """Submit the weight change of the trained records, and retry until there is a verdict.
@@ -161,7 +178,7 @@ class Task(_BaseTask):
         The arrays must not change until the verdict. `buffer_names` are the tensors that are statistics
         rather than trained weights; by default, those named like BatchNorm's running mean and variance.
         """
-        self._state.check_unambiguous(delta)
+        self._check_unambiguous(delta, buffer_names)
         return self._call_on_loop(self._state.submit(WeightChange(delta, buffer_names, may_change=False)))
 
     def submit_in_background(
@@ -171,7 +188,7 @@ class Task(_BaseTask):
 
         The refusal of an outlier also fails the client, since nothing may be waiting for the result.
         """
-        self._state.check_unambiguous(delta)
+        self._check_unambiguous(delta, buffer_names)
         submission = self._call_on_loop(
             self._state.start_submission(WeightChange(delta, buffer_names, may_change=True))
         )
@@ -201,10 +218,11 @@ class AsyncTask(_BaseTask):
             await asyncio.sleep(0)
             if loop.time() - start_time > _SLOW_STEP_SECONDS:
                 await asyncio.sleep(_SLOW_STEP_PAUSE_SECONDS)
+        state.records.steps.observe_weights()
 
     async def submit(self, delta: Delta, *, buffer_names: Collection[str] | None = None) -> SubmitResult:
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
-        self._state.check_unambiguous(delta)
+        self._check_unambiguous(delta, buffer_names)
         return await self._state.submit(WeightChange(delta, buffer_names, may_change=False))
 
     def create_blocking_task(self) -> Task:

@@ -8,12 +8,15 @@ import torch
 from torch.utils.data import DataLoader, Dataset
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
+from bodega.client.gradient_monitor import GradientMonitor
 from bodega.client.optimizer_steps import has_learning_rate
+from bodega.client.parameter_set import list_parameters
 from bodega.client.task_state import SubmitResult
+from bodega.integrations.collation import collate_batch
 from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.step_tracker import check_learning_rate
+from bodega.integrations.step_tracker import check_learning_rate, mark_batches
 from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset
-from bodega.integrations.token_counts import TokenCounter, count_batch_tokens, sum_token_counts
+from bodega.integrations.token_counts import TokenCounter, count_batch_tokens
 from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
 from bodega.integrations.weights import Submission, load_weights, submit_weights
 from bodega.protocol.errors import InputError
@@ -21,6 +24,7 @@ from bodega.protocol.errors import InputError
 Transform: TypeAlias = Callable[[Any], Mapping[str, Any]]
 
 _INDEX_KEY = "bodega_index"
+_REJECTED_INDEX_KEY = "bodega_rejected_index"
 _REFUSED_TRAINER_OPTIONS = {
     "train_dataset": "the task is the dataset",
     "model_init": "it would replace the task's weights",
@@ -113,7 +117,9 @@ class _TaskTrainer(Trainer):
         self._dataset = dataset
         self._count_tokens = count_tokens
         self._step_callback = _StepCallback(dataset, self._get_loss_scale)
+        # No callback of the member runs between these two and the optimizer's step.
         self.add_callback(self._step_callback)
+        self.callback_handler.callbacks.insert(0, _MarkingCallback(self._step_callback.mark_step))
 
     def train_one_epoch(self) -> None:
         """Train the task, then the remaining windows of the records that it has trained partly."""
@@ -144,7 +150,9 @@ class _TaskTrainer(Trainer):
         try:
             with self._dataset.ignore_padding(len(indexes), self.model.parameters()):
                 self.train()
-        finally:  # Trainer leaves this hook on the model after an exception.
+        finally:
+            self._step_callback.close_monitor()
+            # Trainer leaves this hook on the model after an exception.
             if noise_hook := getattr(self, "neftune_hook_handle", None):
                 noise_hook.remove()
 
@@ -195,7 +203,12 @@ class _TaskTrainer(Trainer):
         return scheduler
 
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
-        self._step_callback.add_batch(inputs.pop(_INDEX_KEY).tolist(), self._count_tokens(inputs))
+        indexes, rejected_indexes = inputs.pop(_INDEX_KEY).tolist(), inputs.pop(_REJECTED_INDEX_KEY).tolist()
+        self._step_callback.add_batch(
+            indexes, rejected_indexes, self._count_tokens(inputs) if indexes else None
+        )
+        if not indexes and self.args.world_size == 1:  # Under DDP the other ranks wait for a backward pass.
+            return torch.zeros((), device=self.args.device)
         return super().training_step(model, inputs, *args, **kwargs)
 
     def _get_loss_scale(self) -> float:
@@ -212,31 +225,58 @@ class _StepCallback(TrainerCallback):
         self._dataset = dataset
         self._get_loss_scale = get_loss_scale
         self._loss_scale = get_loss_scale()
+        self._monitor = GradientMonitor([])
         self.clear_batches()
         self.can_start_step: Callable[[], bool] = lambda: dataset.can_start_step
 
-    def clear_batches(self) -> None:
-        self._indexes: list[int] = []
-        self._token_counts: list[int | None] = []
+    def close_monitor(self) -> None:
+        self._monitor.close()
 
-    def add_batch(self, indexes: list[int], token_count: int | None) -> None:
-        self._indexes += indexes
-        self._token_counts.append(token_count)
-        self._dataset.check_untrained(self._indexes)
+    def clear_batches(self) -> None:
+        self._batches: list[tuple[list[int], int | None]] = []
+        self._covered_positions: set[int] = set()  # Of the batches that the gradients contain.
+        self._rejected_indexes: list[int] = []
+        self._monitor.reset()
+
+    def add_batch(self, indexes: list[int], rejected_indexes: list[int], token_count: int | None) -> None:
+        self._batches.append((indexes, token_count))
+        self._rejected_indexes += rejected_indexes
+        self._dataset.check_untrained([index for indexes, _ in self._batches for index in indexes])
+
+    def mark_step(self) -> None:
+        # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.
+        previous_scale, self._loss_scale = self._loss_scale, self._get_loss_scale()
+        positions = sorted(self._covered_positions) if self._loss_scale >= previous_scale else []
+        mark_batches(self._dataset, [self._batches[position] for position in positions])
+        self._dataset.reject_items(self._rejected_indexes)
+        self.clear_batches()
+
+    def _record_backward(self, was_cleared: bool) -> None:
+        if was_cleared:
+            self._covered_positions.clear()
+        if self._batches:
+            self._covered_positions.add(len(self._batches) - 1)
+
+    def on_step_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
+    ) -> None:
+        self._monitor.close()
+        parameters = list_parameters(objects["optimizer"])
+        if not any(parameter.requires_grad for parameter in parameters):  # Layer-wise optimizers' stand-in.
+            parameters = list(objects["model"].parameters())
+        self._monitor = GradientMonitor(parameters, self._record_backward)
 
     def on_pre_optimizer_step(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
     ) -> None:
         check_learning_rate(objects["optimizer"])
+        if self._monitor.is_cleared():
+            self._covered_positions.clear()
+        self._dataset.expect_mark()
 
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
-        # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.
-        previous_scale, self._loss_scale = self._loss_scale, self._get_loss_scale()
-        if self._loss_scale >= previous_scale:
-            self._dataset.mark_trained(self._indexes, sum_token_counts(self._token_counts))
-        self.clear_batches()
         if not self.can_start_step():
             control.should_training_stop = True
 
@@ -244,6 +284,16 @@ class _StepCallback(TrainerCallback):
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
         control.should_training_stop = True  # A large `max_steps` would start a second epoch.
+
+
+class _MarkingCallback(TrainerCallback):
+    def __init__(self, mark_step: Callable[[], None]) -> None:
+        self._mark_step = mark_step
+
+    def on_optimizer_step(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **_: Any
+    ) -> None:
+        self._mark_step()
 
 
 class _IndexedDataset(Dataset[dict[str, Any]]):
@@ -266,5 +316,10 @@ class _IndexedCollator:
     def __call__(self, items: list[Any]) -> Any:
         if _INDEX_KEY not in items[0]:  # An evaluation batch.
             return self._collate_items(items)
-        indexes = torch.tensor([item.pop(_INDEX_KEY) for item in items])
-        return {**self._collate_items(items), _INDEX_KEY: indexes}
+        indexes = [item.pop(_INDEX_KEY) for item in items]
+        batch = collate_batch(self._collate_items, items, indexes)
+        return {
+            **(batch.data or {}),
+            _INDEX_KEY: torch.tensor(batch.indexes),
+            _REJECTED_INDEX_KEY: torch.tensor(batch.rejected_indexes),
+        }

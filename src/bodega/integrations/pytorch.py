@@ -7,12 +7,14 @@ from typing import Any
 import torch
 from torch.utils.data import DataLoader, Dataset, default_collate
 
+from bodega.client.parameter_set import list_parameters
 from bodega.client.task import check_positive_integer
+from bodega.integrations.collation import CollatedBatch, collate_batch
 from bodega.integrations.distributed import DistributedClient
 from bodega.integrations.initial_model import save_initial_model
 from bodega.integrations.step_tracker import StepTracker
 from bodega.integrations.task_dataset import TaskDataset
-from bodega.integrations.token_counts import TokenCounter, count_batch_tokens, sum_token_counts
+from bodega.integrations.token_counts import TokenCounter, count_batch_tokens
 from bodega.integrations.weights import load_weights, submit_weights
 from bodega.protocol.errors import InputError
 
@@ -56,7 +58,7 @@ def iter_steps(
         raise InputError(
             "iter_steps deals the records to the ranks itself; pass shuffle instead of a sampler"
         )
-    tracker = StepTracker(dataset, optimizer)
+    tracker = StepTracker(dataset.task.update_id, optimizer)
 
     def iter_pass(
         indexes: Sequence[int], sampling: dict[str, Any], can_start_step: Callable[[], bool]
@@ -65,12 +67,10 @@ def iter_steps(
             _IndexedDataset(dataset), collate_fn=_IndexedCollator(collate_fn), **sampling, **loader_options
         )
         indexed_batches = iter(loader)
-        with dataset.ignore_padding(len(indexes), tracker.list_parameters()):
+        with dataset.ignore_padding(len(indexes), list_parameters(optimizer)):
             while (step := list(itertools.islice(indexed_batches, accumulation_steps))) and can_start_step():
-                step_indexes = [index for batch_indexes, _ in step for index in batch_indexes]
-                token_count = sum_token_counts([count_tokens(batch) for _, batch in step])
-                with tracker.track_step(step_indexes, len(step), token_count):
-                    yield [batch for _, batch in step]
+                with tracker.track_step(dataset, step, count_tokens) as batches:
+                    yield batches
 
     def plan_batches(indexes: Sequence[int], drop_last: bool) -> dict[str, Any]:
         batches = dataset.plan_rank_batches(indexes, batch_size, shuffle=shuffle, drop_last=drop_last)
@@ -103,5 +103,5 @@ class _IndexedCollator:
     def __init__(self, collate_items: Callable[[list[Any]], Any]) -> None:
         self._collate_items = collate_items
 
-    def __call__(self, pairs: list[tuple[int, Any]]) -> tuple[list[int], Any]:
-        return [index for index, _ in pairs], self._collate_items([item for _, item in pairs])
+    def __call__(self, pairs: list[tuple[int, Any]]) -> CollatedBatch:
+        return collate_batch(self._collate_items, [item for _, item in pairs], [index for index, _ in pairs])

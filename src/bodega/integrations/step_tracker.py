@@ -1,6 +1,5 @@
 """Marks records as trained at the optimizer step that applies their gradients."""
 
-import collections
 import contextlib
 import functools
 from collections.abc import Iterator
@@ -8,10 +7,22 @@ from typing import Any, NoReturn
 
 import torch
 
-from bodega.client.optimizer_steps import has_learning_rate, is_step_skipped
+from bodega.client.gradient_monitor import GradientMonitor
+from bodega.client.optimizer_steps import has_closure, has_learning_rate, is_step_skipped
+from bodega.client.parameter_set import list_parameters
+from bodega.integrations.collation import CollatedBatch
+from bodega.integrations.iteration import BatchList, Iteration
+from bodega.integrations.prefetch_detector import PrefetchDetector
 from bodega.integrations.task_dataset import TaskDataset
+from bodega.integrations.token_counts import TokenCounter, sum_token_counts
 from bodega.integrations.wrappers import find_accelerator, remove_previous_optimizers
 from bodega.protocol.errors import InputError
+
+
+def mark_batches(dataset: TaskDataset, batches: list[tuple[list[int], int | None]]) -> None:
+    """Mark one step. `batches` has the indexes and the token count of each batch that it has applied."""
+    indexes = [index for batch_indexes, _ in batches for index in batch_indexes]
+    dataset.mark_trained(indexes, sum_token_counts([count for indexes, count in batches if indexes]))
 
 
 def check_learning_rate(optimizer: torch.optim.Optimizer) -> None:
@@ -23,106 +34,131 @@ def check_learning_rate(optimizer: torch.optim.Optimizer) -> None:
 
 
 class _Step:
-    """One iteration of `iter_steps`.
+    """The optimizer step of one iteration of `iter_steps`."""
 
-    Accelerate's `accumulate` counts batches across iterations and tasks, and steps early only at the end of
-    its data loader. So each iteration acts as a data loader, which keeps the two counts aligned.
-    """
-
-    remainder = -1  # To Accelerate: no batch is padded.
-
-    def __init__(self, indexes: list[int], batch_count: int, token_count: int | None) -> None:
-        self.indexes = indexes
-        self.batch_count = batch_count
-        self.token_count = token_count
+    def __init__(
+        self, dataset: TaskDataset, batches: list[tuple[list[int], int | None]], parameters: list[Any]
+    ) -> None:
+        empty_positions = {position for position, (indexes, _) in enumerate(batches) if not indexes}
+        self.iteration = Iteration(len(batches), empty_positions)
+        self.monitor = GradientMonitor(parameters, self._record_backward)
         self.has_run = False
-        self.has_cleared_gradients = False
-        self.backward_counts = collections.Counter[int]()  # By parameter id, since its gradient was cleared.
+        self._dataset = dataset
+        self._batches = batches
+        self._has_started = False
+        self._skipped_positions: set[int] = set()
+        self._digest_before_closure: bytes | None = None
 
-    @property
-    def missing_backward_count(self) -> int:
-        """A positive count is no error by itself: one backward pass may cover several batches."""
-        return max(0, self.batch_count - max(self.backward_counts.values(), default=0))
+    def start(self, has_closure: bool) -> None:
+        if self._has_started:  # An optimizer may call the `step` of its base class.
+            return
+        if has_closure:
+            self._digest_before_closure = self.monitor.parameters.compute_digest()
+        elif self.monitor.is_incomplete():
+            self._refuse("a backward pass raised an exception and left a part of its gradient")
+        elif not self.monitor.has_new_gradient() and any(indexes for indexes, _ in self._batches):
+            self._refuse("no parameter has a gradient at optimizer.step(), or all were set to 0")
+        else:
+            self._find_skipped_batches()
+        self._has_started = True
+        self._dataset.expect_mark()
 
-    @property
-    def end_of_dataloader(self) -> bool:
-        return self.missing_backward_count <= 1
+    def finish(self) -> None:
+        if not self._has_started:
+            return
+        if self._digest_before_closure is not None:
+            self._find_skipped_batches()
+            if not self.monitor.has_backward and not self.monitor.has_new_gradient():
+                is_unchanged = self.monitor.parameters.compute_digest() == self._digest_before_closure
+                self._skipped_positions = set(range(len(self._batches)) if is_unchanged else ())
+        batches = enumerate(self._batches)
+        mark_batches(
+            self._dataset, [batch for position, batch in batches if position not in self._skipped_positions]
+        )
+
+    def _find_skipped_batches(self) -> None:
+        positions = self.iteration.find_skipped_positions() if self.monitor.has_backward else set()
+        if positions is None:
+            self._refuse(
+                "the gradients were cleared between two batches"
+                if self.iteration.has_cleared_gradients
+                else "a batch had no backward pass"
+            )
+        self._skipped_positions = positions
+
+    def _record_backward(self, was_cleared: bool) -> None:
+        if not self.has_run:
+            self.iteration.record_backward(was_cleared)
+        elif not self.iteration.has_pass_per_batch:
+            self._dataset.mark_partly_trained([index for indexes, _ in self._batches for index in indexes])
+            self._refuse("a gradient was computed after optimizer.step()")
+
+    def _refuse(self, cause: str) -> NoReturn:
+        raise InputError(
+            f"{cause}, so records would be done without being trained; compute the gradients of all "
+            f"{len(self._batches)} batches of an iteration of iter_steps, in one backward pass each or one "
+            "for all, then call optimizer.step() once, or skip the step to leave them to a later task"
+        )
 
 
 class StepTracker:
     """Its step hooks are never removed, so that a step outside the loop, or in a later task, is refused."""
 
-    def __init__(self, dataset: TaskDataset, optimizer: torch.optim.Optimizer) -> None:
-        self._dataset = dataset
+    def __init__(self, update_id: str, optimizer: torch.optim.Optimizer) -> None:
+        self._update_id = update_id
         self._accelerate_state: Any = getattr(optimizer, "gradient_state", None)
-        if (accelerator := find_accelerator(optimizer)) is not None:
-            remove_previous_optimizers(accelerator, optimizer)
+        self._accelerator = find_accelerator(optimizer)
+        if self._accelerator is not None:
+            remove_previous_optimizers(self._accelerator, optimizer)
         # Accelerate's wrapper has no hooks, and calls the step of the optimizer that it wraps.
         while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
             optimizer = wrapped
         self._optimizer = optimizer
+        self._prefetch_detector = PrefetchDetector()
         self._step: _Step | None = None
         optimizer.register_step_pre_hook(self._check_step)
         optimizer.register_step_post_hook(self._mark_step)
 
-    def list_parameters(self) -> list[torch.Tensor]:
-        groups = self._optimizer.param_groups
-        return [parameter for group in groups for parameter in group["params"] if parameter.requires_grad]
-
     @contextlib.contextmanager
-    def track_step(self, indexes: list[int], batch_count: int, token_count: int | None) -> Iterator[None]:
-        """Clear the gradients, and allow one optimizer step, which trains the items at `indexes`."""
-        self._dataset.check_untrained(indexes)
+    def track_step(
+        self, dataset: TaskDataset, batches: list[CollatedBatch], count_tokens: TokenCounter
+    ) -> Iterator[list[Any]]:
+        """Clear the gradients, yield the data of `batches`, and allow one optimizer step on them."""
+        dataset.check_untrained([index for batch in batches for index in batch.indexes])
+        dataset.reject_items([index for batch in batches for index in batch.rejected_indexes])
+        counted = [(batch.indexes, count_tokens(batch.data) if batch.indexes else None) for batch in batches]
         self._optimizer.zero_grad()
-        self._step = step = _Step(indexes, batch_count, token_count)
-        with contextlib.ExitStack() as hooks:
-            hooks.callback(setattr, step, "has_run", True)
+        number = self._prefetch_detector.start_iteration()
+        self._step = step = _Step(dataset, counted, list_parameters(self._optimizer))
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(step.monitor.close)
+            cleanup.callback(setattr, self, "_step", None)
+            if self._accelerator is not None:
+                self._accelerator.step = 0  # The previous iteration may have ended before its last batch.
             if self._accelerate_state is not None:
-                self._accelerate_state._add_dataloader(step)
-                hooks.callback(self._accelerate_state._remove_dataloader, step)
-            for parameter in self.list_parameters() if batch_count > 1 else ():
-                hooks.enter_context(
-                    parameter.register_hook(functools.partial(_detect_clearing, step, parameter))
-                )
-                count_backward = functools.partial(self._count_backward, step)
-                hooks.enter_context(parameter.register_post_accumulate_grad_hook(count_backward))
-            yield
-
-    def _count_backward(self, step: _Step, parameter: torch.Tensor) -> None:
-        if step.has_run and step.missing_backward_count:
-            self._dataset.mark_partly_trained(step.indexes)
-            _refuse_step(step, "a gradient was computed after optimizer.step()")
-        step.backward_counts[id(parameter)] += 1
+                self._accelerate_state._add_dataloader(step.iteration)
+                cleanup.callback(self._accelerate_state._remove_dataloader, step.iteration)
+            record_read = functools.partial(self._prefetch_detector.record_read, number)
+            yield BatchList([batch.data for batch in batches], step.iteration, record_read)
 
     def _check_step(
         self, optimizer: torch.optim.Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
     ) -> None:
         if (step := self._step) is None or step.has_run:
             raise InputError(
-                f"optimizer.step() was called outside a step of task {self._dataset.task.update_id}; "
+                f"optimizer.step() was called outside a step of task {self._update_id}; "
                 "call it at most once per iteration of iter_steps, and create a new optimizer for each task"
             )
-        if step.has_cleared_gradients and step.missing_backward_count:
-            _refuse_step(step, "the gradients were cleared between two batches")
-        has_closure = any(map(callable, [*arguments, *options.values()]))
-        if not has_closure and all(parameter.grad is None for parameter in self.list_parameters()):
-            _refuse_step(step, "no parameter has a gradient at optimizer.step()")
+        if self._prefetch_detector.record_step():
+            raise InputError(
+                "iter_steps was read ahead of optimizer.step(), so the step would count for the wrong "
+                "records; iterate over it directly, and pass num_workers and pin_memory to prefetch"
+            )
         check_learning_rate(optimizer)
+        if not is_step_skipped(optimizer):
+            step.start(has_closure(arguments, options))
 
-    def _mark_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        if self._step is not None and not self._step.has_run:
-            self._step.has_run = True
-            if not is_step_skipped(optimizer):
-                self._dataset.mark_trained(self._step.indexes, self._step.token_count)
-
-
-def _detect_clearing(step: _Step, parameter: torch.Tensor, _: torch.Tensor) -> None:
-    if parameter.grad is None and not step.has_run and step.backward_counts.pop(id(parameter), 0):
-        step.has_cleared_gradients = True
-
-
-def _refuse_step(step: _Step, cause: str) -> NoReturn:
-    raise InputError(
-        f"{cause}, so records would be done without being trained; compute the gradients of all "
-        f"{step.batch_count} batches of an iteration of iter_steps, then call optimizer.step() once"
-    )
+    def _mark_step(self, *_: object) -> None:
+        if (step := self._step) is not None and not step.has_run:
+            step.has_run = True
+            step.finish()

@@ -11,12 +11,12 @@ from torch.utils.data import Dataset
 
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.task_account import get_account, get_records
 from bodega.integrations.token_counts import sum_token_counts
 from bodega.protocol.errors import InputError
 
 RowSplitter: TypeAlias = Callable[[dict[str, Any]], Iterable[Any]]
 
-_READ_BATCH_SIZE = 256
 MAX_PASS_ATTEMPTS = 32  # Each step that overflows halves the loss scale, from 2**16.
 
 
@@ -39,7 +39,20 @@ class TaskDataset(Dataset[Any]):
         self._task = as_distributed_task(task)
         self.ranks = self._task.ranks
         self._transform = transform
-        self._windows, self._task_indexes = self._task.call_task(lambda task: _read_windows(task, split_row))
+        self._account = account = get_account(task)
+        is_reread = self._task.call_task(account.reset_if_reread)
+        account.reread_count += is_reread
+        self._reread_count = account.reread_count
+        self._windows, self._task_indexes = self._task.call_task(
+            lambda task: _read_windows(task, account.iter_rows(task, is_reread), split_row)
+        )
+        account.has_fresh_weights = False
+        self._reset_items()
+
+    def _reset_items(self) -> None:
+        self._reset_count = self._account.reset_count
+        if (task := self._task.local_task) is not None and not get_records(task).is_sealed:
+            get_records(task).steps.start()
         self._is_trained = [False] * len(self._windows)
         self._untrained_indexes: dict[int, set[int]] = {}  # By task index.
         for index, task_index in enumerate(self._task_indexes):
@@ -68,10 +81,12 @@ class TaskDataset(Dataset[Any]):
 
     def list_required_indexes(self) -> list[int]:
         """Return the untrained windows of partly trained records. The update is refused without them."""
+        self._check_attempt()
         return sorted(set().union(*map(self._untrained_indexes.__getitem__, self._started_task_indexes)))
 
     def check_untrained(self, indexes: Sequence[int]) -> None:
         """Raise InputError if an optimizer step on these items would train a record a second time."""
+        self._check_attempt()
         if len(set(indexes)) < len(indexes) or any(self._is_trained[index] for index in indexes):
             raise InputError(
                 f"a step of task {self.task.update_id} would train a record a second time; "
@@ -83,6 +98,8 @@ class TaskDataset(Dataset[Any]):
 
         See `Task.add_trained_tokens` for `token_count`.
         """
+        self._check_attempt()
+        self._account.has_fresh_weights = False
         task_indexes = set()
         steps = self.ranks.gather_values(([int(index) for index in indexes], token_count))
         # A rank without an item of its own repeats another's, with zero gradients.
@@ -101,8 +118,42 @@ class TaskDataset(Dataset[Any]):
             task.mark_partly_trained(started)
             if total_count is not None:
                 task.add_trained_tokens(total_count)
+            get_records(task).steps.credit_mark(has_records=bool(task_indexes))
 
         self._task.call_task(mark_records)
+
+    def expect_mark(self) -> None:
+        """Announce a step. The update is refused if it changes the weights without `mark_trained`."""
+        if self._task.local_task is not None:
+            get_records(self._task.local_task).steps.expect_mark()
+
+    def reject_items(self, indexes: Sequence[int]) -> None:
+        """Leave out these items, on each rank its own, as if `split_row` had omitted them."""
+        self._check_attempt()
+        finished = set()
+        for index in set[int]().union(*self.ranks.gather_values(indexes)):
+            untrained_indexes = self._untrained_indexes[self._task_indexes[index]]
+            if untrained_indexes == {index}:
+                finished.add(self._task_indexes[index])
+            untrained_indexes.discard(index)
+        trained = finished & self._started_task_indexes
+        self._started_task_indexes -= finished
+
+        def mark_records(task: Task) -> None:
+            task.mark_trained(trained)
+            task.mark_declined(finished - trained)
+
+        if finished:
+            self._task.call_task(mark_records)
+
+    def _check_attempt(self) -> None:
+        """Follow a `load_weights` that has discarded the steps so far."""
+        if self._reread_count != self._account.reread_count:
+            raise InputError(
+                f"a newer TaskDataset has the records of task {self.task.update_id}; use that one"
+            )
+        if self._reset_count != self._account.reset_count:
+            self._reset_items()
 
     def mark_partly_trained(self, indexes: Sequence[int]) -> None:
         """Correct `mark_trained` for a step that lacked some of its gradients. The update is then refused."""
@@ -111,6 +162,8 @@ class TaskDataset(Dataset[Any]):
 
     def iter_completion_passes(self) -> Iterator[list[int]]:
         """Yield the required indexes, for the caller to train, until there are none or the lease is lost."""
+        if self._task.local_task is not None:
+            get_records(self._task.local_task).steps.observe_weights()
         attempt_count = 0
         while (indexes := self.list_required_indexes()) and self.wait_for_lease():
             if attempt_count == MAX_PASS_ATTEMPTS:
@@ -155,19 +208,18 @@ class TaskDataset(Dataset[Any]):
             yield
 
 
-def _read_windows(task: Task, split_row: RowSplitter | None) -> tuple[list[Any], list[int]]:
-    """Return the task's windows, and the task index of each."""
+def _read_windows(
+    task: Task, rows: Iterable[tuple[int, dict[str, Any]]], split_row: RowSplitter | None
+) -> tuple[list[Any], list[int]]:
+    """Return the windows of `rows`, and the task index of each."""
     windows: list[Any] = []
     task_indexes: list[int] = []
-    for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
-        for task_index, row in zip(batch.task_indexes, batch.rows, strict=True):
-            row_windows = split_row(row) if split_row else [row]
-            if isinstance(row_windows, str) or hasattr(row_windows, "keys"):
-                raise InputError(
-                    f"split_row returned a {type(row_windows).__name__}, expected a list of windows"
-                )
-            windows += row_windows
-            if len(windows) == len(task_indexes):
-                task.mark_declined([task_index])
-            task_indexes += [task_index] * (len(windows) - len(task_indexes))
+    for task_index, row in rows:
+        row_windows = split_row(row) if split_row else [row]
+        if isinstance(row_windows, str) or hasattr(row_windows, "keys"):
+            raise InputError(f"split_row returned a {type(row_windows).__name__}, expected a list of windows")
+        windows += row_windows
+        if len(windows) == len(task_indexes):
+            task.mark_declined([task_index])
+        task_indexes += [task_index] * (len(windows) - len(task_indexes))
     return windows, task_indexes

@@ -6,6 +6,7 @@ from typing import Literal, TypeAlias, overload
 
 import torch
 
+from bodega.client.parameter_set import ParameterSet
 from bodega.client.task import Task
 from bodega.client.task_state import SubmitResult
 from bodega.integrations.distributed import AnyTask, as_distributed_task
@@ -20,6 +21,7 @@ from bodega.integrations.model_tensors import (
     list_wrapped_tensors,
     view_as_tensor,
 )
+from bodega.integrations.task_account import get_records, record_loaded_model
 from bodega.integrations.wrappers import check_rank_count
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
@@ -28,7 +30,10 @@ Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None
 
 
 def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
-    """Set `model` to the task's model version. Call this at the start of every task."""
+    """Set `model` to the task's model version. Call this at the start of every task.
+
+    Another call for the model that is being trained makes the task's records untrained again.
+    """
     task = as_distributed_task(task)
     check_rank_count(model, task.ranks.count)
 
@@ -40,6 +45,7 @@ def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
 
     with torch.no_grad():
         names, metadata = task.call_task(copy_weights)
+        record_loaded_model(task, model)
         tensors = _list_tensors_as_named(model, names)
 
         def check_model() -> None:
@@ -86,18 +92,31 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
             initial = view_as_tensor(array)
             torch.sub(tensors[name].detach().cpu(), initial, out=initial)
         buffer_names = {name for name, tensor in tensors.items() if is_buffer(tensor)}
-        changes = (delta[name].any() for name in delta.keys() - buffer_names)
-        if not task.record_count and any(changes) and task.wait_for_lease():
-            raise InputError(
-                f"the weights changed during task {task.update_id}, but no record is marked as trained; "
-                "use iter_steps to its end, or call TaskDataset.mark_trained after each optimizer step"
-            )
+        _check_steps(task, model, any(delta[name].any() for name in delta.keys() - buffer_names))
         if wait:
             return task.submit(delta, buffer_names=buffer_names)
         future = task.submit_in_background(delta, buffer_names=buffer_names)
         return None
 
     return task.call_task(submit_delta) or future
+
+
+def _check_steps(task: Task, model: torch.nn.Module, has_changed: bool) -> None:
+    """Raise InputError unless `model` has the steps of exactly the task's trained records."""
+    if has_changed and not task.record_count and task.wait_for_lease():
+        raise InputError(
+            f"the weights changed during task {task.update_id}, but no record is marked as trained; "
+            "use iter_steps to its end, or call TaskDataset.mark_trained after each optimizer step"
+        )
+    if (records := get_records(task)).is_sealed:
+        return
+    records.steps.observe_weights()
+    records.steps.check_steps(ParameterSet(model.parameters()))
+    if not has_changed and records.steps.has_changed_weights():
+        raise InputError(
+            f"the model still has the initial weights of task {task.update_id}, although optimizer steps "
+            f"have trained {task.record_count} records; submit the model whose parameters the optimizer has"
+        )
 
 
 def _list_tensors_as_named(model: torch.nn.Module, run_names: Collection[str]) -> NamedTensors:

@@ -1,0 +1,52 @@
+"""Reads the parameters of a PyTorch optimizer. This module never imports PyTorch."""
+
+import sys
+import weakref
+from collections.abc import Iterable
+from typing import Any
+
+import xxhash
+
+
+def list_parameters(optimizer: Any) -> list[Any]:
+    """Omit frozen parameters. If all are, they are copies whose gradients the trainer assigns."""
+    parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+    return [parameter for parameter in parameters if parameter.requires_grad] or parameters
+
+
+def get_local_values(tensor: Any) -> Any:
+    """Return a plain tensor. An operation on a sharded one would wait for the other ranks."""
+    tensor = getattr(tensor, "_local_tensor", tensor).detach()
+    return tensor._values() if tensor.is_sparse else tensor
+
+
+class ParameterSet:
+    """It does not keep its parameters alive."""
+
+    def __init__(self, parameters: Iterable[Any]) -> None:
+        self._references = [weakref.ref(parameter) for parameter in parameters]
+
+    def list_live(self) -> list[Any]:
+        return [parameter for reference in self._references if (parameter := reference()) is not None]
+
+    def is_same(self, parameters: list[Any]) -> bool:
+        return list(map(id, self.list_live())) == list(map(id, parameters))
+
+    def overlaps(self, other: "ParameterSet") -> bool:
+        return not set(map(id, self.list_live())).isdisjoint(map(id, other.list_live()))
+
+    def compute_digest(self) -> bytes:
+        """Hash the sum of each row. That reads every weight once, and copies little from its device."""
+        torch = sys.modules["torch"]
+        sums_by_device: dict[Any, list[Any]] = {}
+        for values in map(get_local_values, self.list_live()):
+            if values.is_complex():
+                values = torch.view_as_real(values)
+            if values.ndim > 1 and values.dtype.itemsize == 2:  # A sum in 16 bits would round steps away.
+                values = values.view(torch.int16)
+            sums = values.flatten(1).sum(1, dtype=values.dtype) if values.ndim > 1 else values.flatten()
+            sums_by_device.setdefault(values.device, []).append(sums.contiguous().view(torch.uint8))
+        digest = xxhash.xxh3_128()
+        for device_sums in sums_by_device.values():
+            digest.update(torch.cat(device_sums).cpu().numpy().data)
+        return digest.digest()

@@ -1,0 +1,160 @@
+"""Which optimizer steps have trained a task's records, and which of them the weights still contain."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any, TypeAlias
+
+from bodega.client.optimizer_steps import add_step_listener
+from bodega.client.parameter_set import ParameterSet
+from bodega.protocol.errors import InputError
+
+_StepChain: TypeAlias = "tuple[int, _StepChain] | None"  # A step's number, and the steps before it.
+
+_RESTART_REMEDY = "call load_weights or train_task to train the task again, or go on to the next task"
+
+
+class _WeightHistory:
+    """The states of one optimizer's parameters. Returning to a state undoes the steps since then."""
+
+    def __init__(self, parameters: list[Any]) -> None:
+        self.parameters = ParameterSet(parameters)
+        self._digest = b""
+        self._chains: dict[bytes, _StepChain] = {self._digest: None}
+
+    def observe_weights(self, step_number: int | None = None) -> bool:
+        """Return whether the weights have changed. `step_number` is that of a step that has just run."""
+        previous_digest, self._digest = self._digest, self.parameters.compute_digest()
+        if step_number is None:
+            self._chains.setdefault(self._digest, self._chains[previous_digest])
+        else:
+            self._chains[self._digest] = (step_number, self._chains[previous_digest])
+        return previous_digest not in (b"", self._digest)
+
+    def clear_steps(self) -> None:
+        self.observe_weights()
+        self._chains[self._digest] = None
+
+    def iter_step_numbers(self) -> Iterator[int]:
+        chain = self._chains[self._digest]
+        while chain:
+            step_number, chain = chain
+            yield step_number
+
+
+class StepLog:
+    """Observes PyTorch's steps after `start`, unless `is_paused`, and numbers them from 1."""
+
+    def __init__(self, update_id: str) -> None:
+        self.is_paused = False
+        self.open_batch_count = 0
+        self._update_id = update_id
+        self._histories: list[_WeightHistory] = []
+        self._histories_by_ids: dict[tuple[int, ...], _WeightHistory] = {}
+        self._step_count = 0
+        self._discarded_step_count = 0
+        self._marked_step_count = 0
+        self._last_step_with_gradient = 0
+        self._changing_steps: set[int] = set()  # A step with a gradient of 0 may change nothing.
+        self._batch_steps: dict[int, range] = {}  # By task index, unless the trainer has marked the record.
+        self._dataset_steps: list[range] = []
+        self._is_mark_pending = False
+        self._has_unmarked_change = False  # Since `expect_mark`.
+        self._has_interrupted_step = False
+
+    def start(self) -> None:
+        add_step_listener(self)
+
+    def start_step(self, parameters: list[Any]) -> None:
+        self._step_count += 1
+        self._has_unmarked_change |= self._get_history(parameters).observe_weights()
+
+    def finish_step(self, parameters: list[Any], has_gradient: bool) -> None:
+        if self._get_history(parameters).observe_weights(self._step_count):
+            self._changing_steps.add(self._step_count)
+            self._has_unmarked_change = True
+        if has_gradient:
+            self._last_step_with_gradient = self._step_count
+
+    def observe_weights(self) -> None:
+        for history in self._histories:
+            if history.parameters.list_live():
+                self._has_unmarked_change |= history.observe_weights()
+
+    def open_batch(self) -> int:
+        """Return the step count, for `close_batch`."""
+        self.start()
+        self.open_batch_count += 1
+        return self._step_count
+
+    def close_batch(self, initial_step_count: int) -> range:
+        """Return the steps of a batch of `iter_batches`, or none unless one has applied a new gradient."""
+        self.open_batch_count -= 1
+        first_step = max(initial_step_count, self._discarded_step_count) + 1
+        return range(first_step, self._last_step_with_gradient + 1)
+
+    def credit_records(self, task_indexes: Iterable[int], steps: range) -> None:
+        self._batch_steps.update(dict.fromkeys(task_indexes, steps))
+
+    def forget_records(self, task_indexes: Iterable[int]) -> None:
+        """The trainer's own mark overrides what was observed."""
+        for task_index in task_indexes if self._batch_steps else ():
+            self._batch_steps.pop(task_index, None)
+
+    def expect_mark(self) -> None:
+        """Call this before a dataset's step. A change of the weights is ambiguous until `credit_mark`."""
+        self._has_interrupted_step |= self._is_mark_pending and self._has_unmarked_change
+        self._is_mark_pending, self._has_unmarked_change = True, False
+
+    def credit_mark(self, has_records: bool) -> None:
+        """Attribute the steps since the previous call to the records that a dataset has just marked."""
+        if has_records and (steps := range(self._marked_step_count + 1, self._step_count + 1)):
+            self._dataset_steps.append(steps)
+        self._is_mark_pending, self._marked_step_count = False, self._step_count
+
+    def has_trained(self, parameters: ParameterSet) -> bool:
+        return bool(self._list_histories(parameters))
+
+    def has_changed_weights(self) -> bool:
+        """Whether a step that is credited to a record has changed its optimizer's parameters."""
+        return not all(map(self._changing_steps.isdisjoint, self._list_credited_steps()))
+
+    def discard_steps(self, reset_parameters: ParameterSet | None) -> None:
+        """Credit no record with the steps so far. `reset_parameters` have the task's initial values again."""
+        for history in self._list_histories(reset_parameters):
+            history.clear_steps()
+        self._discarded_step_count = self._marked_step_count = self._step_count
+        self._batch_steps, self._dataset_steps = {}, []
+        self._is_mark_pending = self._has_interrupted_step = False
+
+    def check_steps(self, submitted_parameters: ParameterSet | None = None) -> None:
+        """Raise InputError unless the weights, as last observed, contain exactly the credited steps."""
+        own_histories = self._list_histories(submitted_parameters)
+        histories = own_histories or self._histories  # The optimizer may have copies of the parameters.
+        present_steps = {number for history in histories for number in history.iter_step_numbers()}
+        discarded_steps = range(self._discarded_step_count + 1)
+        if self._has_interrupted_step or (self._is_mark_pending and self._has_unmarked_change):
+            cause = "an exception interrupted an optimizer step that had begun to change the weights"
+        elif own_histories and not (present_steps & self._changing_steps).isdisjoint(discarded_steps):
+            cause = "the weights contain steps from before the task's records were reset by load_weights"
+        elif any(map(present_steps.isdisjoint, self._list_credited_steps())):
+            cause = (
+                "the weights lack optimizer steps whose records count as trained, as after restoring a "
+                "checkpoint; with iter_batches, mark those batches and submit again"
+            )
+        else:
+            return
+        raise InputError(f"update {self._update_id} was not sent: {cause}; {_RESTART_REMEDY}")
+
+    def _list_credited_steps(self) -> set[range]:
+        return {*self._batch_steps.values(), *self._dataset_steps}
+
+    def _list_histories(self, parameters: ParameterSet | None) -> list[_WeightHistory]:
+        return [
+            history for history in self._histories if parameters and history.parameters.overlaps(parameters)
+        ]
+
+    def _get_history(self, parameters: list[Any]) -> _WeightHistory:
+        history = self._histories_by_ids.get(ids := tuple(map(id, parameters)))
+        if history is None or not history.parameters.is_same(parameters):
+            self._histories_by_ids[ids] = history = _WeightHistory(parameters)
+            self._histories.append(history)
+        return history

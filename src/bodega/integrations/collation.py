@@ -1,0 +1,189 @@
+"""Finds out which items of a batch a member's collator has left out (journal/k22-collator-drops-records.md).
+
+An item is left out if the collator returns the same batch without it. That takes further calls, so it is
+tested only for the items whose presence the batch itself does not show.
+"""
+
+import contextlib
+import copy
+import io
+import pickle
+import random
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+import torch
+
+from bodega.integrations.model_tensors import hash_tensors
+from bodega.protocol.errors import InputError
+
+Collator: TypeAlias = Callable[[list[Any]], Any]
+
+
+class CollatedBatch(NamedTuple):
+    """An item in neither list, such as one beyond the last full block of a packer, may fit another batch."""
+
+    data: Any
+    indexes: list[int]  # Of the items in `data`.
+    rejected_indexes: list[int]  # Of the items that the collator leaves out at the start of a batch too.
+
+
+def collate_batch(collate_items: Collator, items: list[Any], indexes: list[int]) -> CollatedBatch:
+    if collate_items is torch.utils.data.default_collate:
+        return CollatedBatch(collate_items(items), indexes, [])
+    probe = _CollatorProbe(collate_items, items)
+    data = collate_items(_copy_containers(items))
+    kept = [position for position, item in enumerate(items) if item is not None and not _is_empty(data)]
+    deferred: list[int] = []
+    if kept:
+        kept, deferred = probe.find_kept_positions(data, kept)
+    rejected = sorted(set(range(len(items))).difference(kept, deferred))
+    return CollatedBatch(data, *([indexes[position] for position in group] for group in (kept, rejected)))
+
+
+class _CollatorProbe:
+    """Calls the collator on some of the items, with the random numbers of its first call."""
+
+    def __init__(self, collate_items: Collator, items: list[Any]) -> None:
+        self._collate_items = collate_items
+        self._items = items
+        self._restore_random_state = _save_random_state()
+
+    def find_kept_positions(self, data: Any, positions: list[int]) -> tuple[list[int], list[int]]:
+        """Return the positions of the items in `data`, and of those that only lacked room in it."""
+        tokens = {position: _find_tokens(self._items[position]) for position in positions}
+        batch_tokens = _find_tokens(data)
+        suspects = _list_unmatched_positions(tokens, batch_tokens)
+        row_counts = set(_iter_row_counts(data))
+        has_row_per_item = any(count and count % len(positions) == 0 for count in row_counts)
+        if not suspects or (has_row_per_item and (batch_tokens is None or batch_tokens.ndim < 2)):
+            return positions, []
+        mask = data.get("attention_mask") if isinstance(data, Mapping) else None
+        token_count = int(mask.count_nonzero()) if isinstance(mask, torch.Tensor) else np.size(batch_tokens)
+        if has_same_count := len(positions) in row_counts:  # A packer's blocks may be as many by chance.
+            is_padded = token_count < np.size(batch_tokens)
+            if is_padded or suspects[-1] != positions[-1]:
+                return positions, []
+        if (digest := _serialize_batch(data)) is None:
+            return positions, []
+        kept = positions
+        for position in reversed(suspects):
+            if self._collate_positions(others := [other for other in kept if other != position]) == digest:
+                kept = others
+            elif has_same_count and kept is positions:
+                return positions, []
+        if self._collate_positions(list(range(len(self._items)))) != digest:
+            item_tokens = [ids for ids in tokens.values() if ids is not None]
+            has_all_tokens = item_tokens and token_count >= sum(map(np.size, item_tokens))
+            if has_row_per_item or has_all_tokens or not row_counts:
+                return positions, []
+            raise InputError(
+                f"the collator turned {len(positions)} items into {min(row_counts)} rows, and returns "
+                "another batch for the same items, so it is unknown which records it left out; use a "
+                "collator that keeps no state, and draws from the global random generators"
+            )
+        left_out = [position for position in positions if position not in kept]
+        return kept, [
+            position for position in left_out if self._collate_positions([position, *kept]) != digest
+        ]
+
+    def _collate_positions(self, positions: list[int]) -> bytes | None:
+        """Return None if the collator fails, as it may for fewer items."""
+        with contextlib.ExitStack() as cleanup, contextlib.suppress(Exception):
+            cleanup.callback(_save_random_state())
+            self._restore_random_state()
+            items = [self._items[position] for position in positions]
+            return _serialize_batch(self._collate_items(_copy_containers(items)))
+        return None
+
+
+class _BatchPickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        """A tensor's own pickle has its storage's address, and the values outside its view."""
+        return (str, (hash_tensors({"": value}),)) if isinstance(value, torch.Tensor) else NotImplemented
+
+
+def _serialize_batch(data: Any) -> bytes | None:
+    """Return bytes that are equal for equal batches, or None for a batch that cannot be compared."""
+    pickler = _BatchPickler(output := io.BytesIO())
+    pickler.fast = True  # Without the memo, which depends on the identity of objects.
+    with contextlib.suppress(Exception):
+        pickler.dump(data)
+        return output.getvalue()
+    return None
+
+
+def _save_random_state() -> Callable[[], None]:
+    """Return a function that restores the global generators."""
+    python_state, numpy_state, torch_state = random.getstate(), np.random.get_state(), torch.get_rng_state()
+
+    def restore_state() -> None:
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)
+        torch.set_rng_state(torch_state)
+
+    return restore_state
+
+
+def _copy_containers(value: Any) -> Any:
+    """Collators pop fields, pad lists and sort their items in place."""
+    if isinstance(value, MutableMapping):
+        value = copy.copy(value)
+        value.update({name: _copy_containers(field) for name, field in value.items()})
+    elif type(value) in (list, tuple):
+        value = type(value)(value if _is_token_list(value) else map(_copy_containers, value))
+    return value
+
+
+def _is_token_list(value: object) -> bool:
+    return isinstance(value, list) and set(map(type, value)) == {int}
+
+
+def _iter_fields(value: Any) -> Iterator[Any]:
+    """Yield the arrays and the lists of integers in an item or batch, `input_ids` first."""
+    if isinstance(value, Mapping):
+        for name in sorted(value, key=lambda name: name != "input_ids"):
+            yield from _iter_fields(value[name])
+    elif isinstance(value, torch.Tensor):
+        if value.ndim and value.layout == torch.strided and not value.is_nested:
+            yield value
+    elif (isinstance(value, np.ndarray) and value.ndim) or _is_token_list(value):
+        yield np.asarray(value)
+    elif isinstance(value, list | tuple):
+        for field in value:
+            yield from _iter_fields(field)
+
+
+def _iter_row_counts(data: Any) -> Iterator[int]:
+    """Yield the length of the batch's first field, and that of a list of items."""
+    if (field := next(_iter_fields(data), None)) is not None:
+        yield len(field)
+    if isinstance(data, list) and (field is None or field.ndim < 2):
+        yield len(data)
+
+
+def _is_empty(data: Any) -> bool:
+    field = next(_iter_fields(data), None)
+    return data is None or (field is not None and all(0 in other.shape for other in _iter_fields(data)))
+
+
+def _find_tokens(value: Any) -> Any:
+    """Return the first field as an int64 array, or None unless it has integers."""
+    field = next(_iter_fields(value), None)
+    if isinstance(field, torch.Tensor):
+        field = None if field.is_floating_point() else field.numpy(force=True)
+    return field.astype(np.int64) if field is not None and field.dtype.kind == "i" else None
+
+
+def _list_unmatched_positions(tokens: dict[int, Any], batch_tokens: Any) -> list[int]:
+    """Return the positions of the items whose tokens are not in the batch as one whole sequence."""
+    if batch_tokens is None or any(ids is None for ids in tokens.values()):
+        return list(tokens)
+    remaining_bytes, positions = batch_tokens.tobytes(), []
+    for position, ids in sorted(tokens.items(), key=lambda pair: -pair[1].size):
+        if ids.size and ids.tobytes() in remaining_bytes:
+            remaining_bytes = remaining_bytes.replace(ids.tobytes(), b"|", 1)
+        else:
+            positions.append(position)
+    return sorted(positions)

@@ -1,0 +1,152 @@
+"""One iteration of `iter_steps`: which of its batches have a gradient.
+
+Autograd numbers the nodes that a thread creates. The nodes from the time at which the loop body iterates over
+a batch are that batch's forward pass, so a backward pass shows which batches it covers.
+"""
+
+import contextlib
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import torch
+
+from bodega.client.optimizer_steps import iter_frames
+
+# They belong to a parameter. Autocast shares the second among the batches.
+_SHARED_NODE_NAMES = ("torch::autograd::AccumulateGrad", "ToCopyBackward0")
+
+
+def get_node_count() -> int:
+    return int(torch._C._autograd._get_sequence_nr())
+
+
+class Iteration:
+    """Accelerate's `accumulate` counts batches across iterations and tasks, and steps early only at the end
+    of its data loader. So each iteration acts as a data loader, which keeps the two counts aligned.
+    """
+
+    remainder = -1  # To Accelerate: no batch is padded.
+
+    def __init__(self, batch_count: int, empty_positions: set[int]) -> None:
+        self.batch_count = batch_count
+        self.has_cleared_gradients = False
+        self._empty_positions = empty_positions
+        self._closed_spans: list[tuple[int, range]] = []  # A batch's position, and its nodes' numbers.
+        self._open_spans: list[tuple[int, int]] = []  # The same, with the first number.
+        self._covered_positions: set[int] = set()
+        self._unattributed_count = 0  # Forward passes outside any span that had a backward pass.
+        self._highest_node_number = -1
+        self._root_numbers: list[int] = []  # Of the latest backward pass.
+        self._thread_id = threading.get_ident()
+
+    @property
+    def end_of_dataloader(self) -> bool:
+        open_positions = {position for position, _ in self._open_spans}
+        finished_positions = self._covered_positions | (self._list_forward_positions() - open_positions)
+        return self.batch_count - len(finished_positions) - self._unattributed_count <= 1
+
+    @property
+    def has_pass_per_batch(self) -> bool:
+        return self._unattributed_count >= len(self._list_uncovered_positions())
+
+    @contextlib.contextmanager
+    def track_batch(self, position: int) -> Iterator[None]:
+        self._open_spans.append(span := (position, get_node_count()))
+        try:
+            yield
+        finally:
+            self._open_spans.remove(span)
+            if numbers := range(span[1], get_node_count()):
+                self._closed_spans.append((position, numbers))
+
+    def record_backward(self, was_cleared: bool) -> None:
+        if was_cleared:
+            self.has_cleared_gradients = True
+            self._covered_positions, self._unattributed_count, self._highest_node_number = set(), 0, -1
+        if self.batch_count == 1 or not (roots := _list_roots(self._thread_id)):
+            self._unattributed_count += 1
+            return
+        numbers = [root._sequence_nr() for root in roots]
+        if numbers == self._root_numbers and not was_cleared:
+            return
+        self._root_numbers = numbers
+        closed_positions = {position for position, _ in self._closed_spans}
+        if not (self._open_spans and closed_positions <= self._covered_positions):  # Else the roots suffice.
+            numbers = _list_node_numbers(roots)
+        positions = {
+            position for position, span in self._closed_spans if any(map(span.__contains__, numbers))
+        }
+        positions |= {position for position, start in self._open_spans[-1:] if max(numbers) >= start}
+        self._covered_positions |= positions
+        self._unattributed_count += not positions and min(numbers) > self._highest_node_number
+        self._highest_node_number = max(self._highest_node_number, *numbers)
+
+    def find_skipped_positions(self) -> set[int] | None:
+        """Return the positions of the batches without a gradient, or None if those are unknown."""
+        if self.has_pass_per_batch:
+            return set()
+        if self.has_cleared_gradients:
+            return None
+        if self._unattributed_count:  # One pass may cover all batches.
+            return set() if self._unattributed_count == 1 and not self._covered_positions else None
+        # A batch without a forward pass of its own may be part of a later batch's.
+        positions = self._list_uncovered_positions()
+        return positions if positions <= self._list_forward_positions() else None
+
+    def _list_uncovered_positions(self) -> set[int]:
+        return set(range(self.batch_count)) - self._covered_positions - self._empty_positions
+
+    def _list_forward_positions(self) -> set[int]:
+        return {position for position, _ in self._closed_spans} | {
+            position for position, start in self._open_spans if get_node_count() > start
+        }
+
+
+class BatchList(list[Any]):
+    """The batches of `iteration`. `on_read` is called whenever the loop body accesses them."""
+
+    def __init__(
+        self, batches: Any, iteration: Iteration | None = None, on_read: Callable[[], None] = lambda: None
+    ) -> None:
+        """Libraries that move a list to a device call its type with the new items alone."""
+        super().__init__(batches)
+        self._iteration = iteration
+        self._on_read = on_read
+        self._initial_ids = list(map(id, super().__iter__()))
+
+    def __reduce_ex__(self, _: object) -> Any:
+        return list, (self[:],)
+
+    def __getitem__(self, index: Any) -> Any:
+        self._on_read()
+        return super().__getitem__(index)
+
+    def __iter__(self) -> Iterator[Any]:
+        self._on_read()
+        # The positions in a list that the loop body has changed mean nothing.
+        iteration = self._iteration if list(map(id, super().__iter__())) == self._initial_ids else None
+        for position, batch in enumerate(super().__iter__()):
+            with iteration.track_batch(position) if iteration else contextlib.nullcontext():
+                yield batch
+
+
+def _list_roots(thread_id: int) -> list[Any]:
+    """Return the nodes from which the thread's backward pass started.
+
+    A hook runs on a device's thread, and reentrant checkpointing nests passes in the outermost one.
+    """
+    engine_code = torch.autograd.graph._engine_run_backward.__code__
+    frames = iter_frames(sys._current_frames().get(thread_id))
+    calls = [frame for frame in frames if frame.f_code is engine_code]
+    outputs = calls[-1].f_locals["t_outputs"] if calls else ()
+    return [output.grad_fn for output in outputs if getattr(output, "grad_fn", None)]
+
+
+def _list_node_numbers(roots: list[Any]) -> list[int]:
+    nodes, visited = list(roots), {None, *roots}
+    for node in nodes:
+        nodes += (children := {child for child, _ in node.next_functions} - visited)
+        visited |= children
+    return [node._sequence_nr() for node in nodes if node in roots or node.name() not in _SHARED_NODE_NAMES]

@@ -1,0 +1,72 @@
+"""What outlives one attempt to train a task, so that the next attempt starts again from its first record."""
+
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+
+from bodega.client.batch import TaskRecords
+from bodega.client.parameter_set import ParameterSet
+from bodega.client.task import Task
+from bodega.integrations.distributed import AnyTask, as_distributed_task
+
+_READ_BATCH_SIZE = 256
+
+
+class TaskAccount:
+    """Every rank has one, with the same counts. Only that of rank 0 has models and rows."""
+
+    def __init__(self) -> None:
+        self.reset_count = 0  # How often the task's records have become untrained again.
+        self.reread_count = 0  # How often a new dataset has replaced the earlier ones.
+        self.has_fresh_weights = False  # Nothing was read or trained since `load_weights`.
+        self._loaded_models: list[ParameterSet] = []
+        self._rows: dict[int, dict[str, Any]] = {}  # By task index.
+
+    def reset_if_overwritten(self, task: Task, model: torch.nn.Module) -> bool:
+        """Return whether loading `model` has discarded the task's steps. A reference model's does not."""
+        records, parameters = get_records(task), ParameterSet(model.parameters())
+        self._loaded_models.append(parameters)
+        trained_models = [*filter(records.steps.has_trained, self._loaded_models)] or self._loaded_models[:1]
+        if records.is_sealed or not any(map(parameters.overlaps, trained_models)):
+            return False
+        records.discard_training(parameters)
+        return True
+
+    def reset_if_reread(self, task: Task) -> bool:
+        """Return whether a new dataset starts another attempt, which may train another model object."""
+        records = get_records(task)
+        if is_reread := self.has_fresh_weights and bool(self._rows) and not records.is_sealed:
+            records.discard_training(None)
+        return is_reread
+
+    def iter_rows(self, task: Task, is_reread: bool) -> Iterator[tuple[int, dict[str, Any]]]:
+        """Yield each record's task index and a copy of its fields, which the caller may change."""
+        for task_index, row in self._rows.items() if is_reread else ():
+            if not get_records(task).is_declined(task_index):
+                yield task_index, dict(row)
+        for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
+            self._rows.update(zip(batch.task_indexes, batch.rows, strict=True))
+            for task_index in batch.task_indexes:
+                yield task_index, dict(self._rows[task_index])
+
+
+_accounts: weakref.WeakKeyDictionary[object, TaskAccount] = weakref.WeakKeyDictionary()
+
+
+def get_records(task: Task) -> TaskRecords:
+    return task._state.records
+
+
+def get_account(task: AnyTask) -> TaskAccount:
+    local_task = as_distributed_task(task).local_task
+    return _accounts.setdefault(task if local_task is None else get_records(local_task), TaskAccount())
+
+
+def record_loaded_model(task: AnyTask, model: torch.nn.Module) -> None:
+    """Call this on every rank once `model` has the task's initial weights."""
+    account = get_account(task)
+    account.has_fresh_weights = True
+    if as_distributed_task(task).call_task(lambda task: account.reset_if_overwritten(task, model)):
+        account.reset_count += 1

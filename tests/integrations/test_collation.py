@@ -1,0 +1,114 @@
+"""Which items a collator has put into its batch."""
+
+# ruff: noqa: E402
+import itertools
+import random
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "transformers")
+
+import torch
+from torch.nn.utils.rnn import pad_sequence
+from transformers import DataCollatorWithFlattening
+
+import bodega
+from bodega.integrations.collation import collate_batch
+from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.counting_model import CountingModel
+
+
+def pad_items(items):
+    rows = [torch.tensor(item.pop("input_ids")) for item in items]
+    return {"input_ids": pad_sequence(rows, batch_first=True)} if rows else None
+
+
+def truncate_items(items):
+    return pad_items([{"input_ids": item["input_ids"][-3:]} for item in items])
+
+
+def drop_long_items(items):
+    return pad_items([item for item in items if len(item["input_ids"]) < 8])
+
+
+def pack_items(items):
+    ids = torch.tensor([token for item in items for token in [*item["input_ids"], 0]])
+    return {"input_ids": ids[: len(ids) // 8 * 8].view(-1, 8)}
+
+
+def pack_and_mask_items(items):
+    ids = pack_items(items)["input_ids"]
+    return {"input_ids": ids, "labels": ids.masked_fill(torch.rand(ids.shape) < 0.9, -100)}
+
+
+def transpose_items(items):
+    return {"input_ids": pad_items(items)["input_ids"].T}
+
+
+@pytest.mark.parametrize(
+    "collate_items",
+    [
+        pad_items,
+        truncate_items,
+        drop_long_items,
+        pack_items,
+        pack_and_mask_items,
+        transpose_items,
+        DataCollatorWithFlattening(),
+    ],
+)
+def test_batch_has_the_indexes_of_exactly_its_items(collate_items):
+    generator = random.Random(0)
+    for _ in range(200):
+        indexes = list(range(1, generator.randint(2, 7)))
+        items = [{"input_ids": [index] * generator.randint(1, 12)} for index in indexes]
+        batch = collate_batch(collate_items, items, indexes)
+        present = set(batch.data["input_ids"].flatten().tolist()) - {0} if batch.data else set()
+        assert batch.indexes == sorted(present)
+        is_rejected = collate_items is drop_long_items or not present
+        assert batch.rejected_indexes == (sorted(set(indexes) - present) if is_rejected else [])
+
+
+def test_one_of_two_equal_items_may_be_left_out():
+    assert collate_batch(pack_items, [{"input_ids": [1] * 4} for _ in range(3)], [0, 1, 2]).indexes == [0, 1]
+
+
+def test_collator_that_tokenizes_and_filters():
+    def collate_texts(texts):
+        return drop_long_items([{"input_ids": list(text.encode())} for text in texts])
+
+    assert collate_batch(collate_texts, ["a", "far too long", "b"], [0, 1, 2])[1:] == ([0, 2], [1])
+
+
+def test_collator_that_keeps_tokens_for_the_next_batch_is_refused():
+    tokens = []
+
+    def collate_items(items):
+        tokens.extend(itertools.chain(*items))
+        return torch.tensor([[tokens.pop(0) for _ in range(2)]])
+
+    with pytest.raises(bodega.InputError, match="unknown which records it left out"):
+        collate_batch(collate_items, [[1], [2], [3], [4], [5]], list(range(5)))
+
+
+def test_record_is_declined_if_all_of_its_windows_are_dropped(counting_run):
+    def split_row(row):
+        return [None, *[row["id"]] * (row["id"] % 3), None]
+
+    def collate_items(items):
+        return torch.tensor([item for item in items if item is not None], dtype=torch.int64)
+
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model)
+        optimizer, dataset = torch.optim.SGD(model.parameters(), lr=1), TaskDataset(task, split_row=split_row)
+        for (ids,) in iter_steps(dataset, optimizer, batch_size=3, collate_fn=collate_items):
+            if len(ids):
+                model(ids)["loss"].backward()
+                optimizer.step()
+        assert submit_weights(task, model).record_count == 30
+        assert next(client.iter_tasks(), None) is None
+    assert counting_run.fetch_counts() == [index % 3 for index in range(RECORD_COUNT)]

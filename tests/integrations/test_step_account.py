@@ -1,0 +1,257 @@
+"""A loop over `iter_steps` makes exactly the records done that its submitted weights contain."""
+
+# ruff: noqa: E402
+import contextlib
+import copy
+import itertools
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "accelerate")
+
+import torch
+from accelerate import Accelerator
+from torch.utils.checkpoint import checkpoint
+
+import bodega
+from bodega.integrations.pytorch import iter_steps, load_weights, submit_weights
+from tests.integrations.counting import RECORD_COUNT
+from tests.integrations.counting_model import CountingModel
+from tests.integrations.test_pytorch import ONCE_EACH, compute_gradients, start_task, train_remaining_records
+
+
+class Loop:
+    """The first task of a client, which has all records."""
+
+    def __init__(self, client):
+        self.client, self.model, self.task = client, CountingModel(), next(client.iter_tasks())
+        self.dataset, self.optimizer = start_task(self.task, self.model)
+
+    def iter_steps(self, accumulation_steps=3):
+        return iter_steps(self.dataset, self.optimizer, batch_size=5, accumulation_steps=accumulation_steps)
+
+    def compute_loss(self, ids):
+        return self.model(ids)["loss"]
+
+    def train_steps(self, steps):
+        for batches in steps:
+            compute_gradients(self.model, batches)
+            self.optimizer.step()
+
+    def submit_and_finish(self):
+        record_count = submit_weights(self.task, self.model).record_count
+        train_remaining_records(self.client)
+        return record_count
+
+
+@pytest.fixture
+def loop(counting_run):
+    with counting_run.create_client() as client:
+        yield Loop(client)
+
+
+def sum_losses(loop, batches):
+    sum(map(loop.compute_loss, batches)).backward()
+
+
+def copy_batches_first(loop, batches):
+    compute_gradients(loop.model, [ids.clone() for ids in batches])
+
+
+def index_batches(loop, batches):
+    compute_gradients(loop.model, (batches[index] for index in range(len(batches))))
+
+
+def split_batches(loop, batches):
+    compute_gradients(loop.model, (chunk for ids in batches for chunk in ids.chunk(2)))
+
+
+def clear_and_repeat(loop, batches):
+    compute_gradients(loop.model, batches)
+    loop.optimizer.zero_grad(set_to_none=False)
+    compute_gradients(loop.model, batches)
+
+
+def skip_first_backward(loop, batches):
+    for index, ids in enumerate(batches):
+        loss = loop.compute_loss(ids)
+        if index:
+            loss.backward()
+
+
+def sum_two_losses(loop, batches):
+    sum([*map(loop.compute_loss, batches)][:2]).backward()
+
+
+@pytest.mark.parametrize("has_closure", [False, True])
+@pytest.mark.parametrize(
+    ("run_backward", "record_count"),
+    [
+        (sum_losses, 45),
+        (copy_batches_first, 45),
+        (index_batches, 45),
+        (split_batches, 45),
+        (clear_and_repeat, 45),
+        (skip_first_backward, 30),
+        (sum_two_losses, 30),
+    ],
+)
+def test_batches_with_a_gradient_count(counting_run, loop, run_backward, record_count, has_closure):
+    for batches in loop.iter_steps():
+        if has_closure:
+            loop.optimizer.step(lambda batches=batches: run_backward(loop, batches))
+        else:
+            run_backward(loop, batches)
+            loop.optimizer.step()
+    assert loop.submit_and_finish() == record_count
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def skip_first_batch(loop, batches):
+    compute_gradients(loop.model, itertools.islice(batches, 1, None))
+
+
+def slice_batches(loop, batches):
+    compute_gradients(loop.model, batches[1:])
+
+
+def zero_before_each_batch(loop, batches):
+    for ids in batches:
+        loop.optimizer.zero_grad(set_to_none=False)
+        loop.compute_loss(ids).backward()
+
+
+def zero_before_step(loop, batches):
+    compute_gradients(loop.model, batches)
+    loop.optimizer.zero_grad(set_to_none=False)
+
+
+def fail_during_backward(loop, batches):
+    for ids in batches:
+        (term := torch.zeros((), requires_grad=True) + 0).register_hook(lambda _: 1 / 0)
+        with contextlib.suppress(ZeroDivisionError):
+            (term + loop.compute_loss(ids)).backward()
+
+
+@pytest.mark.parametrize(
+    ("run_backward", "message"),
+    [
+        (skip_first_batch, "a batch had no backward pass"),
+        (slice_batches, "a batch had no backward pass"),
+        (zero_before_each_batch, "cleared between two batches"),
+        (zero_before_step, "all were set to 0"),
+        (fail_during_backward, "left a part of its gradient"),
+    ],
+)
+def test_step_with_an_unattributable_loss_is_refused(loop, run_backward, message):
+    steps = loop.iter_steps()
+    run_backward(loop, next(steps))
+    with pytest.raises(bodega.InputError, match=message):
+        loop.optimizer.step()
+    assert loop.task.record_count == 0
+
+
+def test_gradients_that_are_computed_as_zero_count(loop):
+    for batches in loop.iter_steps():
+        for ids in batches:
+            (loop.compute_loss(ids) - 1).relu().backward()
+        loop.optimizer.step()
+    assert loop.submit_and_finish() == RECORD_COUNT
+
+
+def prefetch_steps(steps, copy_batches):
+    for batches, _ in itertools.pairwise(map(copy_batches, steps)):
+        yield batches
+
+
+@pytest.mark.parametrize("copy_batches", [list, lambda batches: batches], ids=["copied", "same"])
+def test_prefetcher_is_refused_at_its_first_step(loop, copy_batches):
+    with pytest.raises(bodega.InputError, match="read ahead"):
+        loop.train_steps(itertools.islice(prefetch_steps(loop.iter_steps(1), copy_batches), 2))
+    assert submit_weights(loop.task, loop.model).rejection == "no_records"
+
+
+@pytest.mark.parametrize("wrap_steps", [iter, lambda steps: (batches for batches in steps)])
+def test_first_iteration_may_be_skipped(counting_run, loop, wrap_steps):
+    for index, (ids,) in enumerate(wrap_steps(loop.iter_steps(1))):
+        if index:
+            loop.compute_loss(ids).backward()
+            loop.optimizer.step()
+    assert loop.submit_and_finish() == RECORD_COUNT - 5
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("copy_batches", [list, iter])
+def test_accelerate_steps_at_the_last_batch_with_reentrant_checkpointing(counting_run, loop, copy_batches):
+    def compute_loss(ids):
+        factor = torch.tensor(1.5, requires_grad=True)  # Accelerate divides the two terms by 3.
+        return checkpoint(lambda factor: factor * loop.compute_loss(ids), factor, use_reentrant=True)
+
+    accelerator = Accelerator(cpu=True, gradient_accumulation_steps=3)
+    loop.optimizer = accelerator.prepare(loop.optimizer)
+    for batches in loop.iter_steps():
+        for ids in copy_batches(batches):
+            with accelerator.accumulate(loop.model):
+                accelerator.backward(compute_loss(ids) + compute_loss(ids))
+                loop.optimizer.step()
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("later_step_count", [0, 1])
+def test_restored_checkpoint_is_refused_until_the_task_is_trained_again(counting_run, loop, later_step_count):
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(), 1))
+    state = copy.deepcopy(loop.model.state_dict())
+    loop.train_steps(itertools.islice(steps, 1))
+    loop.model.load_state_dict(state)
+    loop.train_steps(itertools.islice(steps, later_step_count))
+    with pytest.raises(bodega.InputError, match="the weights lack optimizer steps"):
+        submit_weights(loop.task, loop.model)
+    loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+    loop.train_steps(loop.iter_steps())
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_dataset_can_be_trained_again_after_load_weights(counting_run, loop):
+    loop.train_steps(itertools.islice(loop.iter_steps(), 2))
+    load_weights(loop.task, loop.model)
+    loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
+    loop.train_steps(loop.iter_steps())
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_reference_model_can_be_loaded_but_not_submitted(counting_run, loop):
+    loop.train_steps(loop.iter_steps())
+    load_weights(loop.task, reference_model := CountingModel())
+    with pytest.raises(bodega.InputError, match="still has the initial weights"):
+        submit_weights(loop.task, reference_model)
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_weights_may_be_clipped_between_steps(counting_run, loop):
+    loop.optimizer.param_groups[0]["lr"] = 2
+    max_counts = loop.model.counts.detach() + 1
+    for batches in loop.iter_steps():
+        loop.train_steps([batches])
+        loop.model.counts.data.clamp_(max=max_counts)
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_interrupted_step_is_refused(loop):
+    class FailingOptimizer(torch.optim.SGD):
+        def step(self):
+            loop.model.counts.data[0] += 1
+            raise torch.OutOfMemoryError
+
+    loop.train_steps(itertools.islice(loop.iter_steps(), 1))
+    loop.optimizer = FailingOptimizer(loop.model.parameters())
+    with pytest.raises(torch.OutOfMemoryError):
+        loop.train_steps(iter_steps(loop.dataset, loop.optimizer, batch_size=1, sampler=[RECORD_COUNT - 1]))
+    with pytest.raises(bodega.InputError, match="interrupted an optimizer step"):
+        submit_weights(loop.task, loop.model)
