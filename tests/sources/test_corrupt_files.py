@@ -1,5 +1,6 @@
 """A damaged file raises InputError, and releases no record that its checksum would have rejected."""
 
+import functools
 import gzip
 import multiprocessing
 import random
@@ -7,6 +8,7 @@ import threading
 from concurrent.futures import ProcessPoolExecutor
 
 import pyarrow
+import pyarrow.parquet
 import pytest
 
 from bodega.client.sources.compression import zstd
@@ -39,14 +41,23 @@ def test_verification_ends_when_the_scan_is_stopped(tmp_path):
     assert not list(source.iter_blocks(SourcePosition(), ScanProgress(stop=stop)))
 
 
-def count_refused_bit_flips(directory, writer_name):
+WRITERS = {
+    "arrow": pyarrow.ipc.new_file,
+    "arrows": pyarrow.ipc.new_stream,
+    "parquet": functools.partial(pyarrow.parquet.ParquetWriter, compression="none", store_schema=False),
+}
+
+
+def count_refused_bit_flips(directory, extension, mask):
     texts = pyarrow.array(["first", "second", "third"])
     table = pyarrow.table(
         {"text": texts, "kind": texts.dictionary_encode(), "parts": [["a"], [], ["b", "c"]]}
     )
-    data = encode_table(getattr(pyarrow.ipc, writer_name), table)
+    data = encode_table(WRITERS[extension], table)
     for offset, byte in enumerate(data):
-        (directory / f"{offset}.arrow").write_bytes(data[:offset] + bytes([byte ^ 8]) + data[offset + 1 :])
+        (directory / f"{offset}.{extension}").write_bytes(
+            data[:offset] + bytes([byte ^ mask]) + data[offset + 1 :]
+        )
     refused_count = 0
     for path in directory.iterdir():
         try:
@@ -56,10 +67,11 @@ def count_refused_bit_flips(directory, writer_name):
     return refused_count
 
 
-@pytest.mark.parametrize("writer_name", ["new_file", "new_stream"])
-def test_no_flipped_bit_in_an_arrow_file_crashes_the_process(tmp_path, writer_name):
+@pytest.mark.parametrize("mask", [4, 8])
+@pytest.mark.parametrize("extension", WRITERS)
+def test_no_flipped_bit_in_a_columnar_file_crashes_the_process(tmp_path, extension, mask):
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        assert executor.submit(count_refused_bit_flips, tmp_path, writer_name).result() > 100
+        assert executor.submit(count_refused_bit_flips, tmp_path, extension, mask).result() > 100
 
 
 def test_arrow_text_that_is_not_utf8_can_be_skipped(tmp_path):

@@ -4,7 +4,6 @@ Dictionary, delta and run-length encodings make a file's size no bound on the si
 decoded in slices that start at one row and double while they stay within BLOCK_BYTES.
 """
 
-import mmap
 from collections.abc import Callable, Iterator
 from itertools import repeat
 from typing import Any
@@ -70,15 +69,14 @@ class _ColumnarReader:
             arrow_extensions_enabled=True,
         )
         metadata = parquet_file.metadata
-        last_group = metadata.row_group(metadata.num_row_groups - 1) if metadata.num_row_groups else None
-        has_pages = last_group is not None and last_group.num_columns
-        last_offset = last_group.column(last_group.num_columns - 1).data_page_offset if has_pages else 0  # type: ignore[union-attr]
-        self._check_single_file(last_offset, _PARQUET_MAGIC, pyarrow.parquet.read_metadata)
+        self._check_single_file(_PARQUET_MAGIC, pyarrow.parquet.read_metadata)
         self._adopt_schema(parquet_file.schema_arrow)
         for batch in parquet_file.iter_batches(1, use_threads=False):
-            self._fraction_read = (self.row_count + batch.num_rows) / metadata.num_rows
+            self._fraction_read = (self.row_count + batch.num_rows) / max(metadata.num_rows, 1)
             yield batch
             parquet_file.reader.set_batch_size(self._slice_row_count)  # Applies to the next batch.
+        if self.row_count != metadata.num_rows:
+            raise InvalidRecordError(f"the file is corrupt: its footer declares {metadata.num_rows} rows")
 
     def iter_arrow(self) -> Iterator[Any]:
         for batch in self._iter_arrow_batches():
@@ -92,10 +90,8 @@ class _ColumnarReader:
     def _iter_arrow_batches(self) -> Iterator[Any]:
         if self._file.peek().startswith(_ARROW_FILE_MAGIC):
             reader = pyarrow.ipc.open_file(self._file)
-            if batch_count := reader.num_record_batches:
-                reader.get_batch(batch_count - 1)
-            last_offset = self._file.tell() if batch_count else 0
-            self._check_single_file(last_offset, _ARROW_FILE_MAGIC, pyarrow.ipc.open_file)
+            batch_count = reader.num_record_batches
+            self._check_single_file(_ARROW_FILE_MAGIC, pyarrow.ipc.open_file)
             self._adopt_schema(reader.schema)
             for index in range(batch_count):
                 self._fraction_read = (index + 1) / batch_count
@@ -115,21 +111,25 @@ class _ColumnarReader:
             if file.peek() or not self._content.has_grown():
                 raise
 
-    def _check_single_file(
-        self, last_data_offset: int, magic: bytes, read_footer: Callable[[Any], Any]
-    ) -> None:
-        """Of concatenated files, pyarrow applies the last one's footer to the first one's data."""
-        with mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-            junction = last_data_offset
-            while (junction := content.find(2 * magic, junction + 1)) >= 0:
-                try:
-                    with pyarrow.memory_map(self._file.name) as file:
-                        read_footer(pyarrow.BufferReader(file.read_buffer(junction + len(magic))))
-                except (pyarrow.ArrowException, OSError):
-                    continue  # No file ends here: the bytes are part of a value.
-                raise InvalidRecordError(
-                    "the file consists of several concatenated files; pass them separately"
-                )
+    def _check_single_file(self, magic: bytes, read_footer: Callable[[Any], Any]) -> None:
+        """Of concatenated files, pyarrow applies the last one's footer to the first one's data.
+
+        The whole file is searched: asking pyarrow for a corrupt column chunk's offset aborts the process.
+        """
+        for junction in self._iter_offsets(2 * magic):
+            try:
+                with pyarrow.memory_map(self._file.name) as file:
+                    read_footer(pyarrow.BufferReader(file.read_buffer(junction + len(magic))))
+            except (pyarrow.ArrowException, OSError):
+                continue  # No file ends here: the bytes are part of a value.
+            raise InvalidRecordError("the file consists of several concatenated files; pass them separately")
+
+    def _iter_offsets(self, pattern: bytes) -> Iterator[int]:
+        stream, data = self._content.open_stream(is_lookahead=True), b""
+        while chunk := stream.read(BLOCK_BYTES):
+            data, index = data[1 - len(pattern) :] + chunk, -1
+            while (index := data.find(pattern, index + 1)) >= 0:
+                yield stream.tell() - len(data) + index
 
     def _adopt_schema(self, schema: Any) -> None:
         self._names, self._selected_indexes = schema.names, set()
