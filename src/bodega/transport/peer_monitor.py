@@ -60,7 +60,8 @@ class PeerMonitor:
                 for _ in range(2):
                     await asyncio.wait([ping], timeout=timeout_seconds / 2)
                 if ping.done() and ping.exception() is None:
-                    health.record_defects(name, ping.result().defects)
+                    # Not the reply's own: a newer report may have arrived together with it.
+                    health.record_defects(name, channel.report.defects)
                 is_heard = ping.done() or channel.receive_time > max(send_time, channel.connect_time)
             finally:
                 cancel_futures([ping])
