@@ -50,7 +50,7 @@ async def test_records_of_a_refused_update_go_to_the_next_task(harness):
     async with harness.create_client(create_texts(30)) as client:
         tasks = client.iter_tasks()
         refused_texts = await harness.train_task(task := await anext(tasks))
-        with pytest.raises(InputError, match="model limit --max-rms"):
+        with pytest.raises(InputError, match="model limit --max-ratio"):
             await task.submit({name: values + 1001 for name, values in (await task.load_model()).items()})
         assert (await harness.fetch_summary()).accepted_record_count == 0
         task = await anext(tasks)
@@ -87,7 +87,7 @@ async def test_refusal_of_an_overlapped_submission_fails_the_client_and_frees_it
             submissions.append(asyncio.create_task(task.submit(delta)))
 
     async with harness.create_client(create_texts(30)) as client:
-        with pytest.raises(InputError, match="model limit --max-rms"):
+        with pytest.raises(InputError, match="model limit --max-ratio"):
             await train_until_refused(client)
         summary = await harness.fetch_summary()
     [error] = await asyncio.gather(*submissions, return_exceptions=True)

@@ -136,7 +136,7 @@ def test_export_computes_the_logits_of_the_trained_model(load_base_model, tmp_pa
     initial_hash = hash_tensors(operator_tensors)
     save_initial_model(operator_model, tmp_path / "initial.safetensors")
     assert hash_tensors(operator_tensors) == initial_hash
-    _, schema, metadata = load_initial_model(tmp_path / "initial.safetensors")
+    _, schema, metadata, _ = load_initial_model(tmp_path / "initial.safetensors")
 
     check_fingerprint(model, tensors, schema, metadata)
     for tensor_name in schema:

@@ -122,4 +122,4 @@ def test_trained_adapter_loads_in_peft(start_run, tmp_path, settings, save_model
     next_model = load_initial_model(
         bodega.download_model(client.credentials, tmp_path / "next.safetensors").path
     )
-    assert next_model[1:] == load_initial_model(tmp_path / "initial.safetensors")[1:]
+    assert next_model[1:3] == load_initial_model(tmp_path / "initial.safetensors")[1:3]

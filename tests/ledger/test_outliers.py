@@ -7,6 +7,7 @@ import math
 import pytest
 
 from bodega.ledger import commands
+from bodega.ledger.outliers import NormSample, OutlierDetector, OutlierState
 from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import Rejection
@@ -39,11 +40,34 @@ def test_huge_update_of_a_member_alone_is_refused_and_changes_no_tag(ledger, fie
 
 @pytest.mark.parametrize("field", ["norm", "buffer_norm"])
 def test_ratio_limit_needs_three_other_members_with_nonzero_norms(ledger, field):
-    assert all(submit_norms(ledger, {1: 1.0, 2: 2.0, 3: 0.0, 4: 999.0}, field))
+    assert all(submit_norms(ledger, {1: 1.0, 2: 2.0, 3: 0.0}, field))
+    assert all(ledger.submit_update(4, **{field: norm}).accepted for norm in (60.0, 999.0))
     assert all(submit_norms(ledger, {3: 3.0, 4: 60.0}, field))
     assert ledger.submit_update(4, **{field: 61.0}).outlier == Outlier(
         field == "buffer_norm", 61.0, 60.0, LimitKind.RATIO
     )
+
+
+@pytest.mark.parametrize("member", [1, 2, 3])
+def test_largest_accepted_update_sets_the_limit_until_there_is_a_median(ledger, member):
+    submit_norms(ledger, {1: 2.0, 2: 1e-6})
+    for _ in range(2):  # A refused update does not raise it.
+        assert ledger.submit_update(member, norm=61.0).outlier == Outlier(False, 61.0, 60.0, LimitKind.RATIO)
+    assert ledger.submit_update(member, record_count=1000, norm=600.0).accepted
+
+
+@pytest.mark.parametrize(
+    ("model_norm", "first_limit", "limit_after_trial"), [(0.0, 300, 30), (0.2, 30, 0.1), (100.0, 3000, 50)]
+)
+def test_initial_model_limits_the_first_update_and_outweighs_a_trial(
+    model_norm, first_limit, limit_after_trial
+):
+    detector = OutlierDetector(OutlierState(), 100, model_norm)
+    for expected_limit in (first_limit, limit_after_trial):
+        assert detector.find_outlier(1, NormSample(9999.0, 0, 1), 0.0).max_norm == pytest.approx(
+            expected_limit
+        )
+        detector.record_acceptance(NormSample(1e-9, 0, 1))
 
 
 def test_small_updates_never_reduce_another_members_weight(ledger):
@@ -68,7 +92,12 @@ def test_decaying_norms_do_not_lock_out_a_late_member(ledger):
 
 @pytest.mark.parametrize(
     ("size", "max_norm"),
-    [({"record_count": 1000}, 300), ({"record_count": 1}, 30), ({"record_count": 1, "work": 20_000}, 600)],
+    [
+        ({"record_count": 1000}, 300),
+        ({"record_count": 1}, 30),
+        ({"record_count": 1, "work": 3000}, 90),
+        ({"record_count": 100, "work": 10**7}, 120),
+    ],
 )
 def test_limit_is_scaled_up_for_a_larger_task(ledger, size, max_norm):
     submit_norms(ledger, dict.fromkeys([1, 2, 3], 1.0), record_count=100, work=1000)
@@ -83,11 +112,11 @@ def test_revocation_removes_a_sample_for_ever(ledger):
 
 
 def test_members_are_reported_from_four_times_the_median_whenever_they_submitted(ledger):
-    submit_norms(ledger, {1: 500.0, 2: 4.0, 3: 3.9})
+    submit_norms(ledger, {1: 300.0, 2: 4.0, 3: 3.9})
     assert ledger.state.updates.outliers.compute_norm_ratios() == {}
     submit_norms(ledger, dict.fromkeys(range(4, 10), 1.0))
     ledger.submit_update(10, record_count=1000, norm=10.0)
-    assert ledger.state.updates.outliers.compute_norm_ratios() == {1: 500, 2: 4}
+    assert ledger.state.updates.outliers.compute_norm_ratios() == {1: 300, 2: 4}
 
 
 def test_refusal_is_final_after_a_restart_a_lifted_limit_and_expiry(ledger, tmp_path):

@@ -10,6 +10,7 @@ import pytest
 
 from bodega.ledger import commands
 from bodega.protocol.errors import AccessDeniedError
+from bodega.protocol.topology import Topology
 from tests.ledger.mean_ledger import Ledger
 
 
@@ -35,7 +36,7 @@ def test_one_trainer_gets_full_steps(ledger, idle_count):
     ledger.apply_command(commands.CloseCommand(3, 3))
     if not idle_count:
         ledger.apply_command(commands.CloseCommand(2, 2))
-    for version, norm in enumerate([1.0, 1e4, 1e-9]):
+    for version, norm in enumerate([1.0, 30.0, 1e-9]):
         ledger.start_tasks([1], 4096)
         verdict = ledger.submit_update(1, 7 + version, norm, version, buffer_norm=1e9)
         assert verdict.share == 1
@@ -152,6 +153,51 @@ def test_share_does_not_rise_in_a_second_task_that_starts_after_the_others_have_
 
 def test_empty_texts_take_almost_no_share(ledger):
     assert run_rounds(ledger, {1: (4096, 1), 2: (10, 999)}) == pytest.approx({1: 0.001, 2: 0.999})
+
+
+EQUAL_SIZES = dict.fromkeys([1, 2, 3, 4], (300, 30_000)) | {5: (300, 0)}
+
+
+@pytest.mark.parametrize("earlier_round_count", [0, 2])
+def test_implausible_work_is_weighted_by_its_records(ledger, earlier_round_count):
+    for _ in range(earlier_round_count):
+        run_rounds(ledger, EQUAL_SIZES, round_count=1)
+    run_rounds(ledger, {6: (300, 2**32 - 1)} | EQUAL_SIZES, round_count=3)
+    assert [weight.share for weight in ledger.list_weights()[-18:]] == pytest.approx([1 / 6] * 18)
+
+
+def test_overstated_work_is_limited(ledger):
+    shares = run_rounds(ledger, EQUAL_SIZES | {6: (300, 30_000_000)})
+    assert shares == pytest.approx(dict.fromkeys(EQUAL_SIZES, 1 / 69) | {6: 64 / 69})
+
+
+def test_members_that_all_have_long_records_are_weighted_by_their_work(ledger):
+    assert run_rounds(ledger, {1: (10, 10**7), 2: (10, 3 * 10**7)}) == pytest.approx({1: 0.25, 2: 0.75})
+
+
+def test_revocation_removes_the_work_that_a_member_has_stated(ledger):
+    ledger.apply_command(commands.TopologyCommand(Topology(1, {}, {})))
+    run_rounds(ledger, EQUAL_SIZES | {6: (300, 1_500_000)})
+    ledger.apply_command(commands.RevokeCommand(6))
+    run_rounds(ledger, {6: (300, 1_500_000)}, round_count=1)
+    assert run_rounds(ledger, EQUAL_SIZES, round_count=1) == pytest.approx(dict.fromkeys(EQUAL_SIZES, 0.2))
+
+
+@pytest.mark.parametrize("member_count", [2, 5, 50])
+@pytest.mark.parametrize("work", [0, 30_000])
+@pytest.mark.parametrize("step", [1, -1])
+def test_large_task_bound_gives_its_member_no_larger_share(ledger, member_count, work, step):
+    members = range(1, member_count + 1)
+    for _ in range(5):
+        ledger.start_tasks([1], 100_000)
+        ledger.start_tasks(members[1:], 300)
+        shares = [
+            ledger.submit_update(member, 300, base_version=ledger.live.model.version, work=work).share
+            for member in members[::step]
+        ]
+        ledger.publish_model()
+        assert max(shares) == pytest.approx(1 / member_count)
+    assert min(shares) == pytest.approx(1 / member_count)
 
 
 def test_slow_members_get_a_part_of_the_weight_like_their_part_of_the_records(ledger):

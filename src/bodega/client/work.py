@@ -13,7 +13,11 @@ def round_work(token_count: int) -> int:
 
 
 def create_outlier_error(update_id: str, outlier: Outlier) -> InputError:
-    origin = "the other members' updates" if outlier.limit_kind == LimitKind.RATIO else "the model's size"
+    origin = (
+        "the earlier updates or the initial model"
+        if outlier.limit_kind == LimitKind.RATIO
+        else "the model's size"
+    )
     cause = (
         "the scale of the inputs"
         if outlier.is_buffer

@@ -13,7 +13,7 @@ from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.model_metadata import MODEL_METADATA_PREFIX
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, MODEL_METADATA_PREFIX, list_buffer_names
 from bodega.protocol.tensors import (
     Tensors,
     describe_tensors,
@@ -21,6 +21,7 @@ from bodega.protocol.tensors import (
     validate_update,
     view_file,
     view_tensors,
+    view_update,
 )
 
 logger = logging.getLogger(__name__)
@@ -36,10 +37,12 @@ class InitialModel(NamedTuple):
     data: BufferList  # One safetensors file, which maps the operator's files.
     schema: dict[str, TensorSpec]
     metadata: dict[str, str]  # For the manifest.
+    norm: float  # Of the floating-point tensors, without the buffers.
 
 
 class _ShardIndex(msgspec.Struct):
     weight_map: dict[str, str]  # Tensor name -> file name.
+    metadata: dict[str, object] | None = None
 
 
 def load_initial_model(path: Path | None) -> InitialModel:
@@ -51,11 +54,15 @@ def load_initial_model(path: Path | None) -> InitialModel:
         if (byte_count := sum(tensor.nbytes for tensor in tensors.values())) > MAX_MODEL_BYTES:
             raise InputError(f"its tensors have {byte_count} bytes, and the limit is {MAX_MODEL_BYTES}")
         metadata = {key: value for key, value in metadata.items() if key.startswith(MODEL_METADATA_PREFIX)}
-        model = InitialModel(view_file(tensors), describe_tensors(tensors), metadata)
-        validate_update(model.schema, model.data)
+        schema, buffer_names = describe_tensors(tensors), list_buffer_names(tensors, metadata)
+        if unknown_names := [name for name in buffer_names if name not in schema]:
+            raise InputError(f"{BUFFER_NAMES_KEY} has {unknown_names[0]!r}, which is not one of its tensors")
+        norm, _ = validate_update(schema, view_update(tensors, b"", buffer_names))
+    except msgspec.DecodeError as error:
+        raise InputError(f"{BUFFER_NAMES_KEY} of {path} must be a JSON array of names: {error}") from error
     except (OSError, InputError) as error:
         raise InputError(f"cannot use {path} as the model: {error}") from error
-    return model
+    return InitialModel(view_file(tensors), schema, metadata, norm)
 
 
 def _map_model(path: Path) -> tuple[Tensors, dict[str, str]]:
@@ -70,22 +77,27 @@ def _map_model(path: Path) -> tuple[Tensors, dict[str, str]]:
             raise InputError(f"expected one *{_INDEX_SUFFIX} or one *.safetensors in it, found {names}")
         path = candidates[0]
     if path.suffix == ".json":
-        return _map_shards(path), {}
+        return _map_shards(path)
     if _match_shard_name(path.name):
         raise InputError(f"{path.name} is one shard of several; name the model's *{_INDEX_SUFFIX}")
     data = map_file(path)
     return view_tensors(data), read_metadata(data)
 
 
-def _map_shards(index_path: Path) -> Tensors:
+def _map_shards(index_path: Path) -> tuple[Tensors, dict[str, str]]:
     try:
-        weight_map = msgspec.json.decode(map_file(index_path)[:_MAX_INDEX_BYTES], type=_ShardIndex).weight_map
+        index = msgspec.json.decode(map_file(index_path)[:_MAX_INDEX_BYTES], type=_ShardIndex)
     except msgspec.DecodeError as error:
         raise InputError(f"{index_path.name} is not an index of safetensors shards: {error}") from error
-    tensors: Tensors = {}
+    weight_map, tensors = index.weight_map, Tensors()
+    metadata = {
+        key: value if isinstance(value, str) else msgspec.json.encode(value).decode()
+        for key, value in (index.metadata or {}).items()
+    }
     for file_name in dict.fromkeys(weight_map.values()):
         try:
-            shard = view_tensors(map_file(index_path.parent / file_name))
+            shard = view_tensors(data := map_file(index_path.parent / file_name))
+            _merge_metadata(metadata, read_metadata(data))
         except InputError as error:
             raise InputError(f"shard {file_name}: {error}") from error
         if misplaced_names := [name for name in shard if weight_map.get(name) != file_name]:
@@ -93,4 +105,14 @@ def _map_shards(index_path: Path) -> Tensors:
         tensors |= shard
     if missing_names := [name for name in weight_map if name not in tensors]:
         raise InputError(f"shard {weight_map[missing_names[0]]} lacks {missing_names[0]!r}")
-    return tensors
+    return tensors, metadata
+
+
+def _merge_metadata(metadata: dict[str, str], shard_metadata: dict[str, str]) -> None:
+    """A shard may list only its own buffers. Every other entry of Bodega's must agree."""
+    for key, value in shard_metadata.items():
+        if key == BUFFER_NAMES_KEY:
+            names = {*list_buffer_names((), metadata), *list_buffer_names((), shard_metadata)}
+            metadata[key] = msgspec.json.encode(sorted(names)).decode()
+        elif key.startswith(MODEL_METADATA_PREFIX) and metadata.setdefault(key, value) != value:
+            raise InputError(f"its {key} differs from that of the index or of another shard")

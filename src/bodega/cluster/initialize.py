@@ -33,6 +33,7 @@ from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file,
 from bodega.node import layout
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import choose_encodings
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
@@ -92,7 +93,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     previous = previous_run.read_config() if previous_run else None
     tags, tag_key = _choose_tag_key(options, previous_run)
-    model_data, model_schema, model_metadata = load_initial_model(options.model_path)
+    model_data, model_schema, model_metadata, model_norm = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
     if previous is not None and options.machines is None:
         # Members find the new run at the addresses in their credentials. After an upgrade, those are only
@@ -132,6 +133,8 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         upload_encoding=upload_encoding,
         download_encoding=download_encoding,
         work_unit=WorkUnit(options.work_unit or default_unit),
+        initial_model_digest=hash_blob(model_data),
+        initial_model_norm=model_norm,
     )
     plan = ClusterPlan(
         manifest,

@@ -7,7 +7,7 @@ from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.outliers import LimitKind
 from bodega.protocol.topology import Topology
 
-COMMAND_FORMAT_VERSION = 3  # An entry of an earlier version may lack the fields that have defaults.
+COMMAND_FORMAT_VERSION = 4  # An entry of an earlier version may lack the fields that have defaults.
 
 
 class Opening(msgspec.Struct, array_like=True, tag=0):

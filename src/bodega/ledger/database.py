@@ -32,7 +32,7 @@ from bodega.runtime.tasks import run_blocking
 
 logger = logging.getLogger(__name__)
 
-DATABASE_FORMAT_VERSION = 3  # Earlier values lack fields that have defaults; version 1 also members' totals.
+DATABASE_FORMAT_VERSION = 4  # Earlier values lack fields that have defaults; version 1 also members' totals.
 DATABASE_FILE_NAME = "ledger.sqlite"
 
 _SCHEMA = """

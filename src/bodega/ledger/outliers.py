@@ -2,6 +2,7 @@
 
 An update is compared with the median of the other members' samples. A member's sample is its largest nonzero
 norm, even that of a refused update: otherwise three tiny trial runs would lock out every later member.
+Until there is a median, it is compared with the largest accepted update and with the initial model.
 The arithmetic is elementwise IEEE 754, so every replica decides alike.
 """
 
@@ -11,11 +12,15 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from bodega.ledger.commands import COMMAND_FORMAT_VERSION
 from bodega.protocol.outliers import REPORTED_NORM_RATIO, LimitKind, NormLimits, Outlier
 
 MIN_OTHER_MEMBER_COUNT = 3  # With fewer samples, one member would set the median.
 _MAX_SAMPLE_NORM = 1e100  # Keeps scaled samples finite.
 _MAX_REPORTED_MEMBER_COUNT = 256
+_MAX_WORK_SCALING = 4.0  # Beyond that by records, since the ledger cannot verify work.
+_MIN_MODEL_FRACTION = 1 / 60  # The default ratio then admits half of the initial model's norm.
+_MIN_REFERENCE_RMS = 0.1  # For an initial model at or near zero, which does not show the weights' scale.
 
 
 class NormSample(msgspec.Struct, array_like=True, gc=False, frozen=True):
@@ -30,11 +35,14 @@ class OutlierState(msgspec.Struct):
     limits: NormLimits = NormLimits()
     delta_samples: dict[int, NormSample] = {}
     buffer_samples: dict[int, NormSample] = {}
+    largest_accepted: NormSample | None = None
 
 
 class OutlierDetector:
-    def __init__(self, state: OutlierState, element_count: int) -> None:
-        """`element_count` is the size of the model."""
+    def __init__(self, state: OutlierState, element_count: int, model_norm: float = 0.0) -> None:
+        """`element_count` and `model_norm` are those of the initial model."""
+        self.rule_version = COMMAND_FORMAT_VERSION
+        self._model_norm = model_norm
         self._state = state
         self._norm_per_rms = math.sqrt(max(1, element_count))
         self._deltas = _SampleTable(state.delta_samples)
@@ -43,7 +51,10 @@ class OutlierDetector:
     def find_outlier(self, member_number: int, sample: NormSample, buffer_norm: float) -> Outlier | None:
         """Return a limit that the update exceeds, if there is one."""
         limits = self._state.limits
-        median = self._deltas.compute_median(member_number, sample)
+        max_scaling = _MAX_WORK_SCALING if self.rule_version >= 4 else math.inf
+        median = self._deltas.compute_median(member_number, sample, max_scaling)
+        if median == math.inf and self.rule_version >= 4:
+            median = self._estimate_median(sample)
         buffer_median = self._buffers.compute_median(member_number, _create_buffer_sample(buffer_norm))
         for is_buffer, norm, max_norm, kind in (
             (False, sample.norm, limits.max_ratio * median, LimitKind.RATIO),
@@ -59,6 +70,11 @@ class OutlierDetector:
         self._deltas.add_sample(member_number, sample)
         self._buffers.add_sample(member_number, _create_buffer_sample(buffer_norm))
 
+    def record_acceptance(self, sample: NormSample) -> None:
+        largest = self._state.largest_accepted
+        if self.rule_version >= 4 and sample.norm > (largest.norm if largest else 0.0):
+            self._state.largest_accepted = sample
+
     def remove_member(self, member_number: int) -> None:
         self._deltas.remove_member(member_number)
         self._buffers.remove_member(member_number)
@@ -69,6 +85,14 @@ class OutlierDetector:
         for member_number, ratio in self._deltas.compute_ratios().items():
             ratios[member_number] = max(ratio, ratios.get(member_number, 0.0))
         return ratios
+
+    def _estimate_median(self, sample: NormSample) -> float:
+        """Return the norm that stands for the median while too few members have a sample."""
+        min_norm = _MIN_REFERENCE_RMS * self._norm_per_rms
+        if (largest := self._state.largest_accepted) is None:
+            return max(self._model_norm or self._norm_per_rms, min_norm)
+        [scaled_norm] = _scale_norms(np.array([msgspec.structs.astuple(largest)], np.float64).T, sample)
+        return max(float(scaled_norm), _MIN_MODEL_FRACTION * self._model_norm or min_norm)
 
 
 class _SampleTable:
@@ -95,21 +119,15 @@ class _SampleTable:
         if self._samples.pop(member_number, None):
             self._load_columns()
 
-    def compute_median(self, member_number: int, sample: NormSample) -> float:
-        """Return the upper median of the other members' norms, or infinity if they are too few.
-
-        A norm grows at most in proportion to the training, so the samples of smaller tasks are scaled up.
-        Two tasks are compared by their work if both state it, and otherwise by their records.
-        """
+    def compute_median(
+        self, member_number: int, sample: NormSample, max_work_scaling: float = _MAX_WORK_SCALING
+    ) -> float:
+        """Return the upper median of the other members' scaled norms, or infinity if they are too few."""
         own_index = self._indexes.get(member_number)
         other_count = len(self._samples) - (own_index is not None)
         if other_count < MIN_OTHER_MEMBER_COUNT:
             return math.inf
-        norms, works, record_counts = self._columns
-        size_ratios = sample.record_count / record_counts
-        if sample.work:
-            np.divide(sample.work, works, out=size_ratios, where=works > 0)
-        scaled_norms = norms * np.maximum(size_ratios, 1.0)
+        scaled_norms = _scale_norms(self._columns, sample, max_work_scaling)
         if own_index is not None:
             scaled_norms[own_index] = math.inf
         scaled_norms.partition(other_count // 2)
@@ -132,6 +150,22 @@ class _SampleTable:
         self._indexes = {member_number: index for index, member_number in enumerate(self._samples)}
         rows = np.array(list(map(msgspec.structs.astuple, self._samples.values())), np.float64)
         self._columns = rows.reshape(-1, 3).T.copy()
+
+
+def _scale_norms(
+    columns: npt.NDArray[np.float64], sample: NormSample, max_work_scaling: float = _MAX_WORK_SCALING
+) -> npt.NDArray[np.float64]:
+    """A norm grows at most in proportion to the training, so those of tasks below `sample` are scaled up.
+
+    Two tasks are compared by their work if both state it, and otherwise by their records.
+    """
+    norms, works, record_counts = columns
+    size_ratios = sample.record_count / record_counts
+    max_ratios = max_work_scaling * np.maximum(size_ratios, 1.0)
+    if sample.work:
+        np.divide(sample.work, works, out=size_ratios, where=works > 0)
+    scaled_norms: npt.NDArray[np.float64] = norms * np.clip(size_ratios, 1.0, max_ratios)
+    return scaled_norms
 
 
 def _create_buffer_sample(buffer_norm: float) -> NormSample:

@@ -55,7 +55,7 @@ from bodega.protocol.ledger_messages import (
     UpdateAccepted,
     Verdict,
 )
-from bodega.protocol.manifest import Aggregation, RunManifest
+from bodega.protocol.manifest import RunManifest
 from bodega.protocol.topology import ControlState, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
@@ -71,7 +71,7 @@ class LedgerState:
     def __init__(self, manifest: RunManifest, element_count: int, live: LiveState, history: History) -> None:
         """`element_count` is the size of the model."""
         self.live = live
-        self.updates = UpdateRecorder(live, history, element_count, manifest.aggregation == Aggregation.MEAN)
+        self.updates = UpdateRecorder(live, history, element_count, manifest)
         self.member_session_counts = collections.Counter(s.member_number for s in live.sessions.values())
         self._history = history
         self._opened_session_ids = {(s.member_number, s.opening_id): key for key, s in live.sessions.items()}
@@ -425,7 +425,7 @@ class LedgerState:
         control = self.live.control
         if control is not None and member_number not in control.revoked_members:
             self.live.control = ControlState(control.topology, [*control.revoked_members, member_number])
-            self.updates.outliers.remove_member(member_number)
+            self.updates.remove_member(member_number)
 
 
 def _create_ownership_error(session_id: int) -> AccessDeniedError:

@@ -4,12 +4,15 @@ Weights are computed when an entry is applied, so each entry is applied under th
 logged it (`LiveState.rule_version`). Otherwise replicas with different checkpoints would diverge.
 """
 
+import msgspec
+
 from bodega.ledger.commands import AcceptCommand
 from bodega.ledger.format_2_replay import Format2Replay
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import LiveState, Refusal
 from bodega.ledger.outliers import NormSample, OutlierDetector
 from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.manifest import Aggregation, RunManifest
 from bodega.protocol.outliers import Outlier
 
 # A member's refusals are kept while their sessions are open, and its last ones after that. A session that
@@ -18,12 +21,13 @@ MAX_REFUSAL_COUNT = 8
 
 
 class UpdateRecorder:
-    def __init__(self, live: LiveState, history: History, element_count: int, is_mean: bool) -> None:
-        self.outliers = OutlierDetector(live.outliers, element_count)
+    def __init__(self, live: LiveState, history: History, element_count: int, manifest: RunManifest) -> None:
+        self.outliers = OutlierDetector(live.outliers, element_count, manifest.initial_model_norm)
+        self.outliers.rule_version = live.rule_version
         self.format_2 = Format2Replay(live, history, element_count)
         self._live = live
         self._history = history
-        self._is_mean = is_mean
+        self._is_mean = manifest.aggregation == Aggregation.MEAN
 
     def set_rule_version(self, rule_version: int) -> None:
         live = self._live
@@ -31,7 +35,15 @@ class UpdateRecorder:
             self.format_2.end_deferral()
             for member_number, sample in live.weighting.samples.items():
                 self._add_sample(member_number, NormSample(sample.norm, 0, sample.work), sample.buffer_norm)
-        live.rule_version = rule_version
+        is_upgrade = live.rule_version < 4 <= rule_version
+        live.rule_version = self.outliers.rule_version = rule_version
+        for norm_sample in live.outliers.delta_samples.values() if is_upgrade else ():
+            self.outliers.record_acceptance(norm_sample)
+
+    def remove_member(self, member_number: int) -> None:
+        self.outliers.remove_member(member_number)
+        if self._live.rule_version >= 4:
+            self._live.weighting.remove_member(member_number)
 
     def find_update(self, session_id: int, update_id: str) -> UpdateEntry | None:
         deferred_entry = self.format_2.find_deferred_update(session_id, update_id)
@@ -62,6 +74,8 @@ class UpdateRecorder:
             )
             live.get_totals(member_number).refused_update_count += 1
             live.weighting.end_task(command.session_id, command.update_id)
+        else:
+            self.outliers.record_acceptance(sample)
         return outlier
 
     def add_update(self, entry: UpdateEntry, buffer_norm: float) -> None:
@@ -69,15 +83,24 @@ class UpdateRecorder:
         live.count_update(update)
         if self._is_mean and live.has_left_format_1:
             previous_sample = live.weighting.samples.get(update.member_number)
-            update.weight = live.weighting.add_update(update, self._find_last_update(update.base_version))
+            is_work_ignored = live.rule_version >= 4 and self._is_revoked(update.member_number)
+            update.weight = live.weighting.add_update(
+                msgspec.structs.replace(update, work=0) if is_work_ignored else update,
+                self._find_last_update(update.base_version),
+                live.rule_version,
+            )
             if live.rule_version == 2:
                 self.format_2.add_update(entry, update.weight, buffer_norm, previous_sample)
                 return
         self._history.add_update(entry)
 
-    def _add_sample(self, member_number: int, sample: NormSample, buffer_norm: float) -> None:
+    def _is_revoked(self, member_number: int) -> bool:
+        """The sessions of such a member last one more lease."""
         control = self._live.control
-        if control is None or member_number not in control.revoked_members:  # Its sessions last a lease.
+        return control is not None and member_number in control.revoked_members
+
+    def _add_sample(self, member_number: int, sample: NormSample, buffer_norm: float) -> None:
+        if not self._is_revoked(member_number):
             self.outliers.add_sample(member_number, sample, buffer_norm)
 
     def _find_last_update(self, version: int) -> AcceptedUpdate | None:

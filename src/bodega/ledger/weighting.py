@@ -5,7 +5,8 @@ at the mean work per record of those that do, or at 1, so its share is its part 
 
 A share depends on how much work ran concurrently, never on when a version was published. All inputs
 come from log entries, and the arithmetic is IEEE 754 addition, multiplication and division in a fixed
-order, so every replica computes the same weights.
+order, so every replica computes the same weights. Entries of a `rule_version` below 4 are replayed without
+the limits on stated work and task sizes.
 """
 
 import bisect
@@ -14,6 +15,8 @@ import operator
 
 import msgspec
 
+from bodega.ledger.commands import COMMAND_FORMAT_VERSION
+from bodega.ledger.stated_work import WorkStatements, limit_stated_work
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.weights import UpdateWeight
 
@@ -43,6 +46,7 @@ class Task(msgspec.Struct, array_like=True, gc=False, frozen=True):
     member_number: int
     record_count: int
     work: int = 0  # Estimated from its member's last update. 0 if that stated none: the task is *unrated*.
+    reported_count: int = 0  # If `record_count` is less, because its member's last task stopped early.
 
     @property
     def unrated_record_count(self) -> int:
@@ -66,6 +70,15 @@ class Sample(msgspec.Struct, array_like=True, gc=False, frozen=True):
     buffer_norm: float = 0.0
     reported_work: int = 0  # If it had trained every record that its task reported.
     round_index: int = 0
+
+
+class MemberSizes(msgspec.Struct, array_like=True, gc=False):
+    """Of one member's updates since rule version 4."""
+
+    max_record_count: int = 0
+    has_stopped_early: bool = False  # Its last task trained fewer records than it reported.
+    stated_work: int = 0  # This and the next are its part of the sums in Weighting.
+    stated_record_count: int = 0
 
 
 _STORED_NAMES = {
@@ -95,11 +108,16 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
     work_per_record: dict[int, float] = {}  # Of each member's last update, if that stated its work.
     stated_work: int = 0  # This and the next are sums over the updates that stated their work.
     stated_record_count: int = 0
+    statements: WorkStatements = {}
+    member_sizes: dict[int, MemberSizes] = {}
 
     def start_task(self, session_id: int, update_id: str, member_number: int, record_count: int) -> None:
         self.end_task(session_id)
+        sizes, reported_count = self.member_sizes.get(member_number), 0
+        if sizes and sizes.has_stopped_early and record_count > sizes.max_record_count:
+            record_count, reported_count = sizes.max_record_count, record_count
         work = math.ceil(record_count * self.work_per_record.get(member_number, 0.0))
-        self.tasks[session_id] = task = Task(update_id, member_number, record_count, work)
+        self.tasks[session_id] = task = Task(update_id, member_number, record_count, work, reported_count)
         self.unrated_record_count += task.unrated_record_count
         self.running_work += task.work
 
@@ -115,12 +133,31 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
         self.end_task(session_id)
         self.concurrent_works.pop(session_id, None)
 
-    def add_update(self, update: AcceptedUpdate, base: AcceptedUpdate | None) -> UpdateWeight:
+    def remove_member(self, member_number: int) -> None:
+        """Remove what a revoked member has stated, and the remembered concurrency, which includes it."""
+        for session_id in [key for key, task in self.tasks.items() if task.member_number == member_number]:
+            self.end_task(session_id)
+        self.samples.pop(member_number, None)
+        self.statements.pop(member_number, None)
+        if self.work_per_record.pop(member_number, None):
+            self.concurrent_works.clear()
+        sizes = self.member_sizes.pop(member_number, MemberSizes())
+        self.stated_work -= sizes.stated_work
+        self.stated_record_count -= sizes.stated_record_count
+
+    def add_update(
+        self, update: AcceptedUpdate, base: AcceptedUpdate | None, rule_version: int = COMMAND_FORMAT_VERSION
+    ) -> UpdateWeight:
         """Return the weight of `update`. `base` is the last update that its base version contains."""
         if update.session_id not in self.tasks:
             self.start_task(update.session_id, update.update_id, update.member_number, update.record_count)
+        if rule_version >= 4:
+            update = self._limit_work(update)
+        elif update.work:
+            self.stated_work += update.work
+            self.stated_record_count += update.record_count
         work = self._record_work(update)
-        concurrent_work = self._measure_concurrency(update, base.update_number if base else 0)
+        concurrent_work = self._measure_concurrency(update, base.update_number if base else 0, rule_version)
         self.end_task(update.session_id, update.update_id)
 
         nominal_work = work + concurrent_work
@@ -139,18 +176,31 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
         elif self.round_index == 0:
             # The first step is the largest, and a member that restarts without most of it would repeat it.
             # In later rounds a look-ahead makes the momentum unstable.
-            running_work = self._estimate_work(self._compute_size(self._create_peak(0)), len(self.tasks))
+            running_size = self._compute_size(self._create_peak(0))
+            running_work = self._estimate_work(running_size, len(self.tasks), rule_version)
             pending_share = min(1 - self.round_progress, running_work / nominal_work)
             weight.lookahead_factor = pending_share / max(self.round_progress, _MIN_ESTIMATE_PROGRESS)
         return weight
+
+    def _limit_work(self, update: AcceptedUpdate) -> AcceptedUpdate:
+        """Return `update` with the work that counts. Work that was reduced stays out of the run's mean."""
+        task = self.tasks[update.session_id]
+        sizes = self.member_sizes.setdefault(update.member_number, MemberSizes())
+        sizes.max_record_count = max(sizes.max_record_count, update.record_count)
+        sizes.has_stopped_early = update.record_count < (task.reported_count or task.record_count)
+        work = limit_stated_work(self.statements, update)
+        if work == update.work > 0:
+            self.stated_work += work
+            self.stated_record_count += update.record_count
+            sizes.stated_work += work
+            sizes.stated_record_count += update.record_count
+        return msgspec.structs.replace(update, work=work)
 
     def _record_work(self, update: AcceptedUpdate) -> int:
         """Return the update's work, and learn from it how large tasks are."""
         member_number, record_count = update.member_number, update.record_count
         if update.work:
             self.work_per_record[member_number] = update.work / record_count
-            self.stated_work += update.work
-            self.stated_record_count += record_count
         else:
             self.work_per_record.pop(member_number, None)
         work = update.work or math.ceil(record_count * self._get_mean_work_per_record())
@@ -167,7 +217,9 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
             del samples[next(iter(samples))]
         return work
 
-    def _measure_concurrency(self, update: AcceptedUpdate, base_update_number: int) -> float:
+    def _measure_concurrency(
+        self, update: AcceptedUpdate, base_update_number: int, rule_version: int
+    ) -> float:
         """Return the most work that other sessions had in training during this session's last tasks."""
         self._add_peak(self._create_peak(update.update_number))
         peak_index = bisect.bisect_right(
@@ -179,7 +231,7 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
         peak = max(self.peaks[peak_index], self.peaks[-1], key=self._compute_size)
         task = self.tasks[update.session_id]
         other_work = max(0.0, self._compute_size(peak) - self._compute_size(task))
-        estimate = remembered_work = self._estimate_work(other_work, peak.task_count - 1)
+        estimate = remembered_work = self._estimate_work(other_work, peak.task_count - 1, rule_version)
         if update.work and not task.work:
             # A member's first estimate may rest on its own long records alone, so it is not kept above
             # what the others have really submitted.
@@ -220,11 +272,15 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
     def _compute_size(self, tasks: Task | Peak) -> float:
         return tasks.work + tasks.unrated_record_count * self._get_mean_work_per_record()
 
-    def _estimate_work(self, reported_work: float, task_count: int) -> float:
+    def _estimate_work(self, reported_work: float, task_count: int, rule_version: int) -> float:
         """Scale what `task_count` tasks have reported by the fraction that recent tasks really trained."""
-        works = [sample.work for sample in self.samples.values()]
-        fraction = sum(works) / sum(sample.reported_work for sample in self.samples.values())
-        return min(fraction * reported_work, float(_MAX_TASK_SIZE_RATIO * task_count * max(works)))
+        samples = list(self.samples.values())
+        min_work, max_work = 0.0, _MAX_TASK_SIZE_RATIO * task_count * max(sample.work for sample in samples)
+        if rule_version >= 4:  # One member's large bound must not make the others' tasks count as small.
+            samples = samples[:-1] or samples  # The last is the accepted update's own.
+            min_work = min(reported_work, task_count * sum(sample.work for sample in samples) / len(samples))
+        fraction = sum(sample.work for sample in samples) / sum(sample.reported_work for sample in samples)
+        return min(max(fraction * reported_work, min_work), float(max_work))
 
     def _create_peak(self, update_number: int) -> Peak:
         return Peak(update_number, self.unrated_record_count, len(self.tasks), self.running_work)

@@ -86,3 +86,7 @@ class RunManifest(msgspec.Struct, frozen=True):
     upload_encoding: Encoding = Encoding.EXACT
     download_encoding: Encoding = Encoding.EXACT
     work_unit: WorkUnit = WorkUnit.RECORDS  # Absent from the files of releases before 0.3.0.
+    # The following are absent from the files of releases up to 0.3.0.
+    initial_model_digest: bytes = b""  # Of the file that aggregators read.
+    initial_model_norm: float = 0.0  # Of its floating-point tensors, without the buffers.
+    has_fixed_buffers: bool = False  # Every update has exactly the buffers that the initial model implies.

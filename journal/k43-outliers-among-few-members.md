@@ -1,0 +1,17 @@
+# K43: With fewer than four members, only the absolute limit applied
+
+**Found by** the model that wrote the [outlier limits](outlier-refusal.md).
+
+**Symptom.** After honest updates with a root mean square of 0.01, one of 999 was accepted.
+
+**Cause.** The relative limit needs three other members, because one tiny trial run would otherwise set it.
+
+**Fix.** Until then, the largest accepted update stands for the median. A maximum cannot be lowered by a trial run, and if there were only trial runs, the limit is still half of the initial model's norm.
+The run's first update is compared with the initial model. The operator's guide has the table.
+
+**What remains.** Nothing shows the honest size of a run's first update, so it may have 30 times the initial model's norm, or a root mean square of 3 if that is more. A trainer that diverges
+by less than 30 times per task raises the limit as it goes. Runs of earlier releases lack the initial norm, and count as starting from zeros.
+
+**Tests.** `test_largest_accepted_update_sets_the_limit_until_there_is_a_median` and the next in `tests/ledger/test_outliers.py`.
+
+**Cost.** An honest first update that is far larger than the model needs a higher `--max-ratio`. One new field in the manifest. The change starts with [rule version 4](k38-stated-work.md).
