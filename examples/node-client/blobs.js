@@ -11,12 +11,12 @@ export function computeDigest(data, length = 32) {
   return length === 32 ? hash("sha256", data, "buffer") : Buffer.from([3, ...blake3(data)]);
 }
 
-/** Return the newest model as `{ version, data }`, where `data` is a safetensors file. */
-export function downloadNewestModel(router, minUpdateNumber) {
+/** Return the version that a task starts from as `{ version, data }`, where `data` is a safetensors file. */
+export function downloadNewestModel(router) {
   return router.retryCall(async () => {
-    const request = { type: "GetModelVersion", min_update_number: minUpdateNumber, wait_seconds: minUpdateNumber && 30 };
+    const request = { type: "GetModelVersion", starts_task: true, wait_seconds: 30 };
     const model = await router.callGateway(request);
-    if (model === null) throw new CallError({ code: "not_found", message: "no model version is published" });
+    if (model === null) throw new CallError({ code: "not_found", message: "the aggregator has not published the version that a task needs" });
     const slices = [];
     for (const [digest, , receiptStores] of model.slices ?? [[model.digest, 0, []]]) {
       const blobName = `model.${model.version}.${Buffer.from(digest).toString("hex")}`;

@@ -20,8 +20,6 @@ export class Session {
   #ledgerOffsetMs = Infinity;
   #isMean;
   #taskCount = 0;
-  /** The next task must start from a model version that contains this update. */
-  awaitedUpdateNumber = 0;
 
   static async open(router, manifest) {
     const testTag = Buffer.from(manifest.tags.test_tag, "base64");
@@ -110,7 +108,6 @@ export class Session {
       ["conflict"],
     );
     if (!verdict.accepted) throw new CallError({ code: verdict.rejection, message: `update ${updateId} was rejected` });
-    if (verdict.share > 0.1 && !verdict.is_unread) this.awaitedUpdateNumber = verdict.update_number;
     const request = { type: "WaitUntilSaved", ledger_position: verdict.ledger_position, wait_seconds: WAIT_SECONDS };
     while ((await this.#callShard(shard, request)).ledger_position < verdict.ledger_position);
   }

@@ -40,7 +40,7 @@ async function trainInSession(router, session, pendingByShard, counts) {
         const claim = await session.claimRecords(shard, batch);
         if (claim.won.length > 0) {
           const updateId = await session.startTask(claim.won.length);
-          const model = await downloadNewestModel(router, session.awaitedUpdateNumber);
+          const model = await downloadNewestModel(router);
           await session.checkLease();
           const texts = claim.won.map(({ text }) => text);
           await session.submitUpdate(updateId, claim, model.version, computeUpdate(model.data, texts));

@@ -98,7 +98,7 @@ async def test_late_prefetch_is_skipped_once_but_not_twice(harness):
 
 @simulate(lease_seconds=120.0)
 async def test_download_longer_than_a_task_is_not_skipped(harness, monkeypatch):
-    fetch_model = model_cache.fetch_model
+    fetch_model = model_cache.fetch_version
     request_times = []  # Of the finished downloads.
     loop = asyncio.get_running_loop()
 
@@ -109,7 +109,7 @@ async def test_download_longer_than_a_task_is_not_skipped(harness, monkeypatch):
         request_times.append(request_time)
         return model
 
-    monkeypatch.setattr(model_cache, "fetch_model", fetch_model_slowly)
+    monkeypatch.setattr(model_cache, "fetch_version", fetch_model_slowly)
     version_ages = []
     async with harness.create_client(create_texts(60)) as client:
         async for task in client.iter_tasks(12):
@@ -173,13 +173,13 @@ async def test_tasks_of_a_mean_run_are_reported(harness):
 async def test_trainer_that_reads_ahead_prefetches_only_if_it_overlaps_uploads(
     harness, monkeypatch, is_overlapped, expected_age_seconds
 ):
-    fetch_model, request_times, version_ages = model_cache.fetch_model, [], []
+    wait_for_version, request_times, version_ages = model_cache.wait_for_base_version, [], []
 
     async def record_request(*arguments):
         request_times.append(harness.get_time())
-        return await fetch_model(*arguments[:4])
+        return await wait_for_version(*arguments[:2])
 
-    monkeypatch.setattr(model_cache, "fetch_model", record_request)
+    monkeypatch.setattr(model_cache, "wait_for_base_version", record_request)
     async with harness.create_client(create_texts(60)) as client:
         async for task in client.iter_tasks(10):
             await task.load_model()

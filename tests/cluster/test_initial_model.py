@@ -1,65 +1,63 @@
+"""The initial model reaches version 0 whole, with its metadata."""
+
 import json
 
+import msgspec
 import numpy as np
 import pytest
-import safetensors.numpy
 
+from bodega.aggregation.slice_worker import SliceWorker
 from bodega.cluster.initial_model import load_initial_model
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.protocol.aggregator_messages import FoldSlice
 from bodega.protocol.errors import InputError
-from bodega.protocol.limits import MAX_MODEL_BYTES
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.tensors import encode_header
-
-TENSORS = {"a": np.arange(3, dtype=np.float16), "b": np.ones((2, 2), np.float32), "c": np.array([7])}
-FIRST, SECOND = (f"model-0000{number}-of-00002.safetensors" for number in (1, 2))
-INDEX = "model.safetensors.index.json"
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, TRAINABLE_COUNT_KEY
+from bodega.protocol.tensors import encode_tensors
+from bodega.transport.service import INITIAL_MODEL_FILE_NAME
+from tests.store.store_cluster import run_scenario
 
 
-def write_shards(directory, weight_map=None):
-    safetensors.numpy.save_file({"a": TENSORS["a"]}, directory / FIRST)
-    safetensors.numpy.save_file({name: TENSORS[name] for name in "bc"}, directory / SECOND)
-    index = {
-        "metadata": {"total_size": 30},
-        "weight_map": weight_map or {"a": FIRST, "b": SECOND, "c": SECOND},
-    }
-    (directory / INDEX).write_text(json.dumps(index))
+def write_shards(directory, metadata_by_name, index_metadata=None):
+    for name, metadata in metadata_by_name.items():
+        (directory / f"{name}.safetensors").write_bytes(encode_tensors({name: np.ones(4)}, metadata))
+    weight_map = {name: f"{name}.safetensors" for name in metadata_by_name}
+    index = {"metadata": index_metadata, "weight_map": weight_map}
+    (directory / "model.safetensors.index.json").write_text(json.dumps(index))
 
 
-@pytest.mark.parametrize("name", [".", INDEX])
-def test_shards_become_one_file(tmp_path, name):
-    write_shards(tmp_path)
-    tensors = safetensors.numpy.load(bytes(load_initial_model(tmp_path / name).data))
-    np.testing.assert_equal(tensors, TENSORS)
+def test_metadata_of_the_shards_and_the_index_is_merged(tmp_path):
+    shards = {"a": {BUFFER_NAMES_KEY: '["a"]'}, "b": {TRAINABLE_COUNT_KEY: "4"}, "c": {"format": "pt"}}
+    write_shards(tmp_path, shards, {"total_size": 96, BUFFER_NAMES_KEY: ["c"]})
+    model = load_initial_model(tmp_path)
+    assert model.metadata == {BUFFER_NAMES_KEY: '["a","c"]', TRAINABLE_COUNT_KEY: "4"}
+    assert model.norm == 2
 
 
 @pytest.mark.parametrize(
-    ("name", "weight_map", "message"),
+    ("metadata", "expected_message"),
     [
-        (FIRST, None, "one shard of several"),
-        (INDEX, {"a": "absent.safetensors"}, "No such file.*absent.safetensors"),
-        (INDEX, {"a": FIRST, "d": FIRST}, "lacks 'd'"),
-        (INDEX, {"a": FIRST, "b": SECOND}, "has 'c', but the index does not"),
-        (INDEX, {"a": INDEX}, "not safetensors"),
-        (INDEX, {"a": 1}, "not an index"),
+        ({TRAINABLE_COUNT_KEY: "5"}, "differs"),
+        ({BUFFER_NAMES_KEY: '["c"]'}, "not one of its tensors"),
+        ({BUFFER_NAMES_KEY: "a"}, "JSON array"),
     ],
 )
-def test_incomplete_model_is_refused(tmp_path, name, weight_map, message):
-    write_shards(tmp_path, weight_map)
-    with pytest.raises(InputError, match=message):
-        load_initial_model(tmp_path / name)
-
-
-def test_single_file_takes_precedence_over_shards_as_in_transformers(tmp_path, caplog):
-    write_shards(tmp_path)
-    safetensors.numpy.save_file({"single": np.zeros(1)}, tmp_path / "model.safetensors")
-    assert list(load_initial_model(tmp_path).schema) == ["single"]
-    assert "also has shards" in caplog.text
-
-
-def test_model_past_the_limit_is_refused_without_being_read(tmp_path):
-    header = encode_header({"weights": TensorSpec("U8", [MAX_MODEL_BYTES + 1])})
-    with (tmp_path / "model.safetensors").open("wb") as file:
-        file.write(header)
-        file.truncate(len(header) + MAX_MODEL_BYTES + 1)  # Sparse.
-    with pytest.raises(InputError, match=f"the limit is {MAX_MODEL_BYTES}"):
+def test_invalid_metadata_is_refused(tmp_path, metadata, expected_message):
+    write_shards(tmp_path, {"a": {TRAINABLE_COUNT_KEY: "4"}, "b": metadata})
+    with pytest.raises(InputError, match=expected_message):
         load_initial_model(tmp_path)
+
+
+def test_damaged_copy_does_not_become_version_0(tmp_path):
+    async def scenario(cluster):
+        path = tmp_path / INITIAL_MODEL_FILE_NAME
+        directory = initialize_cluster(tmp_path / "cluster", ClusterOptions(model_path=path))
+        manifest = directory.read_config().plan.manifest
+        cluster.config = msgspec.structs.replace(cluster.config, manifest=manifest)
+        worker, data = SliceWorker(cluster._create_context("aggregator", None)), path.read_bytes()
+        path.write_bytes(data[:-1] + b"\x01")
+        with pytest.raises(InputError, match="does not match"):
+            await worker.fold_slice(FoldSlice(None, [], 0))
+        path.write_bytes(data)
+        assert (await worker.fold_slice(FoldSlice(None, [], 0))).weights.byte_count == len(data)
+
+    run_scenario(tmp_path, scenario)

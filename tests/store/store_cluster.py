@@ -75,6 +75,7 @@ class FakeLedger:
             messages.GetBlobRetention: self.get_retention,
             messages.ListUpdates: self.list_updates,
             messages.GetModelVersion: self.get_model,
+            messages.GetAggregationState: self.get_aggregation_state,
             messages.PublishModelVersion: self.publish_model,
         }
 
@@ -116,6 +117,12 @@ class FakeLedger:
 
     async def get_model(self, peer, request):
         return self.model
+
+    async def get_aggregation_state(self, peer, request):
+        await self.changed.wait_until(
+            lambda: not self.model or self.model.last_update_number < len(self.updates), request.wait_seconds
+        )
+        return messages.AggregationState(self.model, len(self.updates))
 
     async def publish_model(self, peer, request):
         for location, receipts in zip(request.model.blob_locations, request.blob_receipts, strict=True):

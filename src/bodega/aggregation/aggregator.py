@@ -4,7 +4,8 @@ One aggregator is *active*: it chooses each version's updates, spreads the slice
 publishes the result. All state is in the ledger and the stores. A version is computed only from the
 published version before it and from the updates that follow that version's `last_update_number`, and it
 counts only if PublishModelVersion accepts it. So a crash or a second active aggregator cannot skip or
-repeat an update.
+repeat an update. A publication carries the mark at which its inputs were read, so a restored ledger
+refuses one that was computed from the lost history.
 """
 
 import asyncio
@@ -22,11 +23,19 @@ from bodega.protocol.errors import (
     BodegaError,
     ConflictError,
     CorruptionError,
+    HistoryLostError,
     NotFoundError,
     OutcomeUnknownError,
 )
 from bodega.protocol.identity import Peer
-from bodega.protocol.ledger_messages import AcceptedUpdate, GetModelVersion, ListUpdates, ModelVersion
+from bodega.protocol.ledger_messages import (
+    AcceptedUpdate,
+    AggregationState,
+    GetAggregationState,
+    GetModelVersion,
+    ListUpdates,
+    ModelVersion,
+)
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.topology import ProcessRole
@@ -107,7 +116,7 @@ class Aggregator:
                     logger.error("aggregation waits for a store to return: %s", error)
                 self._is_blocked = True
                 await asyncio.sleep(_RETRY_SECONDS)
-            except (ConflictError, OutcomeUnknownError) as error:
+            except (ConflictError, HistoryLostError, OutcomeUnknownError) as error:
                 # The slices' copies may be gone by now, so they are computed and uploaded again.
                 logger.warning("publishing the next version again: %s", error)
                 await self._router.refresh_topology()
@@ -147,28 +156,29 @@ class Aggregator:
         return self._is_active
 
     async def _publish_versions(self) -> None:
-        """Publish versions until another aggregator publishes one."""
+        """Publish versions until another aggregator publishes one, or the ledger is restored."""
         loop = asyncio.get_running_loop()
         while self._is_active:
-            if (base := self._newest_version) is None:
-                await self._publish_version(None, [])
-                continue
             self._expect_progress(_POLL_SECONDS)
-            updates = await list_updates(
-                self._router,
-                base.last_update_number,
-                self._version_capacity,
-                _POLL_SECONDS,
-            )
+            state = await call_ledger(self._router, GetAggregationState(_POLL_SECONDS))
+            if state.model != self._newest_version:
+                self._become_standby()
+                return
+            if state.model is None:
+                await self._publish_version(state, [])
+                continue
+            update_count = min(state.accepted_count - state.aggregated_count, self._version_capacity)
+            updates = await list_updates(self._router, state.aggregated_count, update_count, _POLL_SECONDS)
             if not updates:
                 self._is_blocked = False
                 continue
             start_time = loop.time()
-            await self._publish_version(base, updates)
+            await self._publish_version(state, updates)
             if self._is_active:
                 await self._wait_for_more_updates(updates, start_time)
 
-    async def _publish_version(self, base: ModelVersion | None, updates: list[AcceptedUpdate]) -> None:
+    async def _publish_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> None:
+        base = state.model
         byte_count = len(updates) * self._update_byte_count + 2 * self._version_byte_count
         slice_seconds = byte_count / len(self._worker.layout.slices) / _MIN_BYTES_PER_SECOND
         self._expect_progress(slice_seconds)
@@ -180,6 +190,7 @@ class Aggregator:
             updates[-1].update_number if updates else 0,
             slices,
         )
+        request.mark = state.mark
         self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)
         if self._newest_version != request.model:
             self._become_standby()
@@ -223,5 +234,5 @@ class Aggregator:
         )
 
     def _become_standby(self) -> None:
-        logger.info("another aggregator has published; standing by")
+        logger.info("another aggregator has published, or the ledger was restored; standing by")
         self._is_active = self._is_blocked = False

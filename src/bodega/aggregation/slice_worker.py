@@ -2,11 +2,13 @@
 
 import asyncio
 import collections
+import functools
 import mmap
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
+from bodega.aggregation.progress_reporter import ProgressReporter
 from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice
 from bodega.protocol.blob_sizes import compute_batch_size, estimate_update_bytes
 from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
@@ -44,6 +46,7 @@ class SliceWorker:
         self._router = context.router
         self._reader = TensorReader(context.router)
         self._initial_model_path = context.node_directory / INITIAL_MODEL_FILE_NAME
+        self._unverified_digest = context.config.manifest.initial_model_digest
         self._aggregation = context.config.manifest.aggregation
         self._rounded_names = find_rounded_names(self.layout.schema, context.config.manifest)
         update_byte_count = estimate_update_bytes(context.config.model_schema)
@@ -55,27 +58,37 @@ class SliceWorker:
         self._slots = asyncio.Semaphore(SLICES_PER_WORKER)
         # The last results, by slice index. They are usually the base of the next version.
         self._cache: dict[int, _CachedSlice] = {}
+        self._progress: ProgressReporter | None = None
 
     async def fold_slice(self, request: FoldSlice) -> FoldedSlice:
         base, index = request.base, request.slice_index
+        if self._progress is None or self._progress.base != base:
+            self._progress = ProgressReporter(self._router, base)
+        record_position = functools.partial(self._progress.record_position, index)
+
+        async def upload_slice(kind: BlobKind, data: BlobData) -> UploadedBlob:
+            digest = await compute_digest(data)
+            name = format_model_blob_name(0 if base is None else base.version + 1, digest, kind)
+            on_progress = functools.partial(record_position, kind)
+            return await upload_blob(self._router, name, data, digest, self._node, on_progress)
+
         async with self._slots:
             if base is None:
-                model, state = self.layout.select_slice(index, self._map_initial_model()), Tensors()
+                model, state = self.layout.select_slice(index, await self._map_initial_model()), Tensors()
             else:
                 accumulator = await asyncio.to_thread(UpdateAccumulator, *await self._read_base(base, index))
-                await self._add_updates(accumulator, request.updates, index)
+                await self._add_updates(
+                    accumulator, request.updates, index, functools.partial(record_position, "fold")
+                )
                 model, state = await asyncio.to_thread(accumulator.compute_version)
-            version = 0 if base is None else base.version + 1
             rounded_blob = None
-            weights_blob = await self._upload_blob(
-                version, BlobKind.MODEL, self.layout.encode_slice(index, model)
-            )
-            state_blob = await self._upload_blob(version, BlobKind.STATE, view_file(state)) if state else None
+            weights_blob = await upload_slice(BlobKind.MODEL, self.layout.encode_slice(index, model))
+            state_blob = await upload_slice(BlobKind.STATE, view_file(state)) if state else None
             if self._rounded_names:
                 data = await asyncio.to_thread(
                     self.layout.encode_rounded_slice, index, model, self._rounded_names
                 )
-                rounded_blob = await self._upload_blob(version, BlobKind.ROUNDED, data)
+                rounded_blob = await upload_slice(BlobKind.ROUNDED, data)
         byte_count = weights_blob.byte_count + (state_blob.byte_count if state_blob else 0)
         if byte_count + sum(cached.byte_count for cached in self._cache.values()) <= _MAX_CACHE_BYTES:
             digests = (weights_blob.digest, state_blob.digest if state_blob else None)
@@ -103,7 +116,11 @@ class SliceWorker:
         return model, await self._reader.read_ranges(location, ranges)
 
     async def _add_updates(
-        self, accumulator: UpdateAccumulator, updates: list[AcceptedUpdate], index: int
+        self,
+        accumulator: UpdateAccumulator,
+        updates: list[AcceptedUpdate],
+        index: int,
+        on_progress: Callable[[int], None],
     ) -> None:
         weights = list_weights(updates, self._aggregation)
         batches = [
@@ -112,6 +129,7 @@ class SliceWorker:
         reads: collections.deque[asyncio.Task[list[SliceUpdate]]] = collections.deque()
         try:
             for batch_index, batch in enumerate(batches):
+                on_progress(batch_index)
                 for next_batch in batches[batch_index + len(reads) : batch_index + 1 + self._prefetch_count]:
                     reads.append(asyncio.create_task(self._read_updates(updates[next_batch], index)))
                 await asyncio.to_thread(accumulator.add_updates, await reads.popleft(), weights[batch])
@@ -147,16 +165,17 @@ class SliceWorker:
         tensors = await self._reader.read_deltas(update.location, self.layout.slices[index])
         return SliceUpdate(tensors, header.buffer_names)
 
-    async def _upload_blob(self, version: int, kind: BlobKind, data: BlobData) -> UploadedBlob:
-        digest = await compute_digest(data)
-        return await upload_blob(
-            self._router, format_model_blob_name(version, digest, kind), data, digest, self._node
-        )
-
-    def _map_initial_model(self) -> Tensors:
+    async def _map_initial_model(self) -> Tensors:
         """The mapping ends with the last view, so its pages do not add up over the slices."""
         try:
             with self._initial_model_path.open("rb") as file:
-                return view_tensors(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        except OSError as error:
-            raise InputError(f"cannot read {self._initial_model_path}: {error.strerror}") from error
+                data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        except (OSError, ValueError) as error:  # The second is for an empty file.
+            raise InputError(f"cannot read {self._initial_model_path}: {error}") from error
+        if (expected_digest := self._unverified_digest) and await compute_digest(data) != expected_digest:
+            raise InputError(
+                f"{self._initial_model_path} does not match the run's initial_model_digest; copy "
+                f"{INITIAL_MODEL_FILE_NAME} from the cluster directory again"
+            )
+        self._unverified_digest = b""
+        return view_tensors(data)

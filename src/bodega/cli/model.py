@@ -73,13 +73,17 @@ def download_as_member(credentials: Path, output_path: Path, allow_incomplete: b
 
 def _print_exported_model(model: ExportedModel) -> None:
     print_progress(f"Wrote version {model.version}, with {model.update_count} updates, to {model.path}.")
+    if model.skipped_update_count:
+        print_progress(
+            f"It lacks {model.skipped_update_count} accepted updates that the operator skipped as lost."
+        )
 
 
 @manage_models.command("list")
 @cluster_argument
 @json_option
 def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
-    """Print the versions that can be exported. Each contains exactly the updates 1 to its last one."""
+    """Print the versions that can be exported. Each has the updates 1 to its last, but no skipped one."""
     cluster.check_started()
 
     async def fetch_versions() -> list[dict[str, int]]:
@@ -151,7 +155,7 @@ def list_updates(
                     report.token_count or "-",
                     *("-" if figure is None else f"{figure:.3g}" for figure in figures),
                     report.base_version,
-                    escape_name(report.member),
+                    escape_name(report.member) + ("  (skipped)" if report.is_skipped else ""),
                 )
             )
 

@@ -2,23 +2,18 @@
 
 import asyncio
 import contextlib
-import logging
 import math
 from collections.abc import Iterator
 from pathlib import Path
 
-from bodega.client.model_copy import Model, fetch_model
-from bodega.protocol.errors import BodegaError
-from bodega.protocol.ledger_messages import Verdict
+from bodega.client.model_copy import Model, fetch_version, wait_for_base_version
+from bodega.protocol.errors import BodegaError, NotFoundError
+from bodega.protocol.ledger_messages import GetModelVersion, Verdict
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.weights import MAX_CONCURRENT_SHARE
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.transport.router import Router
 
-logger = logging.getLogger(__name__)
-
-# In a `mean` run, a member whose updates have a larger share than this starts each task from a version with
-# its last update. Otherwise much of the model's progress would be missing from its start.
-_MAX_CONCURRENT_SHARE = 0.1
 _MIN_OVERLAPPED_SECONDS = 0.03  # A shorter download is not worth starting from an older version.
 # If tasks are long, a download starts this long, plus the duration of the last, before the next is expected.
 _PREFETCH_LEAD_SECONDS = 2.0
@@ -40,9 +35,10 @@ class ModelCache:
         # The next task waits for this client's updates, so nothing is prefetched.
         self.is_sequential = aggregation == Aggregation.MEAN
         self.is_upload_overlapped = False  # The last task was submitted with `submit_in_background`.
+        self.is_stopping = False  # Ends a wait for the aggregator.
+        self.is_model_outdated = False  # That wait was ended, so no update may be based on `model`.
         self._router = router
         self._directory = directory
-        self._min_update_number = 0  # The next task's version must contain it.
         self._is_model_reused = False  # A task got it because a prefetch was late.
         self._download_seconds = 0.0
         self._task_start_time = math.inf
@@ -97,9 +93,7 @@ class ModelCache:
 
     def record_verdict(self, verdict: Verdict) -> None:
         if verdict.accepted:
-            self.is_sequential = verdict.share > _MAX_CONCURRENT_SHARE
-            if self.is_sequential:
-                self._min_update_number = max(self._min_update_number, verdict.update_number)
+            self.is_sequential = verdict.share > MAX_CONCURRENT_SHARE
 
     def cancel_scheduled_prefetch(self) -> None:
         if self._timer is not None:
@@ -151,14 +145,12 @@ class ModelCache:
         return None if self._has_prefetch_failed else self.model
 
     async def _download_newest_model(self, slack_seconds: float = 0.0) -> Model:
-        start_time, update_number = asyncio.get_running_loop().time(), self._min_update_number
-        self.model = model = await fetch_model(
-            self._router, self._directory, update_number, self.model, slack_seconds
-        )
-        if model.last_update_number < update_number:
-            logger.warning(
-                "the aggregator is slow or down: starting without accepted update %d", update_number
-            )
+        start_time = asyncio.get_running_loop().time()
+        version = await wait_for_base_version(self._router, lambda: self.is_stopping, slack_seconds)
+        self.is_model_outdated = version is None
+        if version is None and (version := await self._router.call_leader(GetModelVersion())) is None:
+            raise NotFoundError("the client was stopped before the aggregator published the initial model")
+        self.model = model = await fetch_version(self._router, self._directory, version, self.model)
         self._download_seconds = asyncio.get_running_loop().time() - start_time
         self._is_model_reused = False
         return model

@@ -6,11 +6,12 @@ import logging
 import mmap
 import tempfile
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import IO
 
 from bodega.protocol.errors import InputError, NotFoundError
-from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.tensors import Tensors, decode_tensors, read_schema, view_tensors
 from bodega.transport.router import Router
@@ -21,7 +22,8 @@ logger = logging.getLogger(__name__)
 # Up to this size, a model or an update is simply copied. A mapping costs a file descriptor while it is used.
 MAX_COPIED_BYTES = 16 * 2**20
 
-_POLL_SECONDS = 5.0
+_POLL_SECONDS = 3.0
+_WARNING_INTERVAL_SECONDS = 30.0
 _MIN_RETRY_SECONDS = 0.02
 _MAX_RETRY_SECONDS = 5.0
 
@@ -43,29 +45,59 @@ class Model:
         return view_tensors(mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_COPY))
 
 
+async def wait_for_base_version(
+    router: Router, is_stopping: Callable[[], bool], slack_seconds: float = 0.0
+) -> ModelVersion | None:
+    """Return the newest version once the ledger lets a task start from it, or None after `is_stopping`."""
+    loop = asyncio.get_running_loop()
+    # The first request is no long poll, which would delay the retry after a lost message.
+    if version := await router.call_leader(GetModelVersion(starts_task=True), slack_seconds=slack_seconds):
+        return version
+    request, warning_time = GetModelVersion(wait_seconds=_POLL_SECONDS, starts_task=True), loop.time()
+    while (version := await router.call_leader(request)) is None:
+        if is_stopping():
+            break
+        if loop.time() >= warning_time:
+            warning_time = loop.time() + _WARNING_INTERVAL_SECONDS
+            state = await router.call_leader(GetAggregationState())
+            logger.warning(
+                "the next task waits for the aggregator, which last made progress %.0f s ago: %s",
+                state.idle_seconds,
+                f"the model has only {state.aggregated_count} of the {state.accepted_count} accepted updates"
+                if state.model
+                else "the initial model is not published",
+            )
+    return version
+
+
 async def fetch_model(
     router: Router,
     directory: Path | None,
     min_update_number: int = 0,
     cached_model: Model | None = None,
-    slack_seconds: float = 0.0,
     is_exact: bool = False,
 ) -> Model:
-    """Return the newest version, after waiting up to MAX_WAIT_SECONDS for one with `min_update_number`.
+    """Return the newest version, after waiting up to MAX_WAIT_SECONDS for one with `min_update_number`."""
+    while (newest := await router.call_leader(GetModelVersion(min_update_number, MAX_WAIT_SECONDS))) is None:
+        logger.warning("waiting for the aggregator to publish the initial model")
+    return await fetch_version(router, directory, newest, cached_model, is_exact)
+
+
+async def fetch_version(
+    router: Router,
+    directory: Path | None,
+    newest: ModelVersion,
+    cached_model: Model | None = None,
+    is_exact: bool = False,
+) -> Model:
+    """Return version `newest` or a later one.
 
     Outages are retried for ever. A large model is written to an unlinked file in `directory`. Without
     `is_exact`, the values are rounded as the run's `download_encoding` says.
     """
     missing_version = None
     retry_seconds = _MIN_RETRY_SECONDS
-    request = GetModelVersion(min_update_number, MAX_WAIT_SECONDS if min_update_number else 0.0)
     while True:
-        newest = await router.call_leader(request, slack_seconds=slack_seconds)
-        slack_seconds = 0.0
-        while newest is None:
-            newest = await router.call_leader(GetModelVersion(wait_seconds=_POLL_SECONDS))
-            if newest is None:
-                logger.warning("waiting for the aggregator to publish the initial model")
         if cached_model is not None and cached_model.version >= newest.version:
             return cached_model
         if newest.version == missing_version:
@@ -75,7 +107,9 @@ async def fetch_model(
         try:
             return await _download_version(router, newest, directory, is_exact)
         except NotFoundError:  # Collected after a newer version was published.
-            missing_version, request = newest.version, GetModelVersion()
+            missing_version = newest.version
+            later_version = await router.call_leader(GetModelVersion())
+            newest = later_version or newest
 
 
 async def _download_version(

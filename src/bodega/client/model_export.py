@@ -12,7 +12,8 @@ import msgspec
 from bodega.client.model_files import choose_output_file, write_exported_model
 from bodega.protocol.errors import InputError, NotFoundError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
-    CountAcceptedUpdates,
+    AggregationState,
+    GetAggregationState,
     GetModelVersion,
     ListModelVersions,
     ModelVersion,
@@ -24,7 +25,7 @@ from bodega.transport.router import Router
 from bodega.transport.tensors import download_model_file
 
 _LEDGER_TIMEOUT_SECONDS = 10.0
-_AGGREGATION_WAIT_SECONDS = 20.0
+_STALL_TIMEOUT_SECONDS = 20.0
 _DOWNLOAD_TIMEOUT_SECONDS = 120.0
 _MIN_BYTES_PER_SECOND = 1e5  # Extends the timeout of a download.
 
@@ -35,6 +36,7 @@ class ExportedModel(msgspec.Struct, frozen=True):
     path: Path
     version: int
     update_count: int
+    skipped_update_count: int = 0  # Accepted updates that were lost, and that the operator has skipped.
 
 
 async def export_model(
@@ -50,8 +52,12 @@ async def export_model(
     `metadata` is the manifest's.
     """
     path = choose_output_file(path, metadata)
+    skipped_count = 0
 
     async def download_file(router: Router, model: ModelVersion) -> None:
+        nonlocal skipped_count
+        state = await _fetch_aggregation_state(router)
+        skipped_count = sum(number <= model.last_update_number for number in state.skipped_update_numbers)
         if not metadata:
             with open_output_file(path) as descriptor:
                 await download_model_file(router, model, descriptor)
@@ -68,7 +74,7 @@ async def export_model(
             model = await _download_retained_version(router, download_file, version)
     except OSError as error:
         raise InputError(f"cannot write --output {path}: {error.strerror}") from error
-    return ExportedModel(path, model.version, model.last_update_number)
+    return ExportedModel(path, model.version, model.last_update_number - skipped_count, skipped_count)
 
 
 async def download_final_model(
@@ -80,13 +86,13 @@ async def download_final_model(
 
     If aggregation stalls first, raise NotFoundError unless `allow_incomplete`.
     """
-    accepted_count = await router.call_leader(CountAcceptedUpdates(), _LEDGER_TIMEOUT_SECONDS)
+    accepted_count = (await _fetch_aggregation_state(router)).accepted_count
     await router.refresh_topology()
     aggregated_count = await _wait_for_aggregation(router, accepted_count)
     if aggregated_count < accepted_count and not allow_incomplete:
         raise NotFoundError(
             f"the newest model version has only {aggregated_count} of the {accepted_count} accepted updates, "
-            f"and none was published for {_AGGREGATION_WAIT_SECONDS:g} s; the operator's `bodega status` "
+            f"and aggregation has stalled for {_STALL_TIMEOUT_SECONDS:g} s; the operator's `bodega status` "
             "shows the cause, and --allow-incomplete (allow_incomplete=True) takes that version anyway"
         )
     return await download_newest_version(router, download, _DOWNLOAD_TIMEOUT_SECONDS)
@@ -126,17 +132,20 @@ def _estimate_download_seconds(model: ModelVersion) -> float:
     return sum(part.byte_count for part in model.slices) / _MIN_BYTES_PER_SECOND
 
 
+async def _fetch_aggregation_state(router: Router) -> AggregationState:
+    return await router.call_leader(GetAggregationState(), _LEDGER_TIMEOUT_SECONDS)
+
+
 async def _wait_for_aggregation(router: Router, update_count: int) -> int:
-    """Return the aggregated count once it reaches `update_count`, or no version was published for a while."""
-    min_update_number = 0
+    """Return the aggregated count once it reaches `update_count`, or the aggregators make no progress."""
+    wait_seconds = _STALL_TIMEOUT_SECONDS
     while True:
-        model = await router.call_leader(
-            GetModelVersion(min_update_number, _AGGREGATION_WAIT_SECONDS),
-            _AGGREGATION_WAIT_SECONDS + _LEDGER_TIMEOUT_SECONDS,
-        )
-        if model is None or not min_update_number <= model.last_update_number < update_count:
-            return model.last_update_number if model else 0
-        min_update_number = model.last_update_number + 1
+        request = GetModelVersion(update_count, wait_seconds)  # An election restarts the wait.
+        await router.call_leader(request, 2 * wait_seconds + _LEDGER_TIMEOUT_SECONDS)
+        state = await _fetch_aggregation_state(router)
+        wait_seconds = _STALL_TIMEOUT_SECONDS - state.idle_seconds
+        if wait_seconds <= 0 or (state.model and state.aggregated_count >= update_count):
+            return state.aggregated_count
 
 
 async def download_newest_version(

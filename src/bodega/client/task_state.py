@@ -69,6 +69,7 @@ class TaskState:
         self._max_records = max_records
         self._expected_count = expected_count
         self._initial_step_count = initial_step_count
+        self._is_model_outdated = False
         self._is_exhausted = False
         self._has_ended_batches = False  # The trainer has asked for a batch and got none.
         self._is_abandoned = False
@@ -87,6 +88,7 @@ class TaskState:
     async def load_model(self) -> Tensors:
         if self.model is None:
             self.model = await self._engine.fetch_task_model()
+            self._is_model_outdated = self._engine.models.is_model_outdated
         return self.model.create_arrays()
 
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
@@ -298,7 +300,7 @@ class TaskState:
 
     async def _send_update(self, change: WeightChange) -> Verdict:
         engine = self._engine
-        if self._claims.is_lost:
+        if self._claims.is_lost or self._is_model_outdated:
             return _EXPIRED_VERDICT
         model = self.model or engine.models.model
         model = model or await engine.call_service(engine.models.fetch_newest_model())

@@ -21,6 +21,7 @@ class UpdateReport(msgspec.Struct):
     share: float | None  # This and the next are None in a `sum` run.
     clip_factor: float | None  # Below 1 only if release 0.2.0 accepted the update.
     token_count: int | None  # As the member stated it, rounded.
+    is_skipped: bool  # By `skip-lost-updates`, so no model version contains it.
 
 
 async def iter_update_reports(
@@ -45,6 +46,7 @@ async def iter_update_reports(
                         weight.share if weight else None,
                         min(weight.clip_factor, weight.buffer_clip_factor) if weight else None,
                         update.work or None,
+                        update.is_lost,
                     )
             if len(updates) < LIST_PAGE_UPDATES:
                 return

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from bodega.ledger import commands
+from bodega.ledger.aggregation_backlog import AggregationBacklog
 from bodega.ledger.clock import LedgerClock
 from bodega.ledger.database import LedgerDatabase
 from bodega.ledger.downloads import ModelDownloads
@@ -29,8 +30,9 @@ from bodega.protocol.errors import (
     TagKeyMismatchError,
 )
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.identity import Peer
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
@@ -59,6 +61,7 @@ class LedgerLeader:
         self._get_unix_time = context.runtime.get_unix_time
         self._submissions = Submissions(context, state, leadership)
         self._downloads = ModelDownloads()
+        self._backlog = AggregationBacklog(state.live, database)
         self._settings = settings
         self._state = state
         self._live = state.live
@@ -107,6 +110,7 @@ class LedgerLeader:
         if isinstance(command, commands.AcceptCommand):
             self._update_signal.notify_waiters()
         elif isinstance(command, commands.PublishCommand):
+            self._backlog.record_progress()
             self._model_signal.notify_waiters()
         elif isinstance(command, commands.TopologyCommand | commands.RevokeCommand):
             self._control_signal.notify_waiters()
@@ -204,20 +208,47 @@ class LedgerLeader:
     async def get_model_version(
         self, peer: Peer, request: messages.GetModelVersion
     ) -> messages.ModelVersion | None:
-        live = self._live
+        live, min_number = self._live, request.min_update_number
+        if request.starts_task and self._config.manifest.aggregation == Aggregation.MEAN:
+            min_number = max(min_number, self._backlog.find_required_update_number(peer.member_number))
 
         def is_published() -> bool:
-            return live.model is not None and live.model.last_update_number >= request.min_update_number
+            return live.model is not None and live.model.last_update_number >= min_number
 
         if request.wait_seconds and not is_published():
-            self._awaited_update_numbers[request.min_update_number] += 1
+            self._awaited_update_numbers[min_number] += 1
             self._update_signal.notify_waiters()
             try:
                 await self._wait_until(self._model_signal, is_published, request.wait_seconds)
             finally:
-                self._awaited_update_numbers -= collections.Counter([request.min_update_number])
+                self._awaited_update_numbers[min_number] -= 1
+                if not self._awaited_update_numbers[min_number]:
+                    del self._awaited_update_numbers[min_number]
         await self._leadership.confirm_leadership()
-        return live.model
+        return live.model if is_published() or not request.starts_task else None
+
+    async def get_aggregation_state(
+        self, peer: Peer, request: messages.GetAggregationState
+    ) -> messages.AggregationState:
+        live = self._live
+        await self._wait_until(
+            self._update_signal,
+            lambda: live.model is None or live.model.last_update_number < live.update_count,
+            request.wait_seconds,
+        )
+        await self._leadership.confirm_leadership()
+        return messages.AggregationState(
+            live.model,
+            live.update_count,
+            live.get_mark(),
+            self._backlog.compute_idle_seconds(),
+            () if peer.role == Role.NODE else live.lost_update_numbers,
+        )
+
+    async def report_aggregation_progress(
+        self, peer: Peer, request: messages.ReportAggregationProgress
+    ) -> None:
+        self._backlog.record_progress()
 
     async def list_model_versions(
         self, peer: Peer, request: messages.ListModelVersions
@@ -232,6 +263,7 @@ class LedgerLeader:
         return self._database.read_models(versions[: min(request.max_count, _MAX_LISTED_ROWS)])
 
     async def publish_model_version(self, peer: Peer, request: messages.PublishModelVersion) -> Any:
+        await self._check_marks([request.mark])
         return _raise_if_error(await self._submissions.publish_model(request))
 
     async def get_blob_retention(

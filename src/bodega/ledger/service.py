@@ -43,6 +43,8 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.CountAcceptedUpdates: LedgerLeader.count_updates,
     messages.ListUpdates: LedgerLeader.list_updates,
     messages.GetModelVersion: LedgerLeader.get_model_version,
+    messages.GetAggregationState: LedgerLeader.get_aggregation_state,
+    messages.ReportAggregationProgress: LedgerLeader.report_aggregation_progress,
     messages.ListModelVersions: LedgerLeader.list_model_versions,
     messages.PublishModelVersion: LedgerLeader.publish_model_version,
     messages.ForgetModelVersion: LedgerLeader.forget_model_version,

@@ -286,12 +286,41 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 class GetModelVersion(LedgerRequest[ModelVersion | None]):
     """Return the newest version, waiting for one that contains `min_update_number`. None before version 0.
 
-    Such a wait makes the aggregator publish that update at once.
+    Such a wait makes the aggregator publish that update at once. With `starts_task`, it also waits for the
+    accepted updates that a task of a `mean` run needs, and returns None instead of a version that lacks any.
     """
 
     roles = MEMBERS | NODES | OPERATORS
     min_update_number: Count = 0
     wait_seconds: WaitSeconds = 0.0
+    starts_task: bool = False
+
+
+class AggregationState(msgspec.Struct):
+    """One committed prefix of the ledger, which ends at `mark`."""
+
+    model: ModelVersion | None
+    accepted_count: int
+    mark: HistoryMark = START_MARK
+    idle_seconds: float = 0.0  # Since the last publication, report of progress or election.
+    skipped_update_numbers: tuple[int, ...] = ()  # See DiscardUpdate. Empty for a node.
+
+    @property
+    def aggregated_count(self) -> int:
+        return self.model.last_update_number if self.model else 0
+
+
+class GetAggregationState(LedgerRequest[AggregationState]):
+    """The wait ends once an accepted update is in no version."""
+
+    roles = MEMBERS | NODES | OPERATORS
+    wait_seconds: WaitSeconds = 0.0
+
+
+class ReportAggregationProgress(LedgerRequest[None]):
+    """The next version has advanced."""
+
+    roles = NODES
 
 
 class ListModelVersions(LedgerRequest[list[ModelVersion]]):
@@ -317,6 +346,7 @@ class PublishModelVersion(LedgerRequest[ModelVersion]):
     roles = NODES
     model: ModelVersion
     blob_receipts: list[list[BlobReceipt]]  # For each of `model.blob_locations`, from its stores.
+    mark: HistoryMark = START_MARK  # Covers the base version and the updates. Checked as by VerifyHistory.
 
 
 class BlobRetention(msgspec.Struct):

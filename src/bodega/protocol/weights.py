@@ -2,6 +2,10 @@
 
 import msgspec
 
+# A task starts from a version with every update of its member whose nominal share is above this. Otherwise
+# much of the model's progress would be missing from its start.
+MAX_CONCURRENT_SHARE = 0.1
+
 
 class UpdateWeight(msgspec.Struct, array_like=True, gc=False):
     """A round is a sequence of updates whose shares add up to about 1: one task of each training session."""

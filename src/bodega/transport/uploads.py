@@ -36,11 +36,16 @@ _windows: weakref.WeakKeyDictionary[Router, ChunkWindow] = weakref.WeakKeyDictio
 
 
 async def upload_blob(
-    router: Router, blob_name: str, data: BlobData, digest: bytes | None = None, node: str = ""
+    router: Router,
+    blob_name: str,
+    data: BlobData,
+    digest: bytes | None = None,
+    node: str = "",
+    on_progress: Callable[[int], None] = lambda _: None,
 ) -> UploadedBlob:
     """Return once the ledger's quorum of stores holds it. Outages and refusals are retried for ever."""
     digest = digest or await compute_digest(data)
-    progress = await Upload(router, blob_name, digest, data, node=node).run()
+    progress = await Upload(router, blob_name, digest, data, node=node, on_progress=on_progress).run()
     return UploadedBlob(digest, len(data), progress.receipts)
 
 
@@ -88,7 +93,10 @@ def choose_first_offset(byte_count: int, is_retry: bool) -> int:
 
 
 class Upload:
-    """With `acceptance`, the store that completes the blob also asks the ledger for the verdict."""
+    """With `acceptance`, the store that completes the blob also asks the ledger for the verdict.
+
+    `on_progress` gets the offset up to which a store has the blob.
+    """
 
     def __init__(
         self,
@@ -99,6 +107,7 @@ class Upload:
         acceptance: AcceptUpdate | None = None,
         slack_seconds: float = 0.0,
         node: str = "",
+        on_progress: Callable[[int], None] = lambda _: None,
     ) -> None:
         if not len(data):
             raise InputError(f"blob {blob_name} is empty")
@@ -112,6 +121,7 @@ class Upload:
         self._slack_seconds = slack_seconds  # Of the first call.
         self._window = _windows.get(router) or _windows.setdefault(router, ChunkWindow())
         self._node = node  # Of a server.
+        self._on_progress = on_progress
         self._is_retry = False
         self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
         self._may_restart = True  # At a store that has no part of the blob.
@@ -173,6 +183,7 @@ class Upload:
         def record_progress(progress: UploadProgress) -> None:
             self._partial_upload_stores = list(filter(None, (store, progress.replica)))
             self._may_restart = False
+            self._on_progress(progress.next_offset)
 
         offset = choose_first_offset(len(self._data), self._is_retry)
         self._is_retry = True

@@ -186,7 +186,7 @@ class Engine:
             self._router.start_background_task(send_report())
 
     def request_stop(self) -> None:
-        self.is_stopping = True
+        self.is_stopping = self.models.is_stopping = True
         self.set_demand(0)
 
     def has_pending_records(self) -> bool:

@@ -1,0 +1,14 @@
+# K17: A damaged initial model became version 0
+
+**Found by** a model testing aggregation.
+
+**Symptom.** One block of the aggregator's copy was overwritten before the first start. Version 0 had 1,024 wrong weights, and `audit` passed.
+
+**Cause.** The file had no digest.
+
+**Fix.** `init` puts its digest into the manifest. Each aggregator checks its own copy before its first slice of version 0, and fails with the file's path. One with an intact copy can publish instead.
+A run that an earlier release created has no digest, and is not checked.
+
+**Test.** `test_damaged_copy_does_not_become_version_0` in `tests/cluster/test_initial_model.py`.
+
+**Cost.** `init` and each aggregator hash the model once. One new field in the manifest.
