@@ -13,6 +13,7 @@ from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import AccessDeniedError, ConflictError
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
+from bodega.transport.peer_authentication import PeerAuthenticationError
 
 _LOW_DISK_BYTES = 2**30
 _MAX_AGGREGATION_LAG_SECONDS = 30
@@ -101,7 +102,7 @@ class Diagnosis:
             )
         if self._cluster.is_local(process) and process.name not in self._running_names:
             return "Not running", f"Run `bodega up {path} --detach`; logs are in {path}/nodes/*/logs."
-        if isinstance(self._poll.errors.get(process.name), AccessDeniedError):
+        if isinstance(self._poll.errors.get(process.name), AccessDeniedError | PeerAuthenticationError):
             return (
                 "Failing authentication (an expired certificate, or another cluster on the port)",
                 f"Check what listens there; `bodega node renew {path}` issues new certificates.",

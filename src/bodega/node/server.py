@@ -51,7 +51,7 @@ class ServerProcess:
             runtime.disk.sync_directory(directory.parent)
 
         control = load_control_state(self._control_path, config.topology)
-        router = Router(runtime, control.topology)
+        router = Router(runtime, control.topology, is_server=True)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None

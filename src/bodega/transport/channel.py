@@ -33,6 +33,7 @@ from bodega.transport.framing import (
     FrameKind,
     join_frame,
 )
+from bodega.transport.peer_authentication import PeerConnector
 
 _MAX_QUEUED_NOTIFICATION_BYTES = 64 * 2**20
 _MAX_NOTIFICATIONS_BEFORE_CONNECT = 64
@@ -112,7 +113,10 @@ class Channel(FramedConnection):
     """Fails all of its calls when the connection is lost, and is not reused afterwards."""
 
     def __init__(
-        self, network: Network, process: ProcessInfo, on_change: Callable[["Channel"], None] = lambda _: None
+        self,
+        network: Network | PeerConnector,
+        process: ProcessInfo,
+        on_change: Callable[["Channel"], None] = lambda _: None,
     ) -> None:
         """`on_change` is called after each new `report`, and once on closing, before the calls fail."""
         super().__init__(limits.MAX_SERVER_FRAME_BYTES)
@@ -289,14 +293,14 @@ class Channel(FramedConnection):
             if (call := self._calls.get(call_id)) is not None:
                 call.progress_time = self.receive_time
 
-    async def _connect(self, network: Network) -> None:
+    async def _connect(self, network: Network | PeerConnector) -> None:
         def start_handshake() -> Channel:
             self.accept_time = self.loop.time()
             return self
 
         try:
             await network.connect(self.process, start_handshake)
-        except InputError as error:
+        except BodegaError as error:
             self.close(error)
         except OSError as error:
             reason = error.strerror or str(error) or type(error).__name__

@@ -22,6 +22,7 @@ from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.channel import Channel
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
+from bodega.transport.peer_authentication import PeerConnector
 
 _SILENCE_SECONDS = 1.0  # A working gateway answers a call, or reports progress on it, within 0.75 s.
 _MAINTENANCE_DELAY_RANGE_SECONDS = (2.0, 15.0)
@@ -38,7 +39,7 @@ class GatewayLink:
 
     def __init__(
         self,
-        runtime: Runtime,
+        connector: PeerConnector,
         process: ProcessInfo,
         name: str,
         on_change: Callable[["GatewayLink", Channel], None],
@@ -49,7 +50,7 @@ class GatewayLink:
         self.report = HealthReport()
         self.ping: asyncio.Future[HealthReport] | None = None  # The newest one.
         self.ping_time = -math.inf  # Of the first ping since the last answer.
-        self._runtime = runtime
+        self._connector = connector
         self._on_change = functools.partial(on_change, self)
 
     @property
@@ -73,7 +74,7 @@ class GatewayLink:
     def get_channel(self, is_bulk: bool) -> Channel:
         channel = self.channels.get(is_bulk)
         if channel is None or channel.is_closed:
-            channel = self.channels[is_bulk] = Channel(self._runtime.network, self.process, self._on_change)
+            channel = self.channels[is_bulk] = Channel(self._connector, self.process, self._on_change)
         return channel
 
     def close_channel(self, is_bulk: bool, error: BodegaError) -> None:
@@ -88,10 +89,16 @@ class GatewayLink:
 
 class GatewayLinks:
     def __init__(
-        self, runtime: Runtime, topology: Topology, health: HealthTable, refresh_topology: Callable[[], None]
+        self,
+        runtime: Runtime,
+        connector: PeerConnector,
+        topology: Topology,
+        health: HealthTable,
+        refresh_topology: Callable[[], None],
     ) -> None:
         self.links: list[GatewayLink] = []  # The first is in use.
         self._runtime = runtime
+        self._connector = connector
         self._health = health
         self._refresh_topology = refresh_topology
         self._search: asyncio.Task[None] | None = None
@@ -119,10 +126,10 @@ class GatewayLinks:
         known_addresses = {link.process.address for link in self.links}
         added = [process for address, process in gateways.items() if address not in known_addresses]
         for process in self._runtime.random.sample(added, len(added)):
-            self.links.append(GatewayLink(self._runtime, process, process.name, self._handle_change))
+            self.links.append(GatewayLink(self._connector, process, process.name, self._handle_change))
         if len(self.links) == 1:  # A second connection to a load balancer may reach another gateway.
             process, name = self.current.process, f"{self.current.name} (second connection)"
-            self.links.append(GatewayLink(self._runtime, process, name, self._handle_change))
+            self.links.append(GatewayLink(self._connector, process, name, self._handle_change))
 
     def get_link(self, index: int) -> GatewayLink:
         """Index 0 is the gateway in use. Higher ones cycle through it and the best few others."""

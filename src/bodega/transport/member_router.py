@@ -44,7 +44,9 @@ def _is_large(request: Request[Any]) -> bool:
 class MemberRouter(Router):
     def __init__(self, runtime: Runtime, topology: Topology) -> None:
         super().__init__(runtime, topology)
-        self.gateways = GatewayLinks(runtime, topology, self.health, self.schedule_topology_refresh)
+        self.gateways = GatewayLinks(
+            runtime, self._connector, topology, self.health, self.schedule_topology_refresh
+        )
         self._retry_budget = RetryBudget()
 
     def update_topology(self, topology: Topology) -> None:

@@ -33,6 +33,7 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.channel import Channel, FutureCall
 from bodega.transport.framing import FrameKind
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
+from bodega.transport.peer_authentication import PeerConnector
 from bodega.transport.peer_monitor import MAX_SILENCE_SECONDS, PeerMonitor
 from bodega.transport.retry import MAX_BACKOFF_SECONDS, compute_backoff
 
@@ -60,8 +61,9 @@ class Attempt:
 class Router:
     """One process's connections to the cluster. Use it from one event loop, and close it."""
 
-    def __init__(self, runtime: Runtime, topology: Topology) -> None:
+    def __init__(self, runtime: Runtime, topology: Topology, *, is_server: bool = False) -> None:
         self.runtime = runtime
+        self._connector = PeerConnector(runtime.network, None if is_server else self._list_peers)
         self.topology = topology
         self.topology_changed = ChangeSignal()
         self.health = HealthTable(lambda name: self.topology.processes.get(name))
@@ -245,7 +247,7 @@ class Router:
     def get_channel(self, process_name: str) -> Channel:
         channel = self._channels.get(process_name)
         if channel is None or channel.is_closed:
-            channel = Channel(self.runtime.network, self._describe_process(process_name), self._handle_change)
+            channel = Channel(self._connector, self._describe_process(process_name), self._handle_change)
             self._channels[process_name] = channel
         return channel
 
@@ -273,6 +275,10 @@ class Router:
 
     def _describe_process(self, process_name: str) -> ProcessInfo:
         return self.topology.processes[process_name]
+
+    def _list_peers(self, role: ProcessRole) -> list[ProcessInfo]:
+        processes = self.topology.processes
+        return [self._describe_process(name) for name, process in processes.items() if process.role == role]
 
     def start_call(
         self,
