@@ -1,10 +1,12 @@
 """What `bodega status` reports while a real cluster restarts, and after it has lost its model."""
 
 import asyncio
+import json
 import shutil
 
 from bodega.cluster.launcher import launch_cluster, start_cluster, stop_cluster
 from bodega.cluster.status import fetch_status
+from bodega.transport.tls import TlsNetwork
 from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until
 
 TEXTS = [f"record {number}" for number in range(700)]
@@ -34,3 +36,16 @@ def test_counts_are_current_or_unknown_during_a_restart_and_a_lost_model_is_an_o
     start_cluster(cluster)
     wait_until(lambda: any("newest model version" in p.description for p in get_status(cluster).problems))
     assert "not serving" in run_command("status", cluster.path, expected_exit_code=1).output
+
+
+def test_handshakes_that_outlast_a_poll_are_no_outage(start_new_cluster, monkeypatch):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    connect = TlsNetwork.connect
+
+    async def connect_slowly(*arguments):
+        await asyncio.sleep(2.5)
+        await connect(*arguments)
+
+    monkeypatch.setattr(TlsNetwork, "connect", connect_slowly)
+    status = json.loads(run_command("status", cluster.path, "--json").stdout)
+    assert (status["is_serving"], status["done_tag_count"]) == (True, 0)

@@ -8,7 +8,7 @@ from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.members import MemberReport, escape_name
-from bodega.cluster.status import ClusterStatus, ProcessReport, fetch_status
+from bodega.cluster.status import ClusterStatus, ProcessReport, fetch_confirmed_status
 
 _MAX_LISTED_MEMBER_COUNT = 8
 
@@ -18,7 +18,7 @@ _MAX_LISTED_MEMBER_COUNT = 8
 @json_option
 def show_status(cluster: ClusterDirectory, as_json: bool) -> None:
     """Print health and progress. Exits with 1 unless the cluster serves."""
-    status = asyncio.run(fetch_status(cluster))
+    status = asyncio.run(fetch_confirmed_status(cluster))
     if as_json:
         print_json(status)
     else:

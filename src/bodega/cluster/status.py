@@ -28,6 +28,7 @@ _HANDSHAKE_SECONDS = 0.01  # A first poll makes one TLS handshake per process, a
 _FOLLOW_UP_TIMEOUT_SECONDS = 1.5
 _SETTLE_ATTEMPT_COUNT = 3
 _SETTLE_DELAY_SECONDS = 0.1
+_CONFIRMATION_SECONDS = 5.0  # Longer than an election.
 
 
 class ProcessReport(msgspec.Struct):
@@ -84,19 +85,44 @@ async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
     return (await observe_cluster(cluster)).status
 
 
+async def fetch_confirmed_status(cluster: ClusterDirectory) -> ClusterStatus:
+    """Report an outage or an unknown count only if it lasts through further polls.
+
+    One poll proves neither: on a busy host the TLS handshakes alone outlast its timeout, and it may fall into
+    a handover of leadership. The further polls use the connections of the first.
+    """
+    loop = asyncio.get_running_loop()
+    async with cluster.connect_as_operator() as router:
+        observation = await _observe_through_router(cluster, router)
+        deadline = loop.time() + _CONFIRMATION_SECONDS
+        while not _is_conclusive(observation) and not cluster.is_stopped() and loop.time() < deadline:
+            await asyncio.sleep(_SETTLE_DELAY_SECONDS)
+            observation = await _observe_through_router(cluster, router)
+    return observation.status
+
+
+def _is_conclusive(observation: Observation) -> bool:
+    status = observation.status
+    return status.is_serving and observation.ledger is not None and status.done_tag_count is not None
+
+
 async def observe_cluster(cluster: ClusterDirectory) -> Observation:
     async with cluster.connect_as_operator() as router:
+        return await _observe_through_router(cluster, router)
+
+
+async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> Observation:
+    poll = await _poll_own_processes(cluster, router)
+    summary, control = await _ask_ledger(router, poll)
+    # The shards save an accepted update a moment after the ledger.
+    for _ in range(_SETTLE_ATTEMPT_COUNT):
+        done_count = poll.sum_current_metric(router.topology.replicas, "done_tag_count")
+        if poll.errors or summary is None or done_count == summary.accepted_record_count:
+            break
+        await asyncio.sleep(_SETTLE_DELAY_SECONDS)
         poll = await _poll_own_processes(cluster, router)
         summary, control = await _ask_ledger(router, poll)
-        # The shards save an accepted update a moment after the ledger.
-        for _ in range(_SETTLE_ATTEMPT_COUNT):
-            done_count = poll.sum_current_metric(router.topology.replicas, "done_tag_count")
-            if poll.errors or summary is None or done_count == summary.accepted_record_count:
-                break
-            await asyncio.sleep(_SETTLE_DELAY_SECONDS)
-            poll = await _poll_own_processes(cluster, router)
-            summary, control = await _ask_ledger(router, poll)
-        is_model_missing = await _is_model_missing(router, poll, summary)
+    is_model_missing = await _is_model_missing(router, poll, summary)
     status = _build_status(cluster, router.topology, poll, summary, control)
     if is_model_missing:
         status.is_serving = status.is_healthy = False
@@ -196,9 +222,7 @@ def _build_status(
 
     return ClusterStatus(
         run_id=cluster.read_config().plan.manifest.run_id,
-        is_serving=has_model
-        and has_gateway
-        and all(group.leader and _is_consistent(poll, group.name) for group in groups),
+        is_serving=has_model and has_gateway and are_groups_serving(poll, groups),
         is_healthy=not problems,
         done_tag_count=poll.sum_current_metric(topology.replicas, "done_tag_count"),
         accepted_update_count=get_ledger_count(
@@ -222,6 +246,10 @@ def _build_status(
         processes=processes,
         groups=groups,
     )
+
+
+def are_groups_serving(poll: StatusPoll, groups: list[GroupReport]) -> bool:
+    return all(group.leader and _is_consistent(poll, group.name) for group in groups)
 
 
 def _is_consistent(poll: StatusPoll, group: str) -> bool:
