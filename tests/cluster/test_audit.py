@@ -3,10 +3,14 @@
 import json
 import shutil
 
+import psutil
 import pytest
 
+from bodega import InputError
+from bodega.cluster import audit
 from bodega.cluster.audit import find_count_mismatches, find_version_errors
-from bodega.cluster.launcher import stop_cluster
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.launcher import launch_cluster, start_process, stop_cluster
 from bodega.node import layout
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
@@ -101,3 +105,24 @@ def test_versions_must_partition_the_updates(versions):
 
     assert find_errors([(0, 0), (1, 3), (2, 5)]) == []
     assert len(find_errors(versions)) == 1
+
+
+def test_the_audit_of_a_stopped_cluster_serves_no_member(start_new_cluster, tmp_path, monkeypatch):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    stop_cluster(cluster)
+    backup = ClusterDirectory(shutil.copytree(cluster.path, tmp_path / "backup"))
+    run_checks = audit._Audit.run
+
+    async def start_clusters_during_audit(*arguments, **options):
+        with pytest.raises(InputError, match="`bodega audit` is checking"):
+            await launch_cluster(backup)
+        running_names = {name for name, pid in get_pids(backup).items() if pid}
+        assert running_names == {"server-1-registry-1", "server-1-store"}
+        gateway = psutil.Process(start_process(cluster, "server-1-gateway"))
+        assert gateway.wait(60) == 2
+        await run_checks(*arguments, **options)
+
+    monkeypatch.setattr(audit._Audit, "run", start_clusters_during_audit)
+    assert run_audit(backup, 0)["model_version_count"] == 1
+    assert not any(get_pids(backup).values())
+    run_command("up", cluster.path, "--detach")

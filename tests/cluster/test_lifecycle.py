@@ -139,3 +139,16 @@ def test_status_names_the_loss_of_every_replica(create_cluster):
             in run_command("status", cluster.path, expected_exit_code=1).stdout
         )
     )
+
+
+def test_up_in_the_foreground_restarts_a_process_of_an_added_node(create_cluster):
+    cluster = create_cluster(node_count=1, tag_scheme="shared-key")
+    with start_command("up", cluster.path) as supervisor:
+        try:
+            asyncio.run(wait_until_serving(cluster))
+            run_command("node", "add", cluster.path)
+            killed_pid = get_pids(cluster)["server-2-store"]
+            os.kill(killed_pid, signal.SIGKILL)
+            wait_until(lambda: get_pids(cluster)["server-2-store"] not in (None, killed_pid), 30)
+        finally:
+            supervisor.terminate()

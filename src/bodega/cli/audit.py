@@ -1,11 +1,10 @@
 """`bodega audit`."""
 
-import asyncio
-
 import click
 
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json
+from bodega.cli.signals import run_until_signalled
 from bodega.cluster.audit import audit_cluster
 from bodega.cluster.directory import ClusterDirectory
 
@@ -20,7 +19,7 @@ def run_audit(cluster: ClusterDirectory, as_json: bool) -> None:
 
     It reads every replica whole. A stopped cluster on this host is started for the audit and stopped again.
     """
-    report = asyncio.run(audit_cluster(cluster))
+    report = run_until_signalled(audit_cluster(cluster))
     if as_json:
         print_json(report)
     else:

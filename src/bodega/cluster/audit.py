@@ -11,10 +11,9 @@ from collections.abc import Iterable
 import msgspec
 import numpy as np
 
+from bodega.cluster.audit_start import run_for_audit
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.status import poll_cluster
-from bodega.node import layout
 from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.digests import BlobHasher
@@ -29,10 +28,9 @@ from bodega.protocol.ledger_messages import (
 from bodega.protocol.process_messages import GetStateDigest, StateDigest
 from bodega.protocol.shard_messages import CountDoneTags
 from bodega.protocol.store_messages import ReadChunk
-from bodega.protocol.topology import ProcessRole, format_shard_group
+from bodega.protocol.topology import format_shard_group
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
-_START_TIMEOUT_SECONDS = 60.0
 _CALL_TIMEOUT_SECONDS = 15.0
 _SCAN_TIMEOUT_SECONDS = 4 * 3600.0  # A scan reads a replica's whole index.
 _MAX_CONCURRENT_SCANS = 8
@@ -56,14 +54,11 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
     """A cluster that is local and wholly stopped is started, and stopped again."""
     report = AuditReport()
     is_stopped = cluster.is_stopped()
-    try:
+    async with contextlib.AsyncExitStack() as cleanup:
         if is_stopped:
-            report.findings += await _start_for_audit(cluster)
+            report.findings += await cleanup.enter_async_context(run_for_audit(cluster))
         async with cluster.connect_as_operator() as router:
             await _Audit(router, report).run(has_just_started=is_stopped)
-    finally:
-        if is_stopped:
-            stop_cluster(cluster)
     report.passed = not report.findings
     return report
 
@@ -103,36 +98,6 @@ def find_version_errors(versions: list[ModelVersion], accepted_update_count: int
             )
         last_update_number = model.last_update_number
     return errors
-
-
-async def _start_for_audit(cluster: ClusterDirectory) -> list[str]:
-    """Start all but the key service; return the findings of that start."""
-    findings = []
-    stored_replicas = _list_stored_replicas(cluster)
-    nodes = {p.node for p in cluster.list_local_processes() if p.role != ProcessRole.KEY_SERVICE}
-    try:
-        await launch_cluster(cluster, _START_TIMEOUT_SECONDS, nodes)
-    except OutcomeUnknownError as error:
-        findings.append(str(error))
-    topology = cluster.read_topology()  # The start has brought it up to date.
-    return findings + [
-        f"{group} on {name} had no data, and was copied from its peers"
-        for group, voters in topology.replicas.items()
-        for name in voters
-        if group not in topology.retiring_replicas and (group, name) not in stored_replicas
-    ]
-
-
-def _list_stored_replicas(cluster: ClusterDirectory) -> set[tuple[str, str]]:
-    """Return the group and process name of each replica that has files."""
-    return {
-        (directory.name, process.name)
-        for process in cluster.list_local_processes()
-        for directory in layout.get_data_directory(
-            cluster.get_node_directory(process.node), process.name
-        ).glob(f"{layout.GROUPS_DIRECTORY_NAME}/*")
-        if any(directory.glob("*/*"))
-    }
 
 
 class _Audit:

@@ -87,8 +87,12 @@ class ClusterDirectory:
             all_machines = config.machines | {machine.name: machine for machine in machines}
             write_config_file(self.config_path, msgspec.structs.replace(config, machines=all_machines))
 
+    @property
+    def nodes_path(self) -> Path:
+        return self.path / "nodes"
+
     def get_node_directory(self, node: str) -> Path:
-        return self.path / "nodes" / node
+        return self.nodes_path / node
 
     def is_local(self, process: ProcessInfo) -> bool:
         """Tell whether `process` runs on this host, out of this directory."""
@@ -114,7 +118,7 @@ class ClusterDirectory:
     def list_node_directories(self) -> list[Path]:
         """Return every node directory that is present, whether or not its node is local or a member."""
         self._check_initialized()
-        directories = sorted((self.path / "nodes").glob("*"))
+        directories = sorted(self.nodes_path.glob("*"))
         return [directory for directory in directories if layout.get_config_path(directory).exists()]
 
     @contextlib.asynccontextmanager

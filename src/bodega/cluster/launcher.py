@@ -1,15 +1,19 @@
 """Runs the local nodes of a cluster directory as detached processes."""
 
 import asyncio
+import contextlib
+import fcntl
 import logging
-from collections.abc import Collection, Mapping
+import os
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.revocation import deliver_revocations
-from bodega.cluster.status import fetch_status
+from bodega.cluster.status import Observation, observe_cluster
 from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.topology import ProcessInfo
 
 logger = logging.getLogger(__name__)
 
@@ -53,22 +57,52 @@ async def wait_until_serving(
     cluster: ClusterDirectory,
     timeout_seconds: float = SERVING_TIMEOUT_SECONDS,
     process_names: Collection[str] | None = None,
+    is_serving: Callable[[Observation], bool] = lambda observation: observation.status.is_serving,
 ) -> None:
     """Wait until the cluster serves and `process_names`, by default all that run here, have caught up."""
     deadline = asyncio.get_running_loop().time() + timeout_seconds
     while True:
-        status = await fetch_status(cluster)
+        observation = await observe_cluster(cluster)
+        status = observation.status
         awaited = [
             process
             for process in status.processes
             if (process.pid is not None if process_names is None else process.name in process_names)
         ]
-        if status.is_serving and all(process.is_ready for process in awaited):
+        if is_serving(observation) and all(process.is_ready for process in awaited):
             return
         if asyncio.get_running_loop().time() > deadline:
             details = "".join(f"\n- {problem.description}" for problem in status.problems)
             raise OutcomeUnknownError(f"the cluster does not serve after {timeout_seconds:g} s:{details}")
         await asyncio.sleep(supervisor.POLL_SECONDS)
+
+
+async def launch_processes(
+    cluster: ClusterDirectory,
+    processes: Iterable[ProcessInfo],
+    wait_until_ready: Callable[[list[str]], Awaitable[None]],
+    cpus: Collection[int] | None = None,
+) -> dict[str, int]:
+    """Start those of `processes` that are not running, and call `wait_until_ready` with their names.
+
+    If one exits, stop the others started. Return the started pids by process name.
+    """
+    local_processes = {process.name: cluster.get_local_process(process) for process in processes}
+    pids = {name: local.spawn(cpus=cpus) for name, local in local_processes.items() if not local.read_pid()}
+    readiness = asyncio.ensure_future(wait_until_ready(list(pids)))
+    try:
+        while not readiness.done():
+            await asyncio.wait([readiness], timeout=supervisor.POLL_SECONDS)
+            for name, pid in list(pids.items()):
+                if (exit_code := supervisor.poll_exit_code(pid)) is not None:
+                    del pids[name]
+                    if local_processes[name].read_pid() is None:  # Otherwise another command started it too.
+                        supervisor.terminate_pids(pids.values())
+                        raise local_processes[name].describe_exit(exit_code)
+        readiness.result()
+    finally:
+        readiness.cancel()
+    return pids
 
 
 async def launch_cluster(
@@ -81,29 +115,35 @@ async def launch_cluster(
 
     Return the started pids by process name.
     """
-    configure_gateways(cluster)  # After an interrupted upgrade, their processes could not start.
-    processes = {
-        process.name: cluster.get_local_process(process) for process in cluster.list_local_processes()
-    }
-    pids = start_cluster(cluster, cpus=cpus, nodes=nodes)
-    serving = asyncio.ensure_future(wait_until_serving(cluster, timeout_seconds, list(pids)))
-    try:
-        while not serving.done():
-            await asyncio.wait([serving], timeout=supervisor.POLL_SECONDS)
-            for name, pid in list(pids.items()):
-                if (exit_code := supervisor.poll_exit_code(pid)) is not None:
-                    del pids[name]
-                    if processes[name].read_pid() is None:  # Otherwise another command started it too.
-                        supervisor.terminate_pids(pids.values())
-                        raise processes[name].describe_exit(exit_code)
-        serving.result()
-    finally:
-        serving.cancel()
+    with hold_start_lock(cluster):
+        configure_gateways(cluster)  # After an interrupted upgrade, their processes could not start.
+        pids = await launch_processes(
+            cluster,
+            [process for process in cluster.list_local_processes() if nodes is None or process.node in nodes],
+            lambda names: wait_until_serving(cluster, timeout_seconds, names),
+            cpus,
+        )
     await deliver_revocations(cluster)
     if needs_gateways(cluster):
         await add_gateways(cluster)
         pids |= await launch_cluster(cluster, timeout_seconds, nodes, cpus)
     return pids
+
+
+@contextlib.contextmanager
+def hold_start_lock(cluster: ClusterDirectory, is_exclusive: bool = False) -> Iterator[None]:
+    """Commands that start processes share this lock. An audit, which stops them again, holds it alone."""
+    cluster.read_config()  # It explains a directory that is no cluster's.
+    cluster.nodes_path.mkdir(mode=0o700, exist_ok=True)
+    with contextlib.ExitStack() as cleanup:
+        descriptor = os.open(cluster.nodes_path, os.O_RDONLY | os.O_DIRECTORY)
+        cleanup.callback(os.close, descriptor)
+        try:
+            fcntl.flock(descriptor, (fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+        except BlockingIOError:
+            holder = "another command is starting" if is_exclusive else "`bodega audit` is checking"
+            raise InputError(f"{holder} the stopped cluster in {cluster.path}; wait until it ends") from None
+        yield
 
 
 async def supervise_cluster(cluster: ClusterDirectory) -> None:
@@ -124,9 +164,10 @@ async def supervise_cluster(cluster: ClusterDirectory) -> None:
         await launch_cluster(cluster)
     processes = cluster.list_local_processes()
     directories = dict.fromkeys(cluster.get_node_directory(process.node) for process in processes)
-    announcement = asyncio.ensure_future(announce_serving())
-    try:
-        await supervisor.Supervisor(directories).run()
-    finally:
-        announcement.cancel()
+    with hold_start_lock(cluster):
+        announcement = asyncio.ensure_future(announce_serving())
+        try:
+            await supervisor.Supervisor(directories, cluster.list_node_directories).run()
+        finally:
+            announcement.cancel()
     supervisor.terminate_node_processes(cluster.list_node_directories())  # Nodes that were added meanwhile.

@@ -186,18 +186,36 @@ class _Child:
 class Supervisor:
     """Keeps every process of some nodes running until SIGTERM or SIGINT, and passes on SIGHUP.
 
-    It adopts processes that are already running.
+    It adopts processes that are already running, and each further node of `list_candidates` once another
+    command has started it.
     """
 
-    def __init__(self, node_directories: Iterable[Path]) -> None:
+    def __init__(
+        self, node_directories: Iterable[Path], list_candidates: Callable[[], Iterable[Path]] = list
+    ) -> None:
         self._terminated = asyncio.Event()
+        self._list_candidates = list_candidates
         self._children: list[_Child] = []
-        for directory in map(Path.resolve, node_directories):
-            config = read_process_config(directory)
-            lock_pid_file(layout.get_pid_path(directory, _SUPERVISOR_NAME))
-            for process in config.topology.processes.values():
-                if process.node == config.name:
-                    self._children.append(_Child(LocalProcess(directory, process.name)))
+        for directory in node_directories:
+            self._add_node(directory.resolve())
+
+    def _add_node(self, directory: Path) -> None:
+        config = read_process_config(directory)
+        lock_pid_file(layout.get_pid_path(directory, _SUPERVISOR_NAME))
+        # A replaced node has its predecessor's path.
+        known_processes = [child.process for child in self._children]
+        for info in config.topology.processes.values():
+            if info.node == config.name and LocalProcess(directory, info.name) not in known_processes:
+                self._children.append(_Child(LocalProcess(directory, info.name)))
+
+    def _adopt_started_nodes(self) -> None:
+        for directory in map(Path.resolve, self._list_candidates()):
+            # The node may be removed, or get another supervisor, at this moment.
+            with contextlib.suppress(InputError, OSError):
+                if LocalProcess(directory, _SUPERVISOR_NAME).read_pid() is None and any(
+                    process.read_pid() for process in list_started_processes(directory)
+                ):
+                    self._add_node(directory)
 
     async def run(self) -> None:
         """Stop every process before returning. Raise InputError if a first start fails on bad input."""
@@ -207,6 +225,7 @@ class Supervisor:
             loop.add_signal_handler(signal_number, self._terminated.set)
         try:
             while not self._terminated.is_set():
+                self._adopt_started_nodes()
                 self._check_children()
                 await asyncio.sleep(POLL_SECONDS)
         finally:

@@ -1,0 +1,10 @@
+# K4: the audit of a backup served the members
+
+A model testing the operator's tools audited a cold copy while a member waited for the stopped cluster. The member got 2,000 records confirmed by the copy, and the run had none of them.
+
+**Cause.** The audit started the copy's gateways, which have the run's addresses and certificates.
+
+**Fix.** It starts only registries and stores, which refuse members. It holds the gateways' ports itself, since a gateway of the original directory would forward to the copy's registries.
+It no longer starts aggregators, delivers revocations or adds gateways, and it stops its processes after SIGINT or SIGTERM too.
+
+**Test.** `test_the_audit_of_a_stopped_cluster_serves_no_member`. **Cost.** None known. The registries still elect leaders and repair damage, so the copy's files change, but no update is added.

@@ -1,0 +1,79 @@
+"""Runs a stopped cluster's registries and stores for an audit.
+
+The directory may be a backup, which has the addresses and certificates of the real run. No member may reach
+it, since the run would never get the updates that it accepts.
+"""
+
+import contextlib
+import socket
+from collections.abc import AsyncIterator
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_cluster, wait_until_serving
+from bodega.cluster.status import are_groups_serving
+from bodega.node import layout
+from bodega.node.topology_changes import DATA_ROLES
+from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.topology import ProcessRole
+from bodega.transport.tls import split_address
+
+_START_TIMEOUT_SECONDS = 60.0
+
+
+@contextlib.asynccontextmanager
+async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
+    """Yield the findings of the start."""
+    with hold_start_lock(cluster, is_exclusive=True), contextlib.ExitStack() as cleanup:
+        for process in cluster.list_local_processes():
+            # A gateway that is started from another copy of the directory would forward to this one.
+            if process.role == ProcessRole.GATEWAY:
+                cleanup.enter_context(_reserve_address(process.address))
+        cleanup.callback(stop_cluster, cluster)
+        yield await _start_for_audit(cluster)
+
+
+def _reserve_address(address: str) -> socket.socket:
+    host, port = split_address(address)
+    try:
+        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+    except OSError as error:
+        raise InputError(
+            f"cannot listen on {address}: {error.strerror}; stop any other copy of this directory first"
+        ) from error
+
+
+async def _start_for_audit(cluster: ClusterDirectory) -> list[str]:
+    async def wait_for_groups(process_names: list[str]) -> None:
+        await wait_until_serving(
+            cluster,
+            _START_TIMEOUT_SECONDS,
+            process_names,
+            lambda observation: are_groups_serving(observation.poll, observation.status.groups),
+        )
+
+    findings = []
+    stored_replicas = _list_stored_replicas(cluster)
+    processes = [process for process in cluster.list_local_processes() if process.role in DATA_ROLES]
+    try:
+        await launch_processes(cluster, processes, wait_for_groups)
+    except OutcomeUnknownError as error:
+        findings.append(str(error))
+    topology = cluster.read_topology()  # The start has brought it up to date.
+    return findings + [
+        f"{group} on {name} had no data, and was copied from its peers"
+        for group, voters in topology.replicas.items()
+        for name in voters
+        if group not in topology.retiring_replicas and (group, name) not in stored_replicas
+    ]
+
+
+def _list_stored_replicas(cluster: ClusterDirectory) -> set[tuple[str, str]]:
+    """Return the group and process name of each replica that has files."""
+    return {
+        (directory.name, process.name)
+        for process in cluster.list_local_processes()
+        for directory in layout.get_data_directory(
+            cluster.get_node_directory(process.node), process.name
+        ).glob(f"{layout.GROUPS_DIRECTORY_NAME}/*")
+        if any(directory.glob("*/*"))
+    }
