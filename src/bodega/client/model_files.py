@@ -7,13 +7,21 @@ from pathlib import Path
 from bodega.client.adapter_export import convert_to_adapter
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import ADAPTER_CONFIG_KEY
+from bodega.protocol.model_metadata import (
+    ADAPTER_CONFIG_KEY,
+    ADAPTER_LAYOUT_KEY,
+    BUFFER_NAMES_KEY,
+    AdapterLayout,
+    decode_adapter_layout,
+    encode_adapter_layout,
+)
 from bodega.protocol.tensors import Tensors, read_header_length, view_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.temporary_files import open_output_file
 
 ADAPTER_FILE_NAME = "adapter_model.safetensors"
 ADAPTER_CONFIG_FILE_NAME = "adapter_config.json"
+_CHECKPOINT_PREFIX = "_checkpoint_wrapped_module."
 _FRAMEWORK_METADATA = {"format": "pt"}  # Transformers refuses a file that has metadata without this.
 
 
@@ -38,9 +46,7 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
 
     Only a model may be replaced, since another file may be the only copy of a private key or of records.
     """
-    path = path.resolve()
-    if ADAPTER_CONFIG_KEY in metadata and path.is_dir():
-        path /= ADAPTER_FILE_NAME
+    path = _resolve_adapter_path(path) if ADAPTER_CONFIG_KEY in metadata else path.resolve()
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
         raise InputError(f"--output {path} must name a regular file in an existing directory")
     if path.exists() and (byte_count := path.stat().st_size):
@@ -53,6 +59,20 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
     return path
 
 
+def _resolve_adapter_path(path: Path) -> Path:
+    """The file's name decides its format, so following a symbolic link must not change that name."""
+    if path.is_dir():
+        return path.resolve() / ADAPTER_FILE_NAME
+    if (path.name == ADAPTER_FILE_NAME) == (path.resolve().name == ADAPTER_FILE_NAME):
+        return path.resolve()
+    if path.name == ADAPTER_FILE_NAME:
+        return path.parent.resolve() / path.name
+    raise InputError(
+        f"--output {path} is named like a plain model, but links to the adapter {path.resolve()}; "
+        "give that path for an adapter, or another one for a plain model"
+    )
+
+
 def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, str]) -> None:
     """Write the run's metadata too, so that a run that starts from this file has the same fingerprint.
 
@@ -62,4 +82,26 @@ def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, st
         tensors, config = convert_to_adapter(tensors, metadata), metadata[ADAPTER_CONFIG_KEY].encode()
         write_model_file(path.with_name(ADAPTER_CONFIG_FILE_NAME), BufferList([config]))
         metadata = {}
+    elif any(_CHECKPOINT_PREFIX in name for name in tensors):
+        tensors, metadata = _remove_checkpoint_prefixes(tensors, metadata)
     write_model_file(path, view_file(tensors, {**_FRAMEWORK_METADATA, **metadata}))
+
+
+def _remove_checkpoint_prefixes(
+    tensors: Tensors, metadata: Mapping[str, str]
+) -> tuple[Tensors, dict[str, str]]:
+    """Release 0.3.0 put PyTorch's checkpoint wrappers into a run's names. `load_state_dict` omits them."""
+
+    def remove_prefixes(text: str) -> str:
+        return text.replace(_CHECKPOINT_PREFIX, "")
+
+    metadata = dict(metadata)
+    if BUFFER_NAMES_KEY in metadata:
+        metadata[BUFFER_NAMES_KEY] = remove_prefixes(metadata[BUFFER_NAMES_KEY])
+    if ADAPTER_LAYOUT_KEY in metadata:
+        layout = decode_adapter_layout(metadata[ADAPTER_LAYOUT_KEY])
+        names = {saved_name: remove_prefixes(name) for saved_name, name in layout.source_names.items()}
+        metadata[ADAPTER_LAYOUT_KEY] = encode_adapter_layout(
+            AdapterLayout(names, layout.prompt_encoder_prefix)
+        )
+    return {remove_prefixes(name): tensor for name, tensor in tensors.items()}, metadata

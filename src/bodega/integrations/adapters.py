@@ -7,6 +7,7 @@ sources. No rule of PEFT's naming is repeated here.
 import contextlib
 import importlib
 import json
+import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -32,6 +33,13 @@ from bodega.protocol.model_metadata import (
     AdapterLayout,
     encode_adapter_layout,
 )
+
+# By task type, the modules that `PeftModel.from_pretrained` expects in an adapter's file.
+HEAD_NAMES = {
+    "SEQ_CLS": ("classifier", "score"),
+    "TOKEN_CLS": ("classifier", "score"),
+    "QUESTION_ANS": ("qa_outputs",),
+}
 
 # They change the base weights by random numbers or calibration data, which `from_pretrained` does not have.
 _UNREPEATABLE_INITIALIZATIONS = ("pissa_niter", "corda", "astra", "lora_ga")
@@ -75,6 +83,35 @@ def describe_adapter(model: Any) -> tuple[set[str], dict[str, str]]:
     return names, metadata
 
 
+def check_base_checkpoint(model: torch.nn.Module, frozen_tensors: NamedTensors) -> None:
+    """Raise InputError for a frozen tensor that Transformers has initialized at random."""
+    base_class = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
+    base: Any = next((module for module in model.modules() if isinstance(module, base_class)), None)
+    names = [  # Transformers flags the tensors that it has loaded, but a copy loses the flag.
+        f".{name.replace('.base_layer.', '.')}"
+        for name, tensor in frozen_tensors.items()
+        if getattr(base, "name_or_path", None)
+        and not hasattr(tensor, "_is_hf_initialized")
+        and (tensor != tensor.flatten()[:1]).any()
+    ]
+    if not names:
+        return
+    options = {"device_map": "meta", "ignore_mismatched_sizes": True, "output_loading_info": True}
+    try:
+        _, report = type(base).from_pretrained(
+            base.name_or_path, config=base.config, use_kernels=False, **options
+        )
+    except OSError:  # Only the configuration came from there, so readers get the weights in another way.
+        return
+    for key in sorted({*report["missing_keys"], *(key for key, *_ in report["mismatched_keys"])}):
+        if any(name.endswith(f".{key}") for name in names):
+            raise InputError(
+                f"the frozen tensor {key!r} is random, because the checkpoint {base.name_or_path!r} lacks "
+                "it, so a download could not reproduce the trained model; train it, with PEFT by adding its "
+                "module to modules_to_save, or save the base model with it and use that as the base"
+            )
+
+
 def _check_initialization(config: dict[str, Any]) -> None:
     if str(method := config.get("init_lora_weights")).startswith(_UNREPEATABLE_INITIALIZATIONS):
         raise InputError(
@@ -111,9 +148,25 @@ def _save_adapter(model: Any) -> tuple[NamedTensors, dict[str, Any]]:
             config = json.loads(path.with_name(ADAPTER_CONFIG_FILE_NAME).read_bytes())
     else:  # The adapter was injected. Transformers' `save_pretrained` adds the same prefix.
         state = peft.get_peft_model_state_dict(model, adapter_name=name, save_embedding_layers=is_resized)
-        tensors = {f"base_model.model.{key}": tensor for key, tensor in state.items()}
         config = read_adapter_config(model)
+        _add_unwrapped_head(model, state, config)
+        tensors = {f"base_model.model.{key}": tensor for key, tensor in state.items()}
     return {key.replace(COMPILED_PREFIX, ""): tensor for key, tensor in tensors.items()}, config
+
+
+def _add_unwrapped_head(model: Any, state: NamedTensors, config: dict[str, Any]) -> None:
+    """An injected adapter has no head unless `modules_to_save` lists it, but a reader's PeftModel has."""
+    for head_name in HEAD_NAMES.get(config["task_type"], ()):
+        tensors = {name: value for name, value in list_tensors(model).items() if head_name in name.split(".")}
+        if not tensors or head_name in (config["modules_to_save"] or ()):
+            continue
+        if any(".base_layer." in name for name in tensors):
+            raise InputError(
+                f"the adapter targets the head {head_name!r}, which task_type={config['task_type']!r} loads "
+                "as a whole; list it in modules_to_save instead of target_modules"
+            )
+        state.update(tensors)
+        config["modules_to_save"] = [*(config["modules_to_save"] or ()), head_name]
 
 
 def _has_resized_embeddings(model: Any) -> bool:

@@ -12,12 +12,14 @@ from typing import Any
 
 import torch
 
-from bodega.integrations.adapters import read_adapter_config
+from bodega.integrations.adapters import HEAD_NAMES, read_adapter_config
+from bodega.integrations.frozen_weights import FrozenWeights
 from bodega.integrations.model_tensors import (
     NamedTensors,
     hash_tensors,
     is_buffer,
     list_tensors,
+    list_tensors_by_path,
     unwrap_model,
 )
 from bodega.protocol.errors import InputError
@@ -44,17 +46,16 @@ _LOCAL_ADAPTER_SETTINGS = frozenset(
 )
 
 _MAX_LISTED_NAMES = 3
-# Larger buffers are tables or quantized weights, which would take too long to hash after every task.
-_MAX_WATCHED_BUFFER_BYTES = 2**18
 
-# A model is compared with a run's fingerprint once, because that reads every weight.
-_verified_fingerprints: weakref.WeakKeyDictionary[torch.nn.Module, str] = weakref.WeakKeyDictionary()
-_buffer_hashes: weakref.WeakKeyDictionary[torch.nn.Module, dict[str, str]] = weakref.WeakKeyDictionary()
+# The fingerprint that a model has matched exactly, and its frozen tensors at that time.
+_verified_models: weakref.WeakKeyDictionary[torch.nn.Module, tuple[str, FrozenWeights]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
-def create_fingerprint(model: torch.nn.Module, shared_names: Collection[str]) -> dict[str, str]:
+def create_fingerprint(model: torch.nn.Module, frozen_tensors: NamedTensors) -> dict[str, str]:
     return {
-        FROZEN_TENSORS_KEY: json.dumps(_hash_by_pattern(_list_frozen_tensors(model, shared_names))),
+        FROZEN_TENSORS_KEY: json.dumps(_hash_by_pattern(frozen_tensors)),
         TRAINABLE_COUNT_KEY: str(sum(parameter.requires_grad for parameter in model.parameters())),
     }
 
@@ -68,35 +69,49 @@ def check_fingerprint(
         _check_adapter_config(model, metadata[ADAPTER_CONFIG_KEY])
     _check_trainable_count({name: tensors[name] for name in shared_names}, metadata)
     fingerprint = metadata.get(FROZEN_TENSORS_KEY, metadata.get(FROZEN_HASH_KEY))
-    if fingerprint is None or _verified_fingerprints.get(model) == fingerprint:
+    if fingerprint is None:
+        _verified_models.pop(model, None)
         return
+    if model in _verified_models and _verified_models[model][0] == fingerprint:
+        check_frozen_tensors(model)
+        return
+    frozen_tensors = list_frozen_tensors(model, [tensors[name] for name in shared_names])
     if FROZEN_TENSORS_KEY in metadata:
-        frozen_tensors = _list_frozen_tensors(model, shared_names)
-        differences = _hash_by_pattern(frozen_tensors).items() ^ json.loads(fingerprint).items()
-        if patterns := sorted({pattern for pattern, _ in differences}):
-            raise _create_mismatch_error(f"{len(patterns)} groups, such as {patterns[:_MAX_LISTED_NAMES]}")
-        _buffer_hashes[model] = _hash_small_buffers(frozen_tensors)
+        _check_hashes(model, frozen_tensors, json.loads(fingerprint))
     else:
         frozen_names = [name for name in tensors.keys() - shared_names if tensors[name].dtype != torch.bool]
         if (digest := hash_tensors({name: tensors[name] for name in frozen_names})) != fingerprint:
             raise _create_mismatch_error(f"their hash, which is {digest} instead of {fingerprint}")
-    _verified_fingerprints[model] = fingerprint
+    _verified_models[model] = (fingerprint, FrozenWeights(frozen_tensors))
 
 
-def check_frozen_buffers(model: torch.nn.Module) -> None:
-    """Raise InputError if a buffer that members do not exchange has changed since `check_fingerprint`."""
-    if expected_hashes := _buffer_hashes.get(unwrap_model(model)):
-        tensors = list_tensors(model, remove_duplicate=False)
-        for name, expected_hash in expected_hashes.items():
-            if hash_tensors({name: tensors[name]}) != expected_hash:
-                raise InputError(
-                    f"training has changed the buffer {name!r}, which the run's model does not have; keep "
-                    "its module in evaluation mode, or have the operator start a run that exchanges it"
-                )
+def check_frozen_tensors(model: torch.nn.Module) -> None:
+    """Raise InputError if a tensor that members do not exchange has changed since `check_fingerprint`."""
+    if verified := _verified_models.get(unwrap_model(model)):
+        verified[1].check_unchanged(list_tensors(model, remove_duplicate=False))
+
+
+def _check_hashes(model: torch.nn.Module, frozen_tensors: NamedTensors, hashes: dict[str, str]) -> None:
+    if not (differences := _hash_by_pattern(frozen_tensors).items() ^ hashes.items()):
+        return
+    frozen_ids = set(map(id, frozen_tensors.values()))
+    by_path = list_tensors_by_path(model, remove_duplicate=False)
+    if (
+        _hash_by_pattern({path: value for path, value in by_path.items() if id(value) in frozen_ids})
+        != hashes
+    ):
+        patterns = sorted({pattern for pattern, _ in differences})
+        raise _create_mismatch_error(f"{len(patterns)} groups, such as {patterns[:_MAX_LISTED_NAMES]}")
 
 
 def _check_adapter_config(model: torch.nn.Module, config_text: str) -> None:
     expected, found = json.loads(config_text), read_adapter_config(model)
+    for config in (expected, found):  # PEFT lists the head only in a PeftModel. It shows in the tensor names.
+        if "modules_to_save" in config:
+            head_names = HEAD_NAMES.get(config.get("task_type", ""), ())
+            config["modules_to_save"] = [
+                name for name in config["modules_to_save"] or () if name not in head_names
+            ]
     # A setting that only one side has comes from another version of PEFT.
     for name in sorted(expected.keys() & found.keys() - _LOCAL_ADAPTER_SETTINGS):
         if _normalize_setting(found[name]) != _normalize_setting(expected[name]):
@@ -128,14 +143,14 @@ def _create_mismatch_error(difference: str) -> InputError:
     return InputError(
         f"the model's frozen tensors differ from the run's in {difference}; load the same base model, "
         "revision, dtype and quantization as the operator gave to save_initial_model, and if these tensors "
-        "are initialized at random, use the same seed"
+        "are initialized at random, have the operator save the base model with them"
     )
 
 
-def _list_frozen_tensors(model: torch.nn.Module, shared_names: Collection[str]) -> NamedTensors:
+def list_frozen_tensors(model: torch.nn.Module, shared_tensors: Collection[torch.Tensor]) -> NamedTensors:
     """PEFT keeps the original of each module in `modules_to_save`. It is unused, and random in a new head."""
     tensors = list_tensors(model, remove_duplicate=False)
-    shared_ids = {id(tensors[name]) for name in shared_names}
+    shared_ids = set(map(id, shared_tensors))
     parts = (name.partition("modules_to_save.") for name in tensors)
     unused_prefixes = tuple({f"{prefix}original_module." for prefix, separator, _ in parts if separator})
     return {
@@ -151,11 +166,3 @@ def _hash_by_pattern(tensors: NamedTensors) -> dict[str, str]:
     for name, tensor in tensors.items():
         groups.setdefault(re.sub(r"\b\d+\b", "*", name), {})[name] = tensor
     return {pattern: hash_tensors(group) for pattern, group in groups.items()}
-
-
-def _hash_small_buffers(tensors: NamedTensors) -> dict[str, str]:
-    return {
-        name: hash_tensors({name: tensor})
-        for name, tensor in tensors.items()
-        if is_buffer(tensor) and tensor.nbytes <= _MAX_WATCHED_BUFFER_BYTES
-    }

@@ -8,8 +8,8 @@ from collections.abc import Collection
 import safetensors.torch
 import torch
 
-from bodega.integrations.adapters import describe_adapter, has_adapter
-from bodega.integrations.fingerprint import create_fingerprint
+from bodega.integrations.adapters import check_base_checkpoint, describe_adapter, has_adapter
+from bodega.integrations.fingerprint import create_fingerprint, list_frozen_tensors
 from bodega.integrations.model_tensors import NamedTensors, is_buffer, list_tensors, unwrap_model
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
@@ -41,13 +41,15 @@ def save_initial_model(
         _check_adapter_is_complete(trainable_names - names, buffer_names - names)
     else:
         names, metadata = trainable_names | buffer_names, {}
+    frozen_tensors = list_frozen_tensors(model, [tensors[name] for name in names])
+    check_base_checkpoint(model, frozen_tensors)
     if exchanged_buffer_names := sorted(name for name in names if is_buffer(tensors[name])):
         metadata[BUFFER_NAMES_KEY] = json.dumps(exchanged_buffer_names)
     copies = {
         name: tensors[name].detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
         for name in names
     }
-    safetensors.torch.save_file(copies, os.fspath(path), metadata | create_fingerprint(model, names))
+    safetensors.torch.save_file(copies, os.fspath(path), metadata | create_fingerprint(model, frozen_tensors))
 
 
 def _list_variable_buffers(tensors: NamedTensors, frozen_patterns: Collection[str]) -> set[str]:

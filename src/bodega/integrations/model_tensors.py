@@ -25,13 +25,27 @@ def unwrap_model(model: Any) -> torch.nn.Module:
 
 
 def list_tensors(model: torch.nn.Module, *, remove_duplicate: bool = True) -> NamedTensors:
-    """Return the parameters and persistent buffers. `remove_duplicate` keeps a tied tensor's first name."""
+    """Return the parameters and persistent buffers, by their names for `load_state_dict`.
+
+    `remove_duplicate` keeps a tied tensor's first name.
+    """
+    state_names: dict[int, list[str]] = {}
+    for name, value in unwrap_model(model).state_dict(keep_vars=True).items():
+        state_names.setdefault(id(value), []).append(name.replace(COMPILED_PREFIX, ""))
+    return {
+        (state_names.get(id(tensor)) or [path]).pop(0): tensor
+        for path, tensor in list_tensors_by_path(model, remove_duplicate=remove_duplicate).items()
+    }
+
+
+def list_tensors_by_path(model: torch.nn.Module, *, remove_duplicate: bool = True) -> NamedTensors:
+    """Like `list_tensors`, with the wrappers that `state_dict` hides. Release 0.3.0 used these names."""
     tensors = list_wrapped_tensors(unwrap_model(model), remove_duplicate=remove_duplicate)
     return {name.replace(COMPILED_PREFIX, ""): tensor for name, tensor in tensors.items()}
 
 
 def list_wrapped_tensors(model: torch.nn.Module, *, remove_duplicate: bool = True) -> NamedTensors:
-    """Like `list_tensors`, with the wrappers' prefixes."""
+    """Like `list_tensors`, with all wrappers' prefixes."""
     persistent_ids = set(map(id, model.state_dict(keep_vars=True).values()))
     buffers = model.named_buffers(remove_duplicate=remove_duplicate)
     return {

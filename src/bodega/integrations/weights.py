@@ -10,7 +10,7 @@ from bodega.client.parameter_set import ParameterSet
 from bodega.client.task import Task
 from bodega.client.task_state import SubmitResult
 from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.fingerprint import check_fingerprint, check_frozen_buffers
+from bodega.integrations.fingerprint import check_fingerprint, check_frozen_tensors
 from bodega.integrations.model_check import check_tensor_names
 from bodega.integrations.model_tensors import (
     COMPILED_PREFIX,
@@ -18,6 +18,7 @@ from bodega.integrations.model_tensors import (
     hash_tensors,
     is_buffer,
     list_tensors,
+    list_tensors_by_path,
     list_wrapped_tensors,
     view_as_tensor,
 )
@@ -79,13 +80,13 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
                 "others' records; train through DistributedDataParallel"
             )
 
+    task.ranks.call_on_all(lambda: check_frozen_tensors(model))
     future = None
 
     def submit_delta(task: Task) -> SubmitResult | None:
         nonlocal future
         if task.model_version is None:
             raise InputError(f"load_weights was not called before task {task.update_id} was trained")
-        check_frozen_buffers(model)
         delta = task.load_model()
         tensors = _match_tensors(model, delta)
         for name, array in delta.items():
@@ -123,7 +124,8 @@ def _list_tensors_as_named(model: torch.nn.Module, run_names: Collection[str]) -
     if any(COMPILED_PREFIX in name for name in run_names):  # Release 0.2.0 removed only DDP's prefix.
         is_parallel = isinstance(model, torch.nn.parallel.DistributedDataParallel)
         return list_wrapped_tensors(model.get_submodule("module") if is_parallel else model)
-    return list_tensors(model)
+    tensors, by_path = list_tensors(model), list_tensors_by_path(model)
+    return by_path if tensors.keys() & run_names < by_path.keys() & run_names else tensors
 
 
 def _check_names(tensors: NamedTensors, run_names: Collection[str]) -> None:

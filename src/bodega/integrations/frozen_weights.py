@@ -1,0 +1,65 @@
+"""Notices a change to the tensors that members do not exchange, after they have matched the run's hashes."""
+
+import torch
+
+from bodega.integrations.model_tensors import NamedTensors, hash_tensors, is_buffer
+from bodega.protocol.errors import InputError
+
+# Relative to the largest norm of a row. Merging an adapter and unmerging it leaves rounding errors.
+_MIN_TOLERANCE = 1e-4
+_TOLERANCE_IN_EPSILONS = 4
+_CHUNK_ROW_COUNT = 1024  # Bounds the memory of the conversion to F32.
+
+
+class FrozenWeights:
+    """Has a hash of each buffer or quantized tensor, and one random projection per row of the others."""
+
+    def __init__(self, tensors: NamedTensors) -> None:
+        self._hashes = {
+            name: hash_tensors({"": value}) for name, value in tensors.items() if _is_exact(value)
+        }
+        self._projections = {
+            name: _project_rows(tensors[name]) for name in tensors.keys() - self._hashes.keys()
+        }
+
+    def check_unchanged(self, tensors: NamedTensors) -> None:
+        for name in [*self._hashes, *sorted(self._projections)]:
+            if name in tensors and self._is_unchanged(name, tensors[name]):
+                continue
+            if name in tensors and is_buffer(tensors[name]):
+                raise InputError(
+                    f"training has changed the buffer {name!r}, which the run's model does not have; keep "
+                    "its module in evaluation mode, or have the operator start a run that exchanges it"
+                )
+            raise InputError(
+                f"the frozen tensor {name!r} no longer matches the run's; unmerge an adapter before "
+                "load_weights and submit_weights, or load the base model again"
+            )
+
+    def _is_unchanged(self, name: str, tensor: torch.Tensor) -> bool:
+        if _is_exact(tensor) or name not in self._projections:
+            return hash_tensors({"": tensor}) == self._hashes.get(name)
+        (expected, tolerance), (projection, _) = self._projections[name], _project_rows(tensor)
+        return projection.shape == expected.shape and torch.allclose(
+            projection, expected, rtol=0, atol=tolerance, equal_nan=True
+        )
+
+
+def _is_exact(tensor: torch.Tensor) -> bool:
+    is_plain_float = type(tensor) is torch.nn.Parameter and tensor.is_floating_point() and tensor.itemsize > 1
+    return not (is_plain_float and tensor.numel())
+
+
+def _project_rows(tensor: torch.Tensor) -> tuple[torch.Tensor, float]:
+    """Return the projections and their tolerance. A matrix product's precision would depend on autocast."""
+    rows = tensor.detach().reshape(len(tensor) if tensor.ndim else 1, -1)
+    generator = torch.Generator().manual_seed(0)
+    direction = torch.randn(rows.shape[1], generator=generator, dtype=torch.float32, device="cpu").to(
+        rows.device
+    )
+    projections, norms = [], []
+    for chunk in map(torch.Tensor.float, rows.split(_CHUNK_ROW_COUNT)):
+        projections.append((chunk * direction).sum(1))
+        norms.append(chunk.norm(dim=1))
+    tolerance = max(_MIN_TOLERANCE, _TOLERANCE_IN_EPSILONS * torch.finfo(tensor.dtype).eps)
+    return torch.cat(projections).cpu(), tolerance * float(torch.cat(norms).nan_to_num(posinf=0).max())
