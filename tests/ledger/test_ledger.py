@@ -326,7 +326,7 @@ def test_checkpoint_holds_the_state_at_its_start(tmp_path):
         async with run_ledger(tmp_path) as ledger:
             assert ledger.service.get_metrics()["retained_event_count"] == 3
             assert (await ledger.call(build_update(session_id, "c", 1, 2))).update_number == 2
-            assert (await ledger.call(build_update(session_id, "a", 2, 3))).update_number == 1
+            assert (await ledger.call(build_update(session_id, "a", 0, 1))).update_number == 1
 
     asyncio.run(run_scenario())
 
@@ -334,11 +334,12 @@ def test_checkpoint_holds_the_state_at_its_start(tmp_path):
 def test_repeated_update_id_gets_the_first_verdict_in_any_order(with_ledger):
     async def run_scenario(ledger, session_id):
         update_ids = ["9", "10", "2", "b", "11"]
-        for first_offset in (0, 50):
+        for _ in range(2):
             for index, update_id in enumerate(update_ids):
-                offset = first_offset + index
-                verdict = await ledger.call(build_update(session_id, update_id, offset, offset + 1))
+                verdict = await ledger.call(build_update(session_id, update_id, index, index + 1))
                 assert verdict.update_number == index + 1
+                with pytest.raises(errors.InputError, match="its own update_id"):
+                    await ledger.call(build_update(session_id, update_id, 50 + index, 51 + index))
             await ledger.service.save_checkpoint()
 
     with_ledger(run_scenario)

@@ -43,6 +43,18 @@ def merge_ranges(accepted: bytes, added: bytes) -> bytes | None:
     return bounds[is_kept].tobytes()
 
 
+def contains_ranges(accepted: bytes, ranges: bytes) -> bool:
+    """Tell whether the valid set `ranges` is a subset of `accepted`."""
+    if len(ranges) == _RANGE.size <= len(accepted):  # The usual case: it is within the last range.
+        start, stop = _RANGE.unpack(ranges)
+        last_start, last_stop = _RANGE.unpack_from(accepted, len(accepted) - _RANGE.size)
+        if last_start <= start:
+            return bool(stop <= last_stop)
+    bounds, pairs = np.frombuffer(accepted, dtype="<u4"), np.frombuffer(ranges, dtype="<u4")
+    offsets = np.union1d(bounds, pairs)  # Membership in either set changes only at these.
+    return bool((bounds.searchsorted(offsets, "right") % 2 >= pairs.searchsorted(offsets, "right") % 2).all())
+
+
 def _get_last_stop(ranges: bytes) -> int:
     stop: int = _BOUND.unpack_from(ranges, len(ranges) - _BOUND.size)[0]
     return stop

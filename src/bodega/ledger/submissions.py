@@ -6,12 +6,13 @@ Like the state machine, the methods return a final refusal instead of raising it
 
 from bodega.ledger import commands
 from bodega.ledger.incarnations import Copies, StoreIncarnations
+from bodega.ledger.ranges import contains_ranges
 from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
 from bodega.ledger.validation import build_accept_command, verify_receipts
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.errors import ConflictError, InputError
-from bodega.protocol.ledger_messages import AcceptUpdate, PublishModelVersion
+from bodega.protocol.ledger_messages import AcceptUpdate, PublishModelVersion, Verdict
 from bodega.protocol.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 from bodega.raft.interface import Leadership
@@ -27,6 +28,30 @@ class Submissions:
 
     async def accept_update(self, member_number: int, request: AcceptUpdate) -> object:
         command = build_accept_command(self._config, member_number, request)
+        verdict = await self._decide_update(command, request)
+        if isinstance(verdict, Verdict) and verdict.accepted and self._has_reused_id(command):
+            return InputError(
+                f"session {request.session_id} has used update_id={request.update_id!r} for an update with "
+                "another digest or other claims; each update needs its own update_id"
+            )
+        return verdict
+
+    def _has_reused_id(self, command: commands.AcceptCommand) -> bool:
+        """Tell whether the accepted update with this id has other bytes or records than `command`."""
+        entry = self._state.updates.find_update(command.session_id, command.update_id)
+        if entry and (entry.update.digest, entry.update.record_count) != (
+            command.digest,
+            command.record_count,
+        ):
+            return True
+        session = self._state.live.sessions.get(command.session_id)
+        return session is not None and not all(
+            contains_ranges(session.accepted_ranges.get(shard, b""), ranges)
+            for shard, ranges in command.shard_ranges.items()
+        )
+
+    async def _decide_update(self, command: commands.AcceptCommand, request: AcceptUpdate) -> object:
+        member_number = command.member_number
         key = format_update_blob_name(request.session_id, request.update_id), request.digest
         copies = verify_receipts(self._config, key, request.blob_receipts)
         if not self._has_quorum(copies):
