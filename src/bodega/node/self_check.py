@@ -8,6 +8,7 @@ requests. It reports a defect to all its peers, which then move uploads, leaders
 import asyncio
 import collections
 import contextlib
+import errno
 import logging
 import math
 import socket
@@ -33,6 +34,8 @@ logger = logging.getLogger(__name__)
 # has fewer stores than registries. The other roles only report the figure.
 _PROBE_PERIODS = {ProcessRole.STORE: 1, ProcessRole.REGISTRY: 2}
 _DEFAULT_PROBE_PERIOD = 8
+_HUNG_SYNC_SECONDS = 10.0
+_DISK_FAILURE_ERRNOS = frozenset({errno.EIO, errno.EROFS, errno.EBADMSG, errno.EUCLEAN})
 _SLOW_SYNC_SECONDS = 0.25
 _SLOW_SYNC_FACTOR = 4  # Of the median of the other nodes, whose disks have the same load.
 _SLOW_DISK_SECONDS = 1.0  # How long every sync must be slow. One slow sync is normal.
@@ -127,12 +130,15 @@ class SelfCheck:
                 waited_seconds = 0.0
                 while not (await asyncio.wait([probe], timeout=_SLOW_SYNC_SECONDS))[0]:
                     waited_seconds += _SLOW_SYNC_SECONDS
+                    if waited_seconds >= _HUNG_SYNC_SECONDS:
+                        self.metrics["is_disk_failing"] = 1.0
                     if slow_seconds + waited_seconds >= _SLOW_DISK_SECONDS:
                         await record_slow_disk(waited_seconds)
             finally:
                 cancel_futures([probe])
             self._probe_start_time = math.inf
-            self._sync_samples.append(sync_seconds := probe.result())
+            self.metrics["is_disk_failing"] = float(probe.result() is None)
+            self._sync_samples.append(sync_seconds := probe.result() or 0.0)
             self.metrics["disk_sync_seconds"] = min(list(self._sync_samples)[-_SYNC_SAMPLE_COUNT:])
             slow_seconds = slow_seconds + sync_seconds if sync_seconds >= _SLOW_SYNC_SECONDS else 0.0
             if slow_seconds >= _SLOW_DISK_SECONDS:
@@ -141,11 +147,12 @@ class SelfCheck:
             else:
                 latch.record_sample(self._loop.time(), None)
 
-    def _measure_sync_seconds(self) -> float:
+    def _measure_sync_seconds(self) -> float | None:
+        """Return None if the disk fails."""
         try:
             return self._context.runtime.disk.measure_sync_seconds(self._context.data_directory)
-        except OSError:  # The service itself reports a full or failing disk.
-            return 0.0
+        except OSError as error:  # The service itself reports a full disk.
+            return None if error.errno in _DISK_FAILURE_ERRNOS else 0.0
 
     async def _is_disk_outlier(self, sync_seconds: float) -> bool:
         """If the other disks are as slow, the cause is the load, and moving it would gain nothing."""
