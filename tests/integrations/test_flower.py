@@ -41,6 +41,7 @@ class ThreadGrid:
         self.replies = []
         self._app = app
         self._node_ids = list(node_ids)
+        self._contexts = {node_id: Context(1, node_id, {}, RecordDict(), {}) for node_id in node_ids}
 
     def get_node_ids(self):
         return self._node_ids
@@ -54,7 +55,7 @@ class ThreadGrid:
     def _deliver_message(self, message):
         message.content = copy.deepcopy(message.content)
         try:
-            return self._app(message, Context(1, message.metadata.dst_node_id, {}, RecordDict(), {}))
+            return self._app(message, self._contexts[message.metadata.dst_node_id])
         except Exception as error:
             return Message(Error(1, str(error)), reply_to=message)
 
@@ -141,6 +142,21 @@ def test_failed_and_rejected_messages_lose_no_record(counting_run):
     assert counting_run.fetch_counts() == [0] * RECORD_COUNT
     run_rounds(counting_run, ThreadGrid(create_app(counting_run)), round_count=6)
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_declined_records_are_not_offered_again(counting_run):
+    def decline_records(task, counts):
+        declined_counts.append(task.record_count)
+        task.mark_declined(range(task.record_count))
+        return counts
+
+    declined_counts = []
+    grid = ThreadGrid(create_app(counting_run, decline_records), [1])
+    strategy = BodegaStrategy(
+        FedAvg(fraction_evaluate=0, min_train_nodes=1, min_available_nodes=1), counting_run.credentials
+    )
+    strategy.start(grid, create_arrays([0] * RECORD_COUNT), num_rounds=4)
+    assert (sum(declined_counts), strategy.completed_node_ids) == (len(IDS_BY_NODE[1]), {1})
 
 
 def test_mismatched_apps_are_refused(counting_run, create_cluster, tmp_path, caplog):

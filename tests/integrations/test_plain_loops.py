@@ -1,9 +1,12 @@
 """Loops over `iter_batches` with a PyTorch optimizer are exact, or refused before anything is sent."""
 
 # ruff: noqa: E402
+import concurrent.futures
 import contextlib
 import functools
 import itertools
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -248,3 +251,40 @@ def test_changed_statistics_do_not_hide_missing_steps(start_new_cluster, tmp_pat
             model(torch.tensor([[float(text)] for text in batch.texts])).sum().backward()
         with pytest.raises(bodega.InputError, match=r"no step .* batches of 4 records"):
             submit_weights(task, model)
+
+
+def test_mark_of_a_whole_batch_keeps_its_declined_records(counting_run):
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        batch = next(task.iter_batches(4, auto_mark=False))
+        batch.mark_declined(batch.task_indexes[:1])
+        task.mark_partly_trained(batch.task_indexes)
+        task.mark_trained(batch.task_indexes)
+        with pytest.raises(bodega.InputError, match="task index 0 was declined"):
+            task.mark_trained(batch.task_indexes[:2])
+        assert task.record_count == 3
+
+
+def test_step_for_another_client_does_not_count(counting_run):
+    with (
+        counting_run.create_client(range(4)) as client,
+        counting_run.create_client(range(4, 8)) as other_client,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        task, other_task = next(client.iter_tasks()), next(other_client.iter_tasks())
+        for batch in task.iter_batches():
+            assert batch.rows
+            executor.submit(train_each_batch, other_task, Learner()).result()
+        with pytest.raises(bodega.InputError, match=r"no step .* batches of 4 records"):
+            task.submit({"counts": np.ones(RECORD_COUNT, np.float32)})
+
+
+def test_optimizer_is_noticed_although_pytorch_is_imported_late():
+    script = """
+from bodega.client.optimizer_steps import count_optimizer_steps
+initial_count = count_optimizer_steps()
+import torch
+torch.optim.SGD([torch.zeros(1)]).step()
+assert count_optimizer_steps() != initial_count
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

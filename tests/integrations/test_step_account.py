@@ -255,3 +255,21 @@ def test_interrupted_step_is_refused(loop):
         loop.train_steps(iter_steps(loop.dataset, loop.optimizer, batch_size=1, sampler=[RECORD_COUNT - 1]))
     with pytest.raises(bodega.InputError, match="interrupted an optimizer step"):
         submit_weights(loop.task, loop.model)
+
+
+def test_load_weights_clears_the_gradients(loop):
+    loop.compute_loss([0]).backward()
+    load_weights(next(loop.client.iter_tasks()), loop.model)
+    assert loop.model.counts.grad is None
+
+
+def test_record_that_has_left_the_source_is_refused_before_its_step(counting_run, tmp_path):
+    path = tmp_path / "records.jsonl"
+    path.write_text(
+        "".join(f'{{"text": "withdrawn {index}", "id": {index}}}\n' for index in range(RECORD_COUNT))
+    )
+    with bodega.Client(counting_run.credentials, [path], tmp_path / "state") as client:
+        next(steps := Loop(client).iter_steps())
+        path.write_text("")
+        with pytest.raises(bodega.InputError, match=r"records\.jsonl"):
+            next(steps)

@@ -16,6 +16,7 @@ from bodega.client.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
 from bodega.client.optimizer_steps import count_optimizer_steps
 from bodega.client.pipeline.engine import Engine
+from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.record_filter import RecordFilter
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
@@ -97,6 +98,9 @@ class AsyncClient:
         self._engine: Engine | None = None
         self._is_opened = False
         self.is_stopping = False
+        self._excluded_entries = decode_entries(
+            b""
+        )  # Records that the Flower mod's earlier clients declined.
         self._task: TaskState | None = None
         self._task_count = 0
         self._initial_step_count = 0
@@ -154,6 +158,7 @@ class AsyncClient:
             async with self._resources_lock:
                 self._engine = engine = await self._create_engine(self._resources)
                 self._resources.push_async_callback(engine.close)
+                engine.excluded_entries = self._excluded_entries
                 engine.start()
             if self.is_stopping:
                 engine.request_stop()

@@ -1,5 +1,6 @@
 """The records of one task: which have been taken, read, handed to the trainer, and trained or declined."""
 
+import bisect
 import enum
 import os
 import threading
@@ -10,6 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
+from bodega.client.optimizer_steps import get_context_id
 from bodega.client.parameter_set import ParameterSet
 from bodega.client.pipeline.record_queue import ENTRY_BYTES, UNCLAIMED_OFFSET, Entries, decode_entries
 from bodega.client.step_log import StepLog
@@ -100,20 +102,29 @@ class Batch:
     @property
     def texts(self) -> list[str]:
         """Each record's text after NFC, or the JSON of a record of several fields, a list or an object."""
-        self.was_read = True
+        self._record_read()
         return self._chunk.texts[self._chunk_slice]
 
     @property
     def rows(self) -> Sequence[dict[str, Any]]:
         """Each record with all of its fields."""
-        self.was_read = True
+        self._record_read()
         return self._chunk.rows[self._chunk_slice]
 
     @property
     def record_indexes(self) -> list[int]:
         """Each record's index in the source, from 0."""
-        self.was_read = True
+        self._record_read()
         return self._records.get_record_indexes(self.task_indexes).tolist()  # type: ignore[no-any-return]
+
+    def _record_read(self) -> None:
+        self.was_read = True
+        self._records.steps.context_id = get_context_id()
+
+    def _check_record(self, task_index: int) -> None:
+        """Raise InputError if the record has left the source since the batch was cut."""
+        position = self._chunk_slice.start + self.task_indexes.index(task_index)
+        self._chunk.check_records(slice(position, position + 1))
 
     def mark_trained(self) -> None:
         """State that the delta contains this batch, declined records apart, however the loop body ends."""
@@ -155,6 +166,7 @@ class TaskRecords:
         self.report_progress = report_progress
         self._entries = bytearray()
         self._marks = bytearray()  # One Mark per record that has been handed out.
+        self._batch_bounds = [0]  # The task indexes between batches.
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
         self._cut_lock = threading.Lock()
@@ -232,6 +244,7 @@ class TaskRecords:
             return None
         self._chunk.check_records(slice(start - self._chunk_indexes.start, stop - self._chunk_indexes.start))
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
+        self._batch_bounds.append(stop)
         if auto_mark:
             self._marks += _UNFINISHED_BYTE * (stop - start)
             self._unfinished_batches[batch] = self.steps.open_batch()
@@ -291,6 +304,8 @@ class TaskRecords:
                 raise InputError(f"task index {index} is not among the {self.handed_count} records yielded")
             if mark == Mark.DECLINED and self._marks[index] == Mark.PARTLY_TRAINED:
                 raise InputError(f"cannot decline task index {index}: the delta has some of its windows")
+        if mark != Mark.DECLINED and (declined := set(filter(self.is_declined, indexes))):
+            indexes = self._resolve_declined(set(indexes), declined)
         if any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes):
             self.report_progress()
         for index in indexes:
@@ -309,6 +324,18 @@ class TaskRecords:
         is_trained = (marks == Mark.TRAINED.value) | (marks == Mark.FINISHED.value)
         is_declined = marks == Mark.DECLINED.value
         return EntryGroups(*map(entries.compress, (is_trained, is_declined, ~(is_trained | is_declined))))
+
+    def _resolve_declined(self, indexes: set[int], declined: set[int]) -> list[int]:
+        """Return the indexes to mark. A whole batch keeps its declines; naming only those revokes them."""
+        numbers = {bisect.bisect(self._batch_bounds, index) for index in declined}
+        if all(indexes.issuperset(range(*self._batch_bounds[number - 1 : number + 1])) for number in numbers):
+            return list(indexes - declined)
+        if indexes != declined:
+            raise InputError(
+                f"task index {min(declined)} was declined, so it is unknown whether the delta contains it; "
+                "leave it out, or mark it in a call of its own if it was trained"
+            )
+        return list(indexes)
 
     def _translate_marks(self, batch: Batch, table: bytes) -> bool:
         """Return whether a mark has changed."""

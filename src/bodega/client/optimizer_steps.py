@@ -6,7 +6,9 @@ on a new gradient does. The other cases look alike from here, so the trainer mus
 (journal/client-tasks.md).
 """
 
+import contextvars
 import functools
+import itertools
 import sys
 import threading
 import weakref
@@ -21,10 +23,14 @@ from bodega.protocol.errors import InputError
 _OPTIMIZER_MODULE = "torch.optim.optimizer"
 _FETCHER_MODULE = "torch.utils.data._utils.fetch"
 
+_context_ids = itertools.count(1)
+_context_id = contextvars.ContextVar("bodega_context_id", default=0)
+
 
 class StepListener(Protocol):
     """Gets the steps that could change weights. `has_gradient` is known only while a batch is open."""
 
+    context_id: int | None  # From `get_context_id`, where the trainer last read records.
     is_paused: bool
     open_batch_count: int
 
@@ -34,7 +40,7 @@ class StepListener(Protocol):
 
 class _StepObserver:
     def __init__(self) -> None:
-        self.step_count = 0
+        self.step_count = int(has_created_optimizer())  # It may have stepped before the hooks existed.
         self.listeners: weakref.WeakSet[StepListener] = weakref.WeakSet()
         self.listeners_lock = threading.Lock()
         # By the id of the first parameter. Its hook keeps the monitor alive for the next task's optimizer.
@@ -68,6 +74,10 @@ class _StepObserver:
     def _find_observers(self, optimizer: Any) -> tuple[list[StepListener], list[Any], GradientMonitor | None]:
         with self.listeners_lock:
             listeners = [listener for listener in self.listeners if not listener.is_paused]
+        # With several clients in a process, a step belongs to the one whose records its context has read.
+        listeners = [
+            listener for listener in listeners if listener.context_id == _context_id.get()
+        ] or listeners
         is_observed = listeners and has_learning_rate(optimizer) and not is_step_skipped(optimizer)
         if not is_observed or not (parameters := list_parameters(optimizer)):
             return [], [], None
@@ -100,6 +110,13 @@ def add_step_listener(listener: StepListener) -> None:
     if observer := _get_step_observer():
         with observer.listeners_lock:
             observer.listeners.add(listener)
+
+
+def get_context_id() -> int:
+    """Identify the calling thread or asyncio task. `asyncio.to_thread` passes the value on."""
+    if not _context_id.get():
+        _context_id.set(next(_context_ids))
+    return _context_id.get()
 
 
 def has_closure(arguments: tuple[Any, ...], options: dict[str, Any]) -> bool:

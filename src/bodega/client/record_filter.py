@@ -10,7 +10,9 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import Corpus
+from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.errors import InputError
+from bodega.protocol.tags import TagArray
 
 RecordFilter: TypeAlias = Callable[[dict[str, Any]], object]
 
@@ -45,3 +47,12 @@ async def match_records(
     for start in range(0, len(record_indexes), _READ_RECORD_COUNT):
         is_kept += await asyncio.to_thread(match_chunk, record_indexes[start : start + _READ_RECORD_COUNT])
     return np.array(is_kept, np.bool_)
+
+
+def match_entries(entries: Entries, tags: TagArray, first_record_index: int) -> npt.NDArray[np.bool_]:
+    """Return for each of the consecutive records with `tags` whether `entries` has its index and its tag."""
+    positions = entries["record_index"].astype(np.int64) - first_record_index
+    is_in_range = (positions >= 0) & (positions < len(tags))
+    positions, is_matched = positions[is_in_range], np.zeros(len(tags), np.bool_)
+    is_matched[positions[(tags[positions] == entries["tag"][is_in_range]).all(axis=1)]] = True
+    return is_matched

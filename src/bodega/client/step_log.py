@@ -44,6 +44,7 @@ class StepLog:
     """Observes PyTorch's steps after `start`, unless `is_paused`, and numbers them from 1."""
 
     def __init__(self, update_id: str) -> None:
+        self.context_id: int | None = None
         self.is_paused = False
         self.open_batch_count = 0
         self._update_id = update_id

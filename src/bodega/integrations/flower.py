@@ -26,6 +26,7 @@ from bodega.client.blocking_client import Client
 from bodega.client.model_copy import fetch_model
 from bodega.client.model_files import write_model_file
 from bodega.client.opening import PathArgument, load_credentials
+from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.task import Task
 from bodega.integrations.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
@@ -39,6 +40,7 @@ logger = logging.getLogger(__name__)
 
 # The key of the ConfigRecord that the strategy adds to an instruction, and the mod to its reply.
 RECORD_KEY = "bodega"
+_DECLINED_KEY = "bodega-declined"  # In the node's state. Otherwise each client would take them first again.
 
 
 def save_initial_arrays(
@@ -99,6 +101,9 @@ class BodegaMod:
                     f"the node's credentials are for run {run_id}, "
                     f"the ServerApp's for {instruction['run-id']!r}"
                 )
+            declined = context.state.config_records.get(_DECLINED_KEY, ConfigRecord({"entries": b""}))
+            declined_entries = cast(bytes, declined["entries"])
+            client._client._excluded_entries = decode_entries(declined_entries)
             task = next(client.iter_tasks(self._max_records), None)
             if task is None:
                 outcome = ConfigRecord({"accepted": False, "complete": client.get_statistics().is_complete})
@@ -111,6 +116,8 @@ class BodegaMod:
                 reply = call_next(message, context)
             finally:
                 del self._tasks[context.node_id]
+            declined_entries += task._state.records.split_entries().declined.tobytes()
+            context.state[_DECLINED_KEY] = ConfigRecord({"entries": declined_entries})
             if not reply.has_error():
                 result = task.submit(_compute_delta(_pop_arrays(reply), initial_tensors))
                 reply.content[RECORD_KEY] = ConfigRecord(

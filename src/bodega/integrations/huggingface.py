@@ -241,7 +241,7 @@ class _StepCallback(TrainerCallback):
     def add_batch(self, indexes: list[int], rejected_indexes: list[int], token_count: int | None) -> None:
         self._batches.append((indexes, token_count))
         self._rejected_indexes += rejected_indexes
-        self._dataset.check_untrained([index for indexes, _ in self._batches for index in indexes])
+        self._dataset.check_on_all_ranks(indexes)
 
     def mark_step(self) -> None:
         # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.
@@ -270,6 +270,7 @@ class _StepCallback(TrainerCallback):
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
     ) -> None:
         check_learning_rate(objects["optimizer"])
+        self._dataset.check_untrained([index for indexes, _ in self._batches for index in indexes])
         if self._monitor.is_cleared():
             self._covered_positions.clear()
         self._dataset.expect_mark()

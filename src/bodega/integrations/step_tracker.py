@@ -124,7 +124,7 @@ class StepTracker:
         self, dataset: TaskDataset, batches: list[CollatedBatch], count_tokens: TokenCounter
     ) -> Iterator[list[Any]]:
         """Clear the gradients, yield the data of `batches`, and allow one optimizer step on them."""
-        dataset.check_untrained([index for batch in batches for index in batch.indexes])
+        dataset.check_on_all_ranks([index for batch in batches for index in batch.indexes])
         dataset.reject_items([index for batch in batches for index in batch.rejected_indexes])
         counted = [(batch.indexes, count_tokens(batch.data) if batch.indexes else None) for batch in batches]
         self._optimizer.zero_grad()

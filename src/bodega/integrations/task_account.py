@@ -6,7 +6,7 @@ from typing import Any
 
 import torch
 
-from bodega.client.batch import TaskRecords
+from bodega.client.batch import Batch, TaskRecords
 from bodega.client.parameter_set import ParameterSet
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
@@ -23,6 +23,7 @@ class TaskAccount:
         self.has_fresh_weights = False  # Nothing was read or trained since `load_weights`.
         self._loaded_models: list[ParameterSet] = []
         self._rows: dict[int, dict[str, Any]] = {}  # By task index.
+        self._batches: dict[int, Batch] = {}
 
     def reset_if_overwritten(self, task: Task, model: torch.nn.Module) -> bool:
         """Return whether loading `model` has discarded the task's steps. A reference model's does not."""
@@ -48,8 +49,14 @@ class TaskAccount:
                 yield task_index, dict(row)
         for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
             self._rows.update(zip(batch.task_indexes, batch.rows, strict=True))
+            self._batches.update(dict.fromkeys(batch.task_indexes, batch))
             for task_index in batch.task_indexes:
                 yield task_index, dict(self._rows[task_index])
+
+    def check_source(self, task_indexes: set[int]) -> None:
+        """Raise InputError if one of these records has left the source since it was read."""
+        for task_index in task_indexes:
+            self._batches[task_index]._check_record(task_index)
 
 
 _accounts: weakref.WeakKeyDictionary[object, TaskAccount] = weakref.WeakKeyDictionary()
@@ -66,6 +73,7 @@ def get_account(task: AnyTask) -> TaskAccount:
 
 def record_loaded_model(task: AnyTask, model: torch.nn.Module) -> None:
     """Call this on every rank once `model` has the task's initial weights."""
+    model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
     account = get_account(task)
     account.has_fresh_weights = True
     if as_distributed_task(task).call_task(lambda task: account.reset_if_overwritten(task, model)):

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeAlias
@@ -9,6 +10,7 @@ from typing import Any, TypeAlias
 import torch
 from torch.utils.data import Dataset
 
+from bodega.client.optimizer_steps import get_context_id
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.task_account import get_account, get_records
@@ -85,13 +87,25 @@ class TaskDataset(Dataset[Any]):
         return sorted(set().union(*map(self._untrained_indexes.__getitem__, self._started_task_indexes)))
 
     def check_untrained(self, indexes: Sequence[int]) -> None:
-        """Raise InputError if an optimizer step on these items would train a record a second time."""
+        """Raise InputError if a step on these items would repeat a record, or one has left the source."""
         self._check_attempt()
         if len(set(indexes)) < len(indexes) or any(self._is_trained[index] for index in indexes):
             raise InputError(
                 f"a step of task {self.task.update_id} would train a record a second time; "
                 "train one epoch, and sample without replacement"
             )
+        if self._task.local_task is not None:
+            get_records(self._task.local_task).steps.context_id = get_context_id()
+            self._check_source(indexes)
+
+    def check_on_all_ranks(self, indexes: Sequence[int]) -> None:
+        """Like `check_untrained`, on each rank for its own items. Only rank 0 has the source."""
+        self.ranks.call_on_all(lambda: self.check_untrained(indexes))
+        other_indexes = itertools.chain(*self.ranks.gather_values(indexes)[1:])
+        self.ranks.call_on_first(lambda: self._check_source(other_indexes))
+
+    def _check_source(self, indexes: Iterable[int]) -> None:
+        self._account.check_source({self._task_indexes[index] for index in indexes})
 
     def mark_trained(self, indexes: Sequence[int], token_count: int | None = None) -> None:
         """State that an optimizer step has applied the gradients of these items, on each rank its own.

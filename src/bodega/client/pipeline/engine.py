@@ -17,12 +17,12 @@ from bodega.client.model_copy import Model
 from bodega.client.outage_monitor import OutageMonitor
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.claimer import Claimer
-from bodega.client.pipeline.record_queue import BlockStore
+from bodega.client.pipeline.record_queue import BlockStore, decode_entries
 from bodega.client.pipeline.record_states import RecordStates
 from bodega.client.pipeline.registrar import Registrar
 from bodega.client.pipeline.task_claims import TaskClaims, recover_tasks
 from bodega.client.pipeline.watcher import ClaimWatcher
-from bodega.client.record_filter import RecordFilter, match_records
+from bodega.client.record_filter import RecordFilter, match_entries, match_records
 from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
@@ -94,6 +94,7 @@ class Engine:
         self._unblocked_time = asyncio.get_running_loop().time()
 
         self.is_stopping = False
+        self.excluded_entries = decode_entries(b"")
         self.unproductive_task_count = 0  # The latest tasks in a row that trained and declined nothing.
         self._tasks: list[TaskClaims] = []
         self._is_session_closing = False  # It starts no task, and is closed once its open ones have finished.
@@ -360,10 +361,10 @@ class Engine:
         backlog, states = self._backlog, np.zeros(len(tags), np.uint8)
         if self._states:
             tags, states = self._states.match_tags(tags, is_last)
-        is_kept = np.ones(len(tags), np.bool_)
+        is_kept = ~match_entries(self.excluded_entries, tags, backlog.record_count)
         if self._record_filter and len(tags):
             indexes = range(backlog.record_count, backlog.record_count + len(tags))
-            is_kept = await match_records(self.corpus, self._record_filter, indexes)
+            is_kept &= await match_records(self.corpus, self._record_filter, indexes)
         backlog.add_tags(tags, states, is_kept)
         await asyncio.sleep(0)
 

@@ -1,0 +1,12 @@
+# K122: `task.mark_trained` made declined records done
+
+A model testing the client found it in the guide's accumulation loop: 200 of 1,000 records were done and in no update.
+
+**Cause.** `task.mark_trained(batch.task_indexes)` overwrote a decline, while `batch.mark_trained()` kept it.
+
+**Fix.** Marking all of a batch's indexes keeps its declines. Marking only declined records revokes them, and any other mix raises `InputError`.
+Making a decline final failed a test of recovery: a record that was declined and then trained would be trained twice.
+
+**Test.** `test_mark_of_a_whole_batch_keeps_its_declined_records`.
+
+**Cost.** None.
