@@ -43,6 +43,10 @@ MISSING_MODEL_PROBLEM = Problem(
 )
 
 _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
+    "is_disk_failing": Problem(
+        "Unable to save data, because syncs to the disk fail or hang",
+        "Read the kernel's log on those machines. Repair or replace the disk.",
+    ),
     "is_refusing_updates": Problem(
         "Refusing updates",
         "Free or add disk space, add a node, or give up retained versions with `bodega model forget`. "

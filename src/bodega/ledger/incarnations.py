@@ -9,31 +9,39 @@ no longer counts. None of this is replicated: a new leader asks the stores (jour
 import asyncio
 import collections
 import functools
+import random
 from typing import TypeAlias
 
 from bodega.protocol.store_messages import BlobKey, CheckBlob
 from bodega.protocol.topology import Topology
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
-# After this the uploader is sent to other stores. A later answer still counts for later receipts.
+# After this the uploader must try again. A later answer still counts for later receipts.
 _CHECK_WAIT_SECONDS = 0.5
 
 Copies: TypeAlias = dict[str, bytes]  # A store, and the incarnation in which it held a blob.
 
 
 class StoreIncarnations:
-    def __init__(self, router: Router) -> None:
+    def __init__(self, router: Router, generator: random.Random) -> None:
+        self._generator = generator
         self._router = router
-        # Only from answers to this leader's requests. A report may have been delayed past a later one.
+        # Only from answers to this leader's requests or challenges. Any other report may have been delayed.
         self._current: dict[str, bytes] = {}
         self._reported: dict[str, bytes] = {}
+        self._challenges: dict[str, bytes] = {}  # Random, and new after each change of `_reported`.
         self._change_counts: collections.Counter[str] = collections.Counter()
 
-    def record_report(self, store: str, incarnation: bytes) -> None:
+    def record_report(self, store: str, incarnation: bytes, challenge: bytes) -> bytes:
+        """Return the store's next challenge. Its echo confirms a store that the leader cannot call."""
         if self._reported.get(store) != incarnation:
             self._reported[store] = incarnation
             self._change_counts[store] += 1
             self._current.pop(store, None)
+            self._challenges[store] = self._generator.randbytes(8)
+        elif challenge == self._challenges[store]:
+            self._current[store] = incarnation
+        return self._challenges[store]
 
     def has_quorum(self, topology: Topology, copies: Copies) -> bool:
         """The answer holds until the next suspension."""

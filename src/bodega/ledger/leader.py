@@ -174,6 +174,7 @@ class LedgerLeader:
         return _raise_if_error(await self._submissions.accept_update(member_number, request))
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
+        await self._check_marks([request.mark])
         first_number = request.after_update_number + 1
         await self._wait_until(
             self._update_signal,
@@ -269,7 +270,10 @@ class LedgerLeader:
     async def get_blob_retention(
         self, peer: Peer, request: messages.GetBlobRetention
     ) -> messages.BlobRetention:
-        self._submissions.incarnations.record_report(request.store, request.incarnation)
+        await self._check_marks([request.mark])
+        challenge = self._submissions.incarnations.record_report(
+            request.store, request.incarnation, request.challenge
+        )
         await self._leadership.confirm_leadership()
         retained_versions = [version for version, _ in self._live.retained_models]
         return messages.BlobRetention(
@@ -280,6 +284,8 @@ class LedgerLeader:
             self._downloads.exchange_versions(request.downloaded_versions),
             retained_versions,
             self._read_models(retained_versions, request.after_version + 1),
+            self._live.get_mark(),
+            challenge,
         )
 
     # The event feed and control

@@ -21,7 +21,7 @@ from bodega.transport.service import ServiceContext
 
 class Submissions:
     def __init__(self, context: ServiceContext, state: LedgerState, leadership: Leadership) -> None:
-        self.incarnations = StoreIncarnations(context.router)
+        self.incarnations = StoreIncarnations(context.router, context.runtime.random)
         self._config = context.config
         self._state = state
         self._leadership = leadership

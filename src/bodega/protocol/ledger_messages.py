@@ -140,6 +140,7 @@ class Verdict(msgspec.Struct):
 class AcceptUpdate(LedgerRequest[Verdict]):
     """A retry with the same `update_id` gets the first verdict, even after the session has expired.
 
+    Fails with InputError if the accepted update with this id has another digest or other claims.
     Fails with ConflictError if `blob_receipts` are valid but not from a quorum (`Topology.is_blob_quorum`),
     or if their stores have lost the blob since or cannot confirm it: upload again and retry.
     """
@@ -196,6 +197,7 @@ class ListUpdates(LedgerRequest[list[AcceptedUpdate]]):
     max_count: Count = 4096
     wait_seconds: WaitSeconds = 0.0
     ends_on_demand: bool = False  # Stop waiting once a GetModelVersion waits for an unpublished update.
+    mark: HistoryMark = START_MARK  # Checked first, as by VerifyHistory.
 
 
 class CountAcceptedUpdates(LedgerRequest[int]):
@@ -363,6 +365,8 @@ class BlobRetention(msgspec.Struct):
     # The stores keep the weights of these versions, and `retained_models` has those after `after_version`.
     retained_versions: list[int] = []
     retained_models: list[ModelVersion] = []
+    mark: HistoryMark = START_MARK  # The end of the prefix.
+    challenge: bytes = b""  # For the store's next request.
 
 
 class GetBlobRetention(LedgerRequest[BlobRetention]):
@@ -374,6 +378,9 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     incarnation: bytes = b""
     downloaded_versions: list[str] = msgspec.field(default_factory=list)  # Since its last request.
     after_version: int = -1
+    # From the previous answer. The mark is checked first, as by VerifyHistory.
+    mark: HistoryMark = START_MARK
+    challenge: bytes = b""
 
 
 class GetSessionOwner(LedgerRequest[int]):

@@ -72,7 +72,7 @@ class Admission:
 
     async def check_owner(self, peer: Peer, session_id: int) -> None:
         owners = self._collector.session_owners
-        if session_id not in owners:
+        if owners.get(session_id) != peer.member_number:  # A restored ledger uses session ids again.
             self._check_ledger_contact()
             owners[session_id] = await call_ledger(
                 self._router, GetSessionOwner(session_id), _OWNER_TIMEOUT_SECONDS

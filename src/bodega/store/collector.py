@@ -5,6 +5,9 @@ Each deletion rests on facts that a committed ledger prefix shows and that never
 - any other blob of a session, if the session has expired and no pending update names that blob;
 - a slice of a model or its state, if it is not in the published version and its version is not higher. The
   weights of the versions that the ledger retains stay, however short the disk is.
+
+Only a restore takes such facts back. So each request names the prefix that this store knows, and a ledger
+that lacks it makes the store forget all that it has learned.
 """
 
 import asyncio
@@ -13,6 +16,8 @@ import logging
 import math
 
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
+from bodega.protocol.errors import HistoryLostError
+from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
 from bodega.protocol.store_messages import BlobKey
 from bodega.runtime.batch_interval import compute_batch_delay
@@ -43,24 +48,29 @@ class Collector:
         required_free_bytes: int,
     ) -> None:
         """Below `required_free_bytes`, unretained old models are deleted even if they are in use."""
-        self.model: ModelVersion | None = None
-        self.retained_models: dict[int, ModelVersion] = {}  # By version. Only their weights are kept.
-        self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
-        self.collected_update_number = 0
-        self.session_owners: dict[int, int] = {}  # Expired sessions are removed.
         self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
         self.pass_count = 0
         self.deleted_blob_count = 0
         self.pass_finished = ChangeSignal()
         self._name = name
-        self._nonce = router.runtime.random.randbytes(8)
-        self._reported_incarnation = b""
+        self._challenge = b""
         self._router = router
         self._storage = storage
         self._index = storage.index
         self._settings = settings
         self._required_free_bytes = required_free_bytes
         self._contact_deadline = math.inf  # Of the request to the ledger that is in flight.
+        self._reset_ledger_state()
+
+    def _reset_ledger_state(self) -> None:
+        self.model: ModelVersion | None = None
+        self.retained_models: dict[int, ModelVersion] = {}  # By version. Only their weights are kept.
+        self.pending_updates: dict[BlobKey, AcceptedUpdate] = {}  # Accepted, and not in `model`.
+        self.collected_update_number = 0
+        self.session_owners: dict[int, int] = {}  # Expired sessions are removed.
+        self._mark = START_MARK
+        self._nonce = self._router.runtime.random.randbytes(8)
+        self._reported_incarnation = b""
         self._supersession_times: dict[int, float] = {}  # By model version.
         self._retained_keys: set[BlobKey] = set()
         self._listed_update_number = 0
@@ -80,7 +90,7 @@ class Collector:
 
     @property
     def has_ledger_contact(self) -> bool:
-        return bool(self.pass_count) and asyncio.get_running_loop().time() < self._contact_deadline
+        return bool(self._reported_incarnation) and asyncio.get_running_loop().time() < self._contact_deadline
 
     def is_retained(self, key: BlobKey) -> bool:
         return key in self._retained_keys
@@ -107,6 +117,10 @@ class Collector:
         while True:
             try:
                 await self._run_pass()
+            except HistoryLostError:
+                logger.warning("the ledger was restored to before %s; reading its state again", self._mark)
+                self._reset_ledger_state()
+                continue
             except OSError as error:
                 logger.warning("cannot reclaim disk space: %s", error)
             interval_seconds = max(self._settings.collection_interval_seconds, _MIN_INTERVAL_SECONDS)
@@ -130,9 +144,12 @@ class Collector:
                 incarnation,
                 download_names,
                 max(self.retained_models, default=-1),
+                self._mark,
+                self._challenge,
             ),
         )
         self._contact_deadline = math.inf
+        self._mark, self._challenge = retention.mark, retention.challenge
         self.session_owners.update(retention.session_owners)
         self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
         if retention.model and (self.model is None or retention.model.version > self.model.version):
@@ -145,14 +162,10 @@ class Collector:
             self._retained_keys.difference_update(location.key for location in locations)
         aggregated_number = self.model.last_update_number if self.model else 0
         await self._refresh_pending_updates(aggregated_number, retention.last_update_number)
-        if not self.pass_count:
+        if not self._reported_incarnation:
+            infos = (blob.info for blob in self._index.blobs.values() if blob.info.member_number)
             self.collected_update_number = min(
-                (
-                    blob.info.collected_update_number
-                    for blob in self._index.blobs.values()
-                    if blob.info.member_number
-                ),
-                default=aggregated_number,
+                [aggregated_number, *(info.collected_update_number for info in infos)]
             )
         self._reported_incarnation = incarnation
         self.pass_count += 1
@@ -171,12 +184,13 @@ class Collector:
                 self._listed_update_number,
                 missing_count,
                 self._settings.collection_interval_seconds,
+                self._mark,
             )
             self.pending_updates.update((update.blob_key, update) for update in updates)
             self._listed_update_number += len(updates)
         for key, update in self.pending_updates.items():  # These need not be listed again.
             if (
-                self.pass_count
+                self._reported_incarnation
                 and update.update_number == self.collected_update_number + 1 <= aggregated_number
             ):
                 self._late_keys[key] = None
@@ -196,7 +210,9 @@ class Collector:
 
     async def _collect_aggregated_updates(self, aggregated_number: int) -> None:
         update_count = min(aggregated_number - self.collected_update_number, _MAX_COLLECTED_UPDATES_PER_PASS)
-        for update in await list_updates(self._router, self.collected_update_number, update_count):
+        for update in await list_updates(
+            self._router, self.collected_update_number, update_count, mark=self._mark
+        ):
             self._late_keys[update.blob_key] = None
             self.collected_update_number = update.update_number
         for key in [key for key in self._index.blobs if key in self._late_keys]:

@@ -58,7 +58,8 @@ class Repairer:
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
         self._assignments: dict[BlobKey, bool] = {}  # Whether an absent blob belongs here.
         self._assignment_topology: Topology | None = None
-        self._retained_assignments: dict[int, list[BlobLocation]] = {}  # This store's slices, by version.
+        # This store's slices, by version and digest. A restored ledger uses version numbers again.
+        self._retained_assignments: dict[tuple[int, bytes], list[BlobLocation]] = {}
 
     @property
     def has_caught_up(self) -> bool:
@@ -125,13 +126,13 @@ class Repairer:
         for version, model in reversed(collector.retained_models.items()):
             if collector.model is None or version >= collector.model.version:
                 continue
-            if (locations := known_assignments.get(version)) is None:
+            if (locations := known_assignments.get((version, model.digest))) is None:
                 locations = [
                     location
                     for location in model.weight_locations
                     if self._name in topology.get_retaining_stores(location)
                 ]
-            self._retained_assignments[version] = locations
+            self._retained_assignments[version, model.digest] = locations
             if locations := [location for location in locations if self._is_missing(location.key)]:
                 if version in lost_versions:
                     self.lost_versions[version] = lost_versions[version]

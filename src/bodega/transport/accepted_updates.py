@@ -1,6 +1,7 @@
 """How stores and aggregators call the ledger, and read its list of accepted updates."""
 
 from bodega.protocol.errors import InvariantError
+from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates
 from bodega.protocol.request import GroupRequest, ResponseT
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
@@ -21,13 +22,14 @@ async def list_updates(
     after_update_number: int,
     max_count: int,
     wait_seconds: float = 0.0,
+    mark: HistoryMark = START_MARK,
 ) -> list[AcceptedUpdate]:
     """Return up to `max_count` consecutive updates, waiting up to `wait_seconds` for the first."""
     updates: list[AcceptedUpdate] = []
     while (page_size := min(LIST_PAGE_UPDATES, max_count - len(updates))) > 0:
         last_number = after_update_number + len(updates)
         page = await call_ledger(
-            router, ListUpdates(last_number, page_size, 0.0 if updates else wait_seconds)
+            router, ListUpdates(last_number, page_size, 0.0 if updates else wait_seconds, mark=mark)
         )
         for expected_number, update in enumerate(page, last_number + 1):
             if update.update_number != expected_number:
