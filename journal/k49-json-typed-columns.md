@@ -14,3 +14,7 @@ that value. Cached keys are addressed by the tagged bytes, so they stay valid.
 
 **Cost.** Clients and key services up to 0.3.0 cannot join a new run. Every source is parsed once more, without OPRF work. pyarrow
 21 is required, the first to read the type from any Parquet writer.
+
+**Regression.** A model reviewing the fix found that a 128-bit integer, a lone surrogate or malformed JSON in a column outside
+`text_field` made its record invalid. Such a value now stays a string
+(`test_unconvertible_json_invalidates_a_record_only_in_a_selected_column`).

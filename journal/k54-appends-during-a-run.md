@@ -15,3 +15,8 @@ place looks the same.
 
 **Cost.** One parse at the first change, then about 2 MiB of hashing per change and per block that a batch touches; 16 bytes per
 record of a changed file instead of 8.
+
+**Regression.** A model reviewing the fix inserted records into files that had not been parsed yet. They were cut at their starting
+length: of 1,000 unchanged records, 692 were trained from JSON Lines and none from gzip. Opening a source now hashes the last 4 KiB
+of each file, and a file in which those bytes differ is read whole (`test_replaced_files.py`). That costs one read per file at every
+start, except for Parquet and `text-file`.

@@ -12,3 +12,7 @@ compared with its footer's count. Without a checksum, a flip that leaves a file 
 **Test.** `tests/sources/test_corrupt_files.py::test_no_flipped_bit_in_a_columnar_file_crashes_the_process`.
 
 **Cost.** One sequential read of each Parquet or Arrow IPC file before its first record, and one pass over each batch's offsets.
+
+**Regression.** A model reviewing the fix found that full validation refused a whole file for one harmless value: a `date64` with a
+time of day, a decimal beyond its precision, or nested text that is not UTF-8. A column that fails is now validated again as binary
+values (`test_an_invalid_arrow_value_is_not_a_corrupt_file`). Unions, list views, run-end encodings and extension types stay strict.

@@ -78,3 +78,22 @@ def test_arrow_text_that_is_not_utf8_can_be_skipped(tmp_path):
     table = pyarrow.table({"text": pyarrow.array([b"a", b"\xe9"]).view(pyarrow.string())})
     data = encode_table(pyarrow.ipc.new_file, table)
     assert read_texts(tmp_path / "a.arrow", data, skip_invalid=True) == ["a"]
+
+
+LATIN_TEXTS = pyarrow.array([b"x", b"\xe9"]).view(pyarrow.string())
+DATES_WITH_TIMES = pyarrow.array([0, 1_700_000_000_123]).view(pyarrow.date64())
+
+
+@pytest.mark.parametrize(
+    ("column", "expected_texts"),
+    [
+        (pyarrow.ListArray.from_arrays([0, 1, 2], LATIN_TEXTS), ["a"]),
+        (pyarrow.DictionaryArray.from_arrays([0, 1], LATIN_TEXTS), ["a"]),
+        (pyarrow.array([b"x", b"\xe9"], pyarrow.binary_view()).view(pyarrow.string_view()), ["a"]),
+        (pyarrow.StructArray.from_arrays([DATES_WITH_TIMES], ["day"]), ["a", "b"]),
+        (pyarrow.array([1, 12345], pyarrow.decimal128(9, 0)).view(pyarrow.decimal128(3, 0)), ["a", "b"]),
+    ],
+)
+def test_an_invalid_arrow_value_is_not_a_corrupt_file(tmp_path, column, expected_texts):
+    data = encode_table(pyarrow.ipc.new_stream, pyarrow.table({"text": ["a", "b"], "other": column}))
+    assert read_texts(tmp_path / "a.arrows", data, skip_invalid=True) == expected_texts

@@ -76,3 +76,15 @@ def test_an_unknown_identity_version_is_refused():
     check_unicode_version(CURRENT_MANIFEST)
     with pytest.raises(TagKeyMismatchError, match="knows identity versions up to"):
         check_unicode_version(MANIFEST.replace_identity_version(IDENTITY_VERSION + 1))
+
+
+@pytest.mark.parametrize("value", [f'{{"hash": {2**100}}}', '{"title": "\\ud83d"}', ""])
+def test_unconvertible_json_invalidates_a_record_only_in_a_selected_column(tmp_path, value):
+    table = pyarrow.table({"text": ["a", "b"], "other": pyarrow.array(["[1]", value], pyarrow.json_())})
+    pyarrow.parquet.write_table(table, path := tmp_path / "a.parquet")
+    with closing(open_corpus(path, tmp_path, manifest=CURRENT_MANIFEST)) as corpus:
+        collect_tags(corpus)
+        assert [row["other"] for row in corpus.read_records(np.arange(2)).rows] == [[1], value]
+    corpus = open_corpus(path, tmp_path, manifest=CURRENT_MANIFEST, text_field="other", skip_invalid=False)
+    with closing(corpus), pytest.raises(InputError, match=":2: "):
+        collect_tags(corpus)

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from itertools import repeat
 from typing import Any
 
+import msgspec
 import pyarrow
 import pyarrow.parquet
 
@@ -21,7 +22,11 @@ from bodega.protocol.manifest import Normalization
 
 _ARROW_FILE_MAGIC = b"ARROW1"
 _PARQUET_MAGIC = b"PAR1"
-_BINARY_TYPES = {pyarrow.string().id: pyarrow.binary(), pyarrow.large_string().id: pyarrow.large_binary()}
+_BINARY_TYPES = {
+    pyarrow.string().id: pyarrow.binary(),
+    pyarrow.large_string().id: pyarrow.large_binary(),
+    pyarrow.string_view().id: pyarrow.binary_view(),
+}
 _UNPARSED_JSON_REASON = (
     "text_field selects values of the JSON type, and this run was created by a release that tagged them "
     "unparsed, so records that are done would be trained again; train the file in a new run, or convert it "
@@ -144,7 +149,7 @@ class _ColumnarReader:
             if has_json_type(data_type)
         }
         self._target_types = {
-            index: _replace_temporal_types(data_type)
+            index: _replace_leaf_types(data_type, _replace_temporal_type)
             for index, data_type in enumerate(schema.types)
             if _has_temporal_type(data_type)
         }
@@ -176,9 +181,7 @@ class _ColumnarReader:
 
     def _decode_json_columns(self, row: dict[str, Any]) -> dict[str, Any] | str:
         try:
-            decoded_row = row | {
-                name: decode_json_values(row[name], data_type) for name, data_type in self._json_types.items()
-            }
+            decoded_row = row | {name: self._decode_json_column(name, row[name]) for name in self._json_types}
         except InvalidRecordError as error:
             return f"a value of the JSON type cannot be converted: {error}"
         if self._identity_version < 2:
@@ -186,6 +189,17 @@ class _ColumnarReader:
             if unparsed_identity is not None and unparsed_identity != self._encode_identity(decoded_row):
                 raise InvalidFileError(self.row_count + 1, _UNPARSED_JSON_REASON)
         return decoded_row
+
+    def _decode_json_column(self, name: str, value: Any) -> Any:
+        """A column that `text_field` does not select stays serialized if its value cannot be converted."""
+        if self._names.index(name) in self._selected_indexes:
+            return decode_json_values(value, self._json_types[name])
+        try:
+            decoded_value = decode_json_values(value, self._json_types[name])
+            msgspec.msgpack.encode(decoded_value)  # Unlike JSON, it has no big integers or lone surrogates.
+        except (InvalidRecordError, UnicodeEncodeError, OverflowError, RecursionError):
+            return value
+        return decoded_value
 
     def _encode_identity(self, row: dict[str, Any]) -> bytes | None:
         try:
@@ -207,9 +221,18 @@ def _validate_batch(batch: Any) -> None:
     """The IPC reader trusts a file's offsets and indexes, and a corrupt one would crash the process."""
     batch.validate()
     for column in batch.columns:
-        # As binary, since text that is not UTF-8 invalidates only its own record.
-        binary_type = _BINARY_TYPES.get(column.type.id)
-        (column if binary_type is None else column.view(binary_type)).validate(full=True)
+        try:
+            column.validate(full=True)
+        except pyarrow.ArrowInvalid:
+            # An invalid value, such as text that is not UTF-8, affects at most its own record.
+            column.view(_replace_leaf_types(column.type, _get_binary_type)).validate(full=True)
+
+
+def _get_binary_type(data_type: Any) -> Any:
+    """Return a type with the same layout in which every value is valid."""
+    if _is_temporal(data_type) or pyarrow.types.is_decimal(data_type):
+        return pyarrow.binary(data_type.byte_width)
+    return _BINARY_TYPES.get(data_type.id, data_type)
 
 
 def _is_temporal(data_type: Any) -> bool:
@@ -236,16 +259,17 @@ def _convert_scalar(scalar: Any) -> Any:
     return _convert_scalar(scalar.value)
 
 
-def _replace_temporal_types(data_type: Any) -> Any:
-    """Replace them with strings at any depth: Python's types hold neither nanoseconds nor every year."""
+def _replace_temporal_type(data_type: Any) -> Any:
+    """Replace it with a string: Python's types hold neither nanoseconds nor every year."""
+    # pyarrow's cast from null to null gives a nested array the wrong length.
+    return pyarrow.string() if _is_temporal(data_type) or pyarrow.types.is_null(data_type) else data_type
 
+
+def _replace_leaf_types(data_type: Any, replace_type: Callable[[Any], Any]) -> Any:
     def replace_in_field(field: Any) -> Any:
-        return field.with_type(_replace_temporal_types(field.type))
+        return field.with_type(_replace_leaf_types(field.type, replace_type))
 
     types = pyarrow.types
-    # pyarrow's cast from null to null gives a nested array the wrong length.
-    if _is_temporal(data_type) or types.is_null(data_type):
-        return pyarrow.string()
     if types.is_struct(data_type):
         return pyarrow.struct(map(replace_in_field, data_type))
     if types.is_map(data_type):
@@ -257,6 +281,6 @@ def _replace_temporal_types(data_type: Any) -> Any:
         return pyarrow.large_list(replace_in_field(data_type.value_field))
     if types.is_dictionary(data_type):
         return pyarrow.dictionary(
-            data_type.index_type, _replace_temporal_types(data_type.value_type), data_type.ordered
+            data_type.index_type, _replace_leaf_types(data_type.value_type, replace_type), data_type.ordered
         )
-    return data_type
+    return replace_type(data_type)

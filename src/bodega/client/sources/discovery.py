@@ -53,9 +53,10 @@ class SourceFile(msgspec.Struct, frozen=True, gc=False):
     compression: str | None
     byte_count: int
     change_time_ns: int
-    signature: int  # See `compute_signature`.
+    signature: int | None  # See `compute_signature`. None if the file had changed when it was parsed.
     # `format` says how to read an ambiguous table only if the file's extension did not require it anyway.
     is_dialect_declared: bool = False
+    tail_digest: int | None = None  # See `add_tail_digest`.
 
 
 def compute_signature(status: os.stat_result) -> int:

@@ -19,7 +19,7 @@ from bodega.client.sources.discovery import FileFinder, SourceFile, anchor_patte
 from bodega.client.sources.file_content import ScanStoppedError
 from bodega.client.sources.identity import InvalidRecordError
 from bodega.client.sources.options import JSON_FORMATS, SourceFormat, SourceOptions
-from bodega.client.sources.parsing import check_file, iter_payload_blocks
+from bodega.client.sources.parsing import add_tail_digest, check_file, iter_payload_blocks
 from bodega.client.sources.payloads import (
     BLOCK_BYTES,
     MAX_RECORD_BYTES,
@@ -86,7 +86,7 @@ class FileSource:
         for warning in finder.warnings:
             logger.warning("%s", warning)
         check_options(files, options)
-        self._files = files
+        self._files = files = list(map(add_tail_digest, files))
         self._decoders = [PayloadDecoder(options.field_paths, is_json=is_json) for is_json in (False, True)]
         self._is_json = np.array([file.format in JSON_FORMATS for file in files])
         self._is_in_place = self._is_json & [not file.compression for file in files] & options.is_utf8
@@ -108,16 +108,23 @@ class FileSource:
 
     def get_fingerprint(self, last_file_index: int | None) -> int | None:
         if last_file_index is None:
-            return int(self._fingerprints[-1])
-        return int(self._fingerprints[last_file_index]) if last_file_index < len(self._files) else None
+            last_file_index = len(self._files) - 1
+        return int(self._fingerprints[last_file_index]) if last_file_index < len(self._fingerprints) else None
 
     def iter_blocks(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:
         with contextlib.suppress(ScanStoppedError):
             yield from self._scan_files(start, progress)
 
     def _parse_file(self, file_index: int, progress: ScanProgress) -> Iterator[PayloadBlock]:
+        file = self._files[file_index]
+
+        def discard_signature() -> None:
+            """Restoring a link or directory would restore the signature, but not the records being read."""
+            self._files[file_index] = msgspec.structs.replace(file, signature=None)
+            self._fingerprints = self._fingerprints[:file_index]
+
         return iter_payload_blocks(
-            self._files[file_index], self._options, self._identity_version, progress.stop
+            file, self._options, self._identity_version, progress.stop, on_change=discard_signature
         )
 
     def _scan_files(self, start: SourcePosition, progress: ScanProgress) -> Iterator[RecordBlock]:

@@ -4,12 +4,15 @@ import io
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+
+import msgspec
+import xxhash
 
 from bodega.client.sources.compression import DECOMPRESSION_ERRORS
 from bodega.client.sources.delimited import read_delimited
-from bodega.client.sources.discovery import SourceFile
+from bodega.client.sources.discovery import SourceFile, compute_signature
 from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.json_lines import read_json
 from bodega.client.sources.options import COLUMNAR_FORMATS, JSON_FORMATS, SourceFormat, SourceOptions
@@ -22,6 +25,24 @@ from bodega.protocol.manifest import IDENTITY_VERSION
 
 _FINE_TIMESTAMP_RESOLUTION_NS = 20_000_000  # Two ticks of a 100 Hz kernel clock.
 _COARSE_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # FAT.
+_TAIL_BYTES = 4096
+
+
+def add_tail_digest(source_file: SourceFile) -> SourceFile:
+    """Hash the last bytes. While they stay at their offset, whatever follows them has been appended."""
+    if source_file.format in (SourceFormat.TEXT_FILE, SourceFormat.PARQUET):  # No record can be appended.
+        return source_file
+    try:
+        with open(source_file.path, "rb", buffering=0) as file:
+            digest = _compute_tail_digest(file.fileno(), source_file.byte_count)
+    except OSError:
+        return source_file  # Parsing reports the error.
+    return msgspec.structs.replace(source_file, tail_digest=digest)
+
+
+def _compute_tail_digest(descriptor: int, end_offset: int) -> int:
+    byte_count = min(_TAIL_BYTES, end_offset)
+    return xxhash.xxh3_64_intdigest(os.pread(descriptor, byte_count, end_offset - byte_count))
 
 
 def check_file(source_file: SourceFile, options: SourceOptions) -> None:
@@ -36,17 +57,24 @@ def iter_payload_blocks(
     identity_version: int = IDENTITY_VERSION,
     stop: threading.Event | None = None,
     byte_count: int | None = None,
+    on_change: Callable[[], None] = lambda: None,
 ) -> Iterator[PayloadBlock]:
-    """Read the first `byte_count` bytes, by default the file's length at the start of the run.
+    """Read the first `byte_count` bytes, by default all that were not appended during the run.
 
+    `on_change` is called before the first block if the opened file lacks `source_file.signature`.
     Every block has `fraction_read`. Raises ScanStoppedError once `stop` is set.
     """
     if wait_seconds := compute_tick_wait_seconds(source_file.change_time_ns):
         time.sleep(wait_seconds)
     last_line = [0]
-    byte_count = source_file.byte_count if byte_count is None else byte_count
     with _open_file(source_file, options, last_line) as file:
-        byte_count = min(byte_count, os.fstat(file.fileno()).st_size)
+        status = os.fstat(file.fileno())
+        if compute_signature(status) != source_file.signature:
+            on_change()
+            digest = _compute_tail_digest(file.fileno(), source_file.byte_count)
+            if byte_count is None and source_file.tail_digest not in (None, digest):
+                byte_count = status.st_size  # A rewrite may have moved records past the starting length.
+        byte_count = min(source_file.byte_count if byte_count is None else byte_count, status.st_size)
         content = FileContent(file, source_file, byte_count, stop)
         for block in _parse_file(content, options, identity_version):
             last_line[0] = int(block.lines[-1]) if len(block.lines) else last_line[0]
