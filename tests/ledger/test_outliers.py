@@ -9,7 +9,7 @@ import pytest
 from bodega.ledger import commands
 from bodega.ledger.outliers import NormSample, OutlierDetector, OutlierState
 from bodega.ledger.update_recorder import MAX_REFUSAL_COUNT
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.outliers import LimitKind, Outlier
 from bodega.protocol.topology import Topology
@@ -108,7 +108,10 @@ def test_revocation_removes_a_sample_for_ever(ledger):
     ledger.apply_command(commands.TopologyCommand(Topology(1, {}, {})))
     assert submit_norms(ledger, {1: 1e-6, 2: 1e-6, 3: 1e-6, 4: 1.0}) == [True, True, True, False]
     ledger.apply_command(commands.RevokeCommand(3))
-    assert all(submit_norms(ledger, {3: 2e-6, 4: 1.0}))
+    update_count = ledger.live.update_count
+    assert isinstance(ledger.apply_command(ledger.create_acceptance(3, norm=2e-6)), AccessDeniedError)
+    assert ledger.live.update_count == update_count
+    assert all(submit_norms(ledger, {4: 1.0}))
 
 
 def test_members_are_reported_from_four_times_the_median_whenever_they_submitted(ledger):

@@ -179,7 +179,6 @@ def test_revocation_removes_the_work_that_a_member_has_stated(ledger):
     ledger.apply_command(commands.TopologyCommand(Topology(1, {}, {})))
     run_rounds(ledger, EQUAL_SIZES | {6: (300, 1_500_000)})
     ledger.apply_command(commands.RevokeCommand(6))
-    run_rounds(ledger, {6: (300, 1_500_000)}, round_count=1)
     assert run_rounds(ledger, EQUAL_SIZES, round_count=1) == pytest.approx(dict.fromkeys(EQUAL_SIZES, 0.2))
 
 

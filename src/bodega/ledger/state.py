@@ -313,6 +313,8 @@ class LedgerState:
         session = live.sessions.get(command.session_id)
         if session is None:
             return InputError(f"session {command.session_id} was never opened")
+        if live.rule_version >= 4 and live.control and session.member_number in live.control.revoked_members:
+            return AccessDeniedError(f"member {session.member_name!r} has been revoked")
         merged_ranges = {}
         for shard, ranges in command.shard_ranges.items():
             merged = merge_ranges(session.accepted_ranges.get(shard, b""), ranges)

@@ -4,8 +4,6 @@ Weights are computed when an entry is applied, so each entry is applied under th
 logged it (`LiveState.rule_version`). Otherwise replicas with different checkpoints would diverge.
 """
 
-import msgspec
-
 from bodega.ledger.commands import AcceptCommand
 from bodega.ledger.format_2_replay import Format2Replay
 from bodega.ledger.history import History, UpdateEntry
@@ -83,9 +81,8 @@ class UpdateRecorder:
         live.count_update(update)
         if self._is_mean and live.has_left_format_1:
             previous_sample = live.weighting.samples.get(update.member_number)
-            is_work_ignored = live.rule_version >= 4 and self._is_revoked(update.member_number)
             update.weight = live.weighting.add_update(
-                msgspec.structs.replace(update, work=0) if is_work_ignored else update,
+                update,
                 self._find_last_update(update.base_version),
                 live.rule_version,
             )
@@ -95,7 +92,7 @@ class UpdateRecorder:
         self._history.add_update(entry)
 
     def _is_revoked(self, member_number: int) -> bool:
-        """The sessions of such a member last one more lease."""
+        """Below `rule_version` 4, the sessions of such a member could submit for one more lease."""
         control = self._live.control
         return control is not None and member_number in control.revoked_members
 
