@@ -1,5 +1,6 @@
 """A pid file counts only while its process holds a lock on it, so a reused pid is never reported."""
 
+import contextlib
 import fcntl
 import os
 import time
@@ -30,12 +31,13 @@ def lock_pid_file(path: Path) -> None:
 def read_running_pid(path: Path) -> int | None:
     """Return the pid of the process that holds `path`, running or paused, or None."""
     try:
-        with path.open("r+b", buffering=0) as pid_file:
+        with path.open("rb", buffering=0) as pid_file:
             try:
                 fcntl.flock(pid_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
                 return int(pid_file.read() or 0) or None
-            pid_file.truncate(0)  # The next owner must not be mistaken for the last one.
+            with contextlib.suppress(OSError):  # A read-only file gets no next owner.
+                os.truncate(path, 0)  # The next owner must not be mistaken for the last one.
     except FileNotFoundError:
         pass
     return None
