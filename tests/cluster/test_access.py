@@ -5,11 +5,13 @@ import base64
 import datetime
 import json
 
+import msgspec
 from cryptography import x509
 
 from bodega.cluster.renewal import read_expiry_time
 from bodega.cluster.tag_keys import TagKeyFile
 from bodega.node.process_config import read_process_config
+from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.ledger_messages import OpenSession
@@ -166,3 +168,18 @@ def test_a_certificate_is_installed_only_on_its_own_node(create_cluster, tmp_pat
     old_config = read_config_file(moved_directory / "node.toml", NodeConfig)
     run_command("node", "install-certificate", certificate_path, moved_directory)
     assert read_config_file(moved_directory / "node.toml", NodeConfig).tls != old_config.tls
+
+
+def test_key_export_passes_over_a_damaged_key(create_cluster, tmp_path):
+    cluster = create_cluster()
+    expected_key = read_config_file(cluster.get_node_directory("key-1") / "node.toml", NodeConfig).tag_key
+
+    def damage_key(config):
+        return msgspec.structs.replace(config, tag_key=bytes([expected_key[0] ^ 8]) + expected_key[1:])
+
+    update_node_config(cluster.get_node_directory("key-1"), damage_key)
+    run_command("key", "export", cluster.path, "--output", tmp_path / "key.toml")
+    assert read_config_file(tmp_path / "key.toml", TagKeyFile).tag_key == expected_key
+    update_node_config(cluster.get_node_directory("key-2"), damage_key)
+    result = run_command("key", "export", cluster.path, "--output", tmp_path / "other", expected_exit_code=1)
+    assert "is damaged" in result.stderr

@@ -1,5 +1,6 @@
 """The tag key outside a running cluster: its backup file, and its handover between two operators."""
 
+import contextlib
 import logging
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning import describe_node_peer
 from bodega.node import layout
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
-from bodega.protocol.errors import InputError, NotFoundError
+from bodega.protocol.errors import InputError, NotFoundError, TagKeyMismatchError
 from bodega.protocol.identity import Role
 from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
 from bodega.protocol.topology import ProcessRole
@@ -87,7 +88,11 @@ def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
             keys.append(read_config_file(config_path, NodeConfig).tag_key)
     if not any(keys):
         raise NotFoundError(f"no node directory in {cluster.path} holds the tag key")
-    return TagKeyFile(CONFIG_FORMAT_VERSION, plan.manifest.tags.scheme, next(filter(None, keys)))
+    for key in filter(None, keys):
+        with contextlib.suppress(TagKeyMismatchError):
+            check_tag_key(plan.manifest.tags, key)
+            return TagKeyFile(CONFIG_FORMAT_VERSION, plan.manifest.tags.scheme, key)
+    raise NotFoundError(f"every tag key in {cluster.path} is damaged: none matches the run manifest")
 
 
 def install_tag_key(key: TagKeyFile, node_directory: Path) -> None:
