@@ -7,11 +7,13 @@ import psutil
 import pytest
 
 from bodega import InputError
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
 from bodega.cluster import audit
 from bodega.cluster.audit import find_count_mismatches, find_version_errors
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster, start_process, stop_cluster
 from bodega.node import layout
+from bodega.node.supervisor import terminate_pids
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
@@ -126,3 +128,18 @@ def test_the_audit_of_a_stopped_cluster_serves_no_member(start_new_cluster, tmp_
     assert run_audit(backup, 0)["model_version_count"] == 1
     assert not any(get_pids(backup).values())
     run_command("up", cluster.path, "--detach")
+
+
+def test_the_bytes_of_a_pending_update_are_checked(start_new_cluster):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    terminate_pids([get_pids(cluster)["aggregator"]])
+    train_texts(cluster, "library", TEXTS[:10])
+    run_audit(cluster, 0)
+    store_directory = layout.get_data_directory(cluster.get_node_directory("server-1"), "server-1-store")
+    delta = compute_fake_delta(cluster.read_operator_credentials().fake_trainer_seed, TEXTS[:10])
+    data = delta[FAKE_TENSOR_NAME].tobytes()
+    (path,) = [path for path in store_directory.rglob("*.segment") if data in path.read_bytes()]
+    with path.open("r+b") as segment:
+        segment.seek(segment.read().index(data))
+        segment.write(bytes(8))
+    assert "is on only 0 of its 1 stores" in "\n".join(run_audit(cluster, 1)["findings"])

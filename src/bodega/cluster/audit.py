@@ -6,7 +6,7 @@ A server repairs damage as soon as it reads it, so the audit also reports what w
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 
 import msgspec
 import numpy as np
@@ -16,11 +16,11 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.status import poll_cluster
 from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
+from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import BodegaError, NotFoundError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
     GetLedgerSummary,
-    GetModelVersion,
     LedgerSummary,
     ListModelVersions,
     ModelVersion,
@@ -112,7 +112,7 @@ class _Audit:
         try:
             summary = await self._fetch_summary()
             await self._check_versions(summary)
-            await self._check_blobs()
+            await self._check_blobs(summary)
             await self._check_done_counts(summary)
         except BodegaError as error:
             self._report.findings.append(f"the audit is incomplete: {error}")
@@ -190,9 +190,24 @@ class _Audit:
         self._report.model_version_count = version_count
         self._report.findings += find_version_errors(versions[:version_count], summary.accepted_update_count)
 
-    async def _check_blobs(self) -> None:
-        model = await self._router.call_leader(GetModelVersion(), _CALL_TIMEOUT_SECONDS)
-        for blob_name, digest, receipt_stores in model.blob_locations if model else ():
+    async def _iter_needed_blobs(self, summary: LedgerSummary) -> AsyncIterator[BlobLocation]:
+        """Yield the newest model, the accepted updates that it lacks, and the retained versions."""
+        if models := await self._router.call_leader(
+            ListModelVersions(0, is_retained=True), _CALL_TIMEOUT_SECONDS
+        ):
+            for location in models[-1].blob_locations:
+                yield location
+            async for update in iter_accepted_updates(
+                self._router, models[-1].last_update_number, summary.accepted_update_count
+            ):
+                if not update.is_lost:
+                    yield update.location
+            for model in models[:-1]:
+                for location in model.weight_locations:
+                    yield location
+
+    async def _check_blobs(self, summary: LedgerSummary) -> None:
+        async for blob_name, digest, receipt_stores in self._iter_needed_blobs(summary):
             for store in self._router.topology.get_blob_stores(blob_name, receipt_stores):
                 try:
                     if await self._compute_blob_digest(store, blob_name, digest) != digest:
