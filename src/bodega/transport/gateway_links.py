@@ -263,7 +263,7 @@ class GatewayLinks:
         def record_answer(ping: asyncio.Future[HealthReport]) -> None:
             if not ping.cancelled() and ping.exception() is None and not channel.is_closed:
                 self._health.record_reply(link.name, channel.receive_time - send_time)
-                self._record_report(link, ping.result())
+                self._record_report(link, channel.report)  # A pushed report may be newer than the answer.
 
         channel = link.get_channel(is_bulk=False)
         send_time = channel.loop.time()
