@@ -1,13 +1,16 @@
 """`bodega init`."""
 
+import asyncio
 from pathlib import Path
 from typing import Any
 
 import click
 
 from bodega.cli.options import PATH, print_progress
+from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import MachinesFile
+from bodega.cluster.revocation import collect_revocations
 from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation, Encoding, Normalization, TagScheme, WorkUnit
 from bodega.runtime.config_file import read_config_file
@@ -110,6 +113,8 @@ def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) 
     if machines_path is not None:
         machines_file = read_config_file(machines_path, MachinesFile)
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
+    if "previous_run_path" in arguments:
+        asyncio.run(collect_revocations(ClusterDirectory(arguments["previous_run_path"])))
     cluster = initialize_cluster(directory, ClusterOptions(**arguments))
     plan = cluster.read_config().plan
     print_progress(

@@ -68,10 +68,19 @@ def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> Non
 
 @manage_members.command("revoke")
 @cluster_argument
-@click.argument("name")
-def revoke_member(cluster: ClusterDirectory, name: str) -> None:
+@click.argument("name", required=False)
+@click.option(
+    "--resend", is_flag=True, help="Instead of NAME: send the ledger the revocations that it lacks."
+)
+def revoke_member(cluster: ClusterDirectory, name: str | None, resend: bool) -> None:
     """Refuse a member from now on, on open connections too. Its accepted updates stay."""
-    if asyncio.run(revocation.revoke_member(cluster, name)):
+    if resend == (name is not None):
+        raise click.UsageError("give either NAME or --resend")
+    if name is None:
+        cluster.check_started()
+        asyncio.run(revocation.deliver_revocations(cluster))
+        print_progress("The ledger has every revocation.")
+    elif asyncio.run(revocation.revoke_member(cluster, name)):
         print_progress(f"Revoked {name!r}.")
     else:
         print_progress(f"Revoked {name!r} in every node's configuration; `bodega up` will tell the ledger.")

@@ -1,6 +1,7 @@
 """Turns the answers of the processes into what is wrong and what the operator should do about it."""
 
 import datetime
+import math
 import shlex
 import statistics
 from collections.abc import Collection, Iterator
@@ -10,7 +11,7 @@ import msgspec
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.renewal import read_expiry_time
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.errors import AccessDeniedError, ConflictError
+from bodega.protocol.errors import AccessDeniedError, ConflictError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 from bodega.transport.peer_authentication import PeerAuthenticationError
@@ -106,9 +107,12 @@ class Diagnosis:
             )
         if self._cluster.is_local(process) and process.name not in self._running_names:
             return "Not running", f"Run `bodega up {path} --detach`; logs are in {path}/nodes/*/logs."
-        if isinstance(self._poll.errors.get(process.name), AccessDeniedError | PeerAuthenticationError):
+        if isinstance(
+            self._poll.errors.get(process.name),
+            AccessDeniedError | TagKeyMismatchError | PeerAuthenticationError,
+        ):
             return (
-                "Failing authentication (an expired certificate, or another cluster on the port)",
+                "Failing authentication (an expired certificate, or another cluster or run on the port)",
                 f"Check what listens there; `bodega node renew {path}` issues new certificates.",
             )
         if self._cluster.is_local(process):
@@ -261,8 +265,17 @@ class Diagnosis:
                 if member.revoked and member.number not in control.revoked_members:
                     yield Problem(
                         f"The ledger does not yet have the revocation of member {member.name!r}.",
-                        "Repeat `bodega member revoke`.",
+                        f"Run `bodega member revoke {self._path} --resend`.",
                     )
+            if names := [
+                name
+                for name, status in self._poll.statuses.items()
+                if status.metrics.get("revoked_member_count", math.inf) < len(control.revoked_members)
+            ]:
+                yield Problem(
+                    f"Lacking revocations that the ledger has: {_format_names(names)}.",
+                    "If it lasts, check their logs and their network route to the ledger.",
+                )
 
     def _check_moves(self) -> Iterator[Problem]:
         topology = self._topology

@@ -28,7 +28,7 @@ from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
-from bodega.transport.tls import create_runtime, split_address
+from bodega.transport.tls import bind_to_run, create_runtime, split_address
 
 MAX_MEMBER_NAME_LENGTH = 256
 MAX_MEMBER_NUMBER = 10**12 - 1
@@ -125,7 +125,7 @@ class ClusterDirectory:
     async def connect_as_operator(self) -> AsyncIterator[Router]:
         """Yield a router, and afterwards remember any newer topology that it has learned."""
         credentials = self.read_operator_credentials()
-        router = Router(create_runtime(credentials.tls, Role.OPERATOR), credentials.topology)
+        router = Router(create_runtime(bind_to_run(credentials), Role.OPERATOR), credentials.topology)
         try:
             yield router
         finally:
@@ -205,6 +205,16 @@ class ClusterDirectory:
                 if _has_name(member, name):
                     members[member.number] = msgspec.structs.replace(member, revoked=True)
             self.write_members(list(members.values()))
+
+    def record_revocations(self, numbers: Iterable[int]) -> None:
+        """Add revocations that the servers have. A members.toml from a backup may lack some."""
+        if missing_numbers := set(numbers) - set(self.list_revoked_numbers()):
+            with self.lock_files():
+                members = {member.number: member for member in self.list_members()}
+                for number in sorted(missing_numbers):
+                    name = members[number].name if number in members else f"member {number}"
+                    members[number] = Member(number, name, revoked=True)
+                self.write_members(list(members.values()))
 
     def get_member(self, name: str) -> Member:
         member = _find_member(self.list_members(), name)

@@ -123,7 +123,8 @@ async def launch_cluster(
             lambda names: wait_until_serving(cluster, timeout_seconds, names),
             cpus,
         )
-    await deliver_revocations(cluster)
+    if cluster.list_revoked_numbers():
+        await deliver_revocations(cluster)
     if needs_gateways(cluster):
         await add_gateways(cluster)
         pids |= await launch_cluster(cluster, timeout_seconds, nodes, cpus)

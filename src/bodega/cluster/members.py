@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory, Member
+from bodega.cluster.revocation import fetch_revocations
 from bodega.protocol.contributions import MemberTotals
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
@@ -42,6 +43,7 @@ async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
+            await fetch_revocations(cluster, router)
             summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
     except RetryableError:
         summary = None

@@ -15,6 +15,7 @@ from bodega.cluster.initialize import write_node_directory
 from bodega.cluster.lost_updates import find_lost_updates
 from bodega.cluster.machines import Machine
 from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.revocation import write_revocations_to_nodes
 from bodega.cluster.status import poll_cluster
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.node import topology_changes
@@ -183,6 +184,8 @@ def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> None:
     with cluster.lock_files():
         _archive_node_directory(cluster, machine.name)
         write_node_directory(cluster, cluster.read_config(), machine, tag_key)
+    if cluster.list_revoked_numbers():
+        write_revocations_to_nodes(cluster)
 
 
 def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None:

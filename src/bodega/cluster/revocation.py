@@ -1,12 +1,17 @@
 """Revocation. The operator's directory records it first, so that no outage can lose it."""
 
+import contextlib
+
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory, Member
+from bodega.node.control import load_control_state
+from bodega.node.layout import get_control_path
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.errors import OutcomeUnknownError, RetryableError
+from bodega.protocol.errors import AccessDeniedError, InputError, OutcomeUnknownError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
+from bodega.transport.router import Router
 
 _LEDGER_TIMEOUT_SECONDS = 5.0
 
@@ -17,12 +22,24 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
     If not, it is written to every node directory that is present. That covers a cluster on this host;
     for any other, OutcomeUnknownError is raised.
     """
+    revoked_numbers = cluster.list_revoked_numbers()
     cluster.mark_member_revoked(name)
     try:
         cluster.check_started()
-        cluster.mark_member_revoked(name, await _fetch_connected_members(cluster))
+        async with cluster.connect_as_operator() as router:
+            summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
+        # A members.toml from a backup may lack members. The ledger knows the names of the connected ones.
+        cluster.mark_member_revoked(name, [Member(s.member_number, s.member_name) for s in summary.sessions])
         cluster.get_member(name)  # Raises InputError for an unknown name.
+        is_repeated = cluster.list_revoked_numbers() == revoked_numbers
         await deliver_revocations(cluster)
+        unlisted_numbers = summary.members.keys() - {member.number for member in cluster.list_members()}
+        if is_repeated and unlisted_numbers:
+            raise InputError(
+                f"the member {name!r} in members.toml was revoked earlier. The file lacks "
+                f"{len(unlisted_numbers)} members that the ledger has seen; if one has the same name, repeat "
+                "this command while it has a session"
+            )
     except RetryableError as error:
         cluster.get_member(name)
         write_revocations_to_nodes(cluster)
@@ -36,19 +53,31 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
 
 
 async def deliver_revocations(cluster: ClusterDirectory) -> None:
-    """Send the ledger every recorded revocation that it lacks."""
-    if revoked_numbers := cluster.list_revoked_numbers():
-        async with cluster.connect_as_operator() as router:
-            control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
-            for number in sorted(set(revoked_numbers) - set(control.revoked_members if control else ())):
-                await router.call_leader(RevokeMember(number), _LEDGER_TIMEOUT_SECONDS)
-
-
-async def _fetch_connected_members(cluster: ClusterDirectory) -> list[Member]:
-    """Return the members with an open session. A members.toml from a backup may lack some."""
+    """Send the ledger every recorded revocation that it lacks, and record those that only it has."""
     async with cluster.connect_as_operator() as router:
-        summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
-    return [Member(session.member_number, session.member_name) for session in summary.sessions]
+        known_numbers = await fetch_revocations(cluster, router)
+        for number in sorted(set(cluster.list_revoked_numbers()) - set(known_numbers)):
+            await router.call_leader(RevokeMember(number), _LEDGER_TIMEOUT_SECONDS)
+
+
+async def fetch_revocations(cluster: ClusterDirectory, router: Router) -> list[int]:
+    """Return the ledger's revocations, after adding them to members.toml."""
+    control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
+    numbers = control.revoked_members if control else []
+    cluster.record_revocations(numbers)
+    return numbers
+
+
+async def collect_revocations(cluster: ClusterDirectory) -> None:
+    """Complete members.toml from the node directories that are present, and from the ledger if it answers."""
+    topology = cluster.read_topology()
+    for process in topology.processes.values():
+        path = get_control_path(cluster.get_node_directory(process.node), process.name)
+        cluster.record_revocations(load_control_state(path, topology).revoked_members)
+    with contextlib.suppress(RetryableError, AccessDeniedError):  # Another run may have its addresses.
+        cluster.check_started()
+        async with cluster.connect_as_operator() as router:
+            await fetch_revocations(cluster, router)
 
 
 def write_revocations_to_nodes(cluster: ClusterDirectory) -> None:

@@ -123,6 +123,7 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
         poll = await _poll_own_processes(cluster, router)
         summary, control = await _ask_ledger(router, poll)
     is_model_missing = await _is_model_missing(router, poll, summary)
+    cluster.record_revocations(control.revoked_members if control else ())
     status = _build_status(cluster, router.topology, poll, summary, control)
     if is_model_missing:
         status.is_serving = status.is_healthy = False

@@ -77,6 +77,7 @@ class LedgerLeader:
         self._model_signal = ChangeSignal()
         self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
         self._control_signal = ChangeSignal()
+        self._configured_revocations = set(context.config.revoked_members)  # Until they are committed.
 
     async def run(self) -> None:
         """Advance ledger time until cancelled. One tick is in the log at a time."""
@@ -85,6 +86,7 @@ class LedgerLeader:
         try:
             while True:
                 await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
+                await self._commit_configured_revocations()
                 elapsed_ms += self._clock.take_elapsed_ms(loop.time())
                 if not self._live.sessions and not self._lease_requests:
                     elapsed_ms = 0  # No lease is running. No renewal will carry the feed's cursors either.
@@ -379,6 +381,14 @@ class LedgerLeader:
         result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
         self._lease_requests.append((request, result))
         return result
+
+    async def _commit_configured_revocations(self) -> None:
+        """node.toml has the revocations of earlier runs."""
+        if self._configured_revocations and self._live.control is not None:
+            self._configured_revocations.difference_update(self._live.control.revoked_members)
+            revocations = map(commands.RevokeCommand, sorted(self._configured_revocations))
+            # The next tick repeats those that fail.
+            await asyncio.gather(*map(self._commit_command, revocations), return_exceptions=True)
 
     async def _commit_tick(self, elapsed_ms: int) -> None:
         tick = commands.TickCommand(

@@ -36,7 +36,7 @@ _NEXT_ADDRESS_DELAY_SECONDS = 0.25  # RFC 8305.
 
 
 def bind_to_run(config: Credentials | NodeConfig) -> TlsIdentity:
-    """Return the identity with which a member connects only to gateways of the same run.
+    """Return the identity that connects only to gateways and key services of the same run.
 
     Consecutive runs share their certificate authority and addresses. So each side offers its run's id as
     the ALPN protocol of the TLS handshake, which costs no round trip.
@@ -117,7 +117,7 @@ class TlsNetwork:
             tcp_socket = await self._open_socket(*split_address(process.address))
         _enable_keepalive(tcp_socket)
         server_name = _get_server_name(process, self._identity.node_name_suffix)
-        if self._role == Role.MEMBER and self._identity.run_id and process.role == ProcessRole.GATEWAY:
+        if self._identity.run_id and process.role in (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE):
             protocol_factory = functools.partial(_RunCheck, protocol_factory)
         try:
             _, protocol = await asyncio.get_running_loop().create_connection(
@@ -139,8 +139,9 @@ class TlsNetwork:
             ) from error
         if isinstance(protocol, _RunCheck) and not protocol.is_same_run:
             raise TagKeyMismatchError(
-                f"the gateway at {process.address} does not serve run {self._identity.run_id} of these "
-                "credentials, or has an older release; if the next run has started, run `bodega refresh`"
+                f"the {process.role} at {process.address} does not serve run {self._identity.run_id} of "
+                "these credentials, or has an older release; if the next run has started, "
+                "run `bodega refresh`"
             )
 
     async def listen(self, address: str, protocol_factory: ProtocolFactory) -> Listener:

@@ -1,0 +1,82 @@
+"""Revocations outlast restored files and the end of their run."""
+
+import asyncio
+import json
+
+import pytest
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
+from bodega.protocol.errors import TagKeyMismatchError
+from bodega.protocol.ledger_messages import WatchControlState
+from tests.cluster.commands import get_status, run_command, train_texts, wait_until
+
+
+@pytest.fixture
+def cluster(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1)
+    cluster.add_member("library", tmp_path / "leaked.toml")
+    return cluster
+
+
+@pytest.fixture
+def create_next_run(cluster, tmp_path, request):
+    def stop_and_create():
+        stop_cluster(cluster)
+        run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+        next_run = ClusterDirectory(tmp_path / "next")
+        request.addfinalizer(lambda: stop_cluster(next_run))
+        return next_run
+
+    return stop_and_create
+
+
+def fetch_revoked_numbers(cluster):
+    async def call_ledger():
+        async with cluster.connect_as_operator() as router:
+            return await router.call_leader(WatchControlState(-1, 30.0), 60.0)
+
+    return asyncio.run(call_ledger()).revoked_members
+
+
+def test_an_old_members_file_regains_its_revocations(cluster, create_next_run):
+    (member,) = backup = cluster.list_members()
+    run_command("member", "revoke", cluster.path, "library")
+    cluster.write_members(backup)
+    assert json.loads(run_command("member", "list", cluster.path, "--json").stdout)[0]["revoked"]
+    cluster.write_members(backup)
+    run_command("status", cluster.path)
+    assert cluster.list_revoked_numbers() == [member.number]
+    cluster.write_members(backup)
+    assert create_next_run().list_revoked_numbers() == [member.number]
+
+
+def test_the_next_ledger_gets_the_revocations_without_a_command(cluster, create_next_run, tmp_path):
+    (leaked,) = cluster.list_members()
+    run_command("member", "revoke", cluster.path, "library")
+    cluster.add_member("library", tmp_path / "valid.toml")
+    next_run = create_next_run()
+    start_cluster(next_run)  # As `bodega serve` does.
+    wait_until(lambda: fetch_revoked_numbers(next_run), 30)
+    run_command("member", "revoke", next_run.path, "--resend")
+    assert fetch_revoked_numbers(next_run) == [leaked.number]
+
+
+def test_a_key_node_of_the_previous_run_is_refused(cluster, create_next_run):
+    next_run = create_next_run()
+    start_cluster(cluster, nodes={"key-1", "key-2"})
+    start_cluster(next_run, nodes={"server-1", "aggregator"})
+    asyncio.run(wait_until_serving(next_run))
+    with pytest.raises(TagKeyMismatchError, match=r"key-service at .* does not serve run"):
+        train_texts(next_run, "other", ["record"])
+    assert not get_status(next_run).is_healthy
+
+
+def test_revoking_a_name_fails_if_its_member_may_be_unlisted(cluster):
+    run_command("member", "revoke", cluster.path, "library")
+    run_command("member", "revoke", cluster.path, "library")
+    backup = cluster.list_members()
+    train_texts(cluster, "library", ["record"])
+    cluster.write_members(backup)
+    result = run_command("member", "revoke", cluster.path, "library", expected_exit_code=2)
+    assert "while it has a session" in result.stderr
