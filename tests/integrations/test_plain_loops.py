@@ -158,6 +158,16 @@ def assign_gradients(task, learner):
         learner.optimizer.step()
 
 
+def step_on_master_weights(task, learner):
+    optimizer = torch.optim.SGD([master_counts := torch.zeros(RECORD_COUNT)], lr=1)
+    for batch in task.iter_batches(4):
+        learner.model.zero_grad()
+        learner.compute_gradient(batch.rows)
+        master_counts.grad = learner.model.counts.grad
+        optimizer.step()
+        learner.model.counts.data.copy_(master_counts)
+
+
 def step_with_closure(task, learner):
     for batch in task.iter_batches(4):
         learner.optimizer.zero_grad()
@@ -195,6 +205,7 @@ def train_all_tasks(counting_run, train_task):
         undo_step_and_mark,
         assign_gradients,
         step_with_closure,
+        step_on_master_weights,
     ],
 )
 def test_unambiguous_loop_is_exact(counting_run, train_task):

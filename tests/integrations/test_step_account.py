@@ -74,6 +74,14 @@ def clear_and_repeat(loop, batches):
     compute_gradients(loop.model, batches)
 
 
+def repeat_whole_list(loop, batches):
+    clear_and_repeat(loop, [torch.cat(batches)])
+
+
+def map_tensors_first(loop, batches):
+    compute_gradients(loop.model, torch.utils._pytree.tree_map(torch.clone, batches))
+
+
 def skip_first_backward(loop, batches):
     for index, ids in enumerate(batches):
         loss = loop.compute_loss(ids)
@@ -94,6 +102,8 @@ def sum_two_losses(loop, batches):
         (index_batches, 45),
         (split_batches, 45),
         (clear_and_repeat, 45),
+        (repeat_whole_list, 45),
+        (map_tensors_first, 45),
         (skip_first_backward, 30),
         (sum_two_losses, 30),
     ],

@@ -45,7 +45,7 @@ class _StepObserver:
         self.listeners_lock = threading.Lock()
         # By the id of the first parameter. Its hook keeps the monitor alive for the next task's optimizer.
         self._monitors: weakref.WeakValueDictionary[int, GradientMonitor] = weakref.WeakValueDictionary()
-        self._has_gradient: weakref.WeakKeyDictionary[GradientMonitor, bool] = weakref.WeakKeyDictionary()
+        self._has_gradient: dict[int, bool] = {}  # By the id of an optimizer, during its step.
         module, disable_compiler = sys.modules[_OPTIMIZER_MODULE], sys.modules["torch"]._disable_dynamo
         module.register_optimizer_step_pre_hook(disable_compiler(lambda *call: self._start_step(*call)))
         module.register_optimizer_step_post_hook(disable_compiler(lambda *call: self._finish_step(*call)))
@@ -56,7 +56,7 @@ class _StepObserver:
         if monitor:
             # A closure computes its gradient during the step, or needs none if it never has.
             needs_no_gradient = has_closure(arguments, options) and not monitor.has_ever_had_backward
-            self._has_gradient[monitor] = needs_no_gradient or monitor.has_new_gradient()
+            self._has_gradient[id(optimizer)] = needs_no_gradient or monitor.has_new_gradient()
         for listener in listeners:
             listener.start_step(parameters)
 
@@ -64,7 +64,7 @@ class _StepObserver:
         listeners, parameters, monitor = self._find_observers(optimizer)
         has_gradient = False
         if monitor:
-            has_gradient = self._has_gradient.pop(monitor, False) or (
+            has_gradient = self._has_gradient.pop(id(optimizer), False) or (
                 has_closure(arguments, options) and monitor.has_backward
             )
             monitor.reset()

@@ -8,9 +8,10 @@ import contextlib
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, SupportsIndex
 
 import torch
+from torch.utils._pytree import register_pytree_node
 
 from bodega.client.optimizer_steps import iter_frames
 
@@ -32,6 +33,7 @@ class Iteration:
     def __init__(self, batch_count: int, empty_positions: set[int]) -> None:
         self.batch_count = batch_count
         self.has_cleared_gradients = False
+        self.was_read = False
         self._empty_positions = empty_positions
         self._closed_spans: list[tuple[int, range]] = []  # A batch's position, and its nodes' numbers.
         self._open_spans: list[tuple[int, int]] = []  # The same, with the first number.
@@ -83,11 +85,11 @@ class Iteration:
         self._unattributed_count += not positions and min(numbers) > self._highest_node_number
         self._highest_node_number = max(self._highest_node_number, *numbers)
 
-    def find_skipped_positions(self) -> set[int] | None:
+    def find_skipped_positions(self, has_closure: bool) -> set[int] | None:
         """Return the positions of the batches without a gradient, or None if those are unknown."""
-        if self.has_pass_per_batch:
+        if self.has_pass_per_batch or not self.was_read:  # `torch.cat` takes the list as a whole.
             return set()
-        if self.has_cleared_gradients:
+        if self.has_cleared_gradients and not has_closure:  # L-BFGS calls its closure repeatedly.
             return None
         if self._unattributed_count:  # One pass may cover all batches.
             return set() if self._unattributed_count == 1 and not self._covered_positions else None
@@ -120,16 +122,34 @@ class BatchList(list[Any]):
         return list, (self[:],)
 
     def __getitem__(self, index: Any) -> Any:
-        self._on_read()
+        self._record_read()
         return super().__getitem__(index)
 
-    def __iter__(self) -> Iterator[Any]:
+    def __reversed__(self) -> Iterator[Any]:
+        return reversed(self[:])
+
+    def copy(self) -> list[Any]:
+        return self[:]
+
+    def pop(self, index: SupportsIndex = -1) -> Any:
+        self._record_read()
+        return super().pop(index)
+
+    def _record_read(self) -> None:
         self._on_read()
+        if self._iteration:
+            self._iteration.was_read = True
+
+    def __iter__(self) -> Iterator[Any]:
+        self._record_read()
         # The positions in a list that the loop body has changed mean nothing.
         iteration = self._iteration if list(map(id, super().__iter__())) == self._initial_ids else None
         for position, batch in enumerate(super().__iter__()):
             with iteration.track_batch(position) if iteration else contextlib.nullcontext():
                 yield batch
+
+
+register_pytree_node(BatchList, lambda batches: (batches[:], None), lambda batches, _: list(batches))
 
 
 def _list_roots(thread_id: int) -> list[Any]:

@@ -77,7 +77,8 @@ class _Step:
         )
 
     def _find_skipped_batches(self) -> None:
-        positions = self.iteration.find_skipped_positions() if self.monitor.has_backward else set()
+        has_closure = self._digest_before_closure is not None
+        positions = self.iteration.find_skipped_positions(has_closure) if self.monitor.has_backward else set()
         if positions is None:
             self._refuse(
                 "the gradients were cleared between two batches"
