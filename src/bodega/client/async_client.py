@@ -170,8 +170,11 @@ class AsyncClient:
     async def close(self) -> None:
         """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
         self._is_opened = True
-        async with self._resources_lock:
-            await self._resources.aclose()
+        try:
+            await asyncio.sleep(0)  # Lets a submission that was passed to create_task start.
+        finally:
+            async with self._resources_lock:
+                await self._resources.aclose()
 
     async def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> AsyncIterator[AsyncTask]:
         """Yield a task whenever there is work, until every record of this member is done or declined.
@@ -193,9 +196,9 @@ class AsyncClient:
             if engine.unproductive_task_count >= _MAX_UNPRODUCTIVE_TASK_COUNT:
                 engine.record_failure(
                     InputError(
-                        f"the last {engine.unproductive_task_count} tasks trained and declined no record, so "
-                        "the run would never end; leave out records with the client's record_filter, or "
-                        "decline them with mark_declined"
+                        f"the last {engine.unproductive_task_count} tasks trained and declined no record, or "
+                        "were abandoned or failed in submit, so the run would never end; leave out records "
+                        "with the client's record_filter, or decline them with mark_declined"
                     )
                 )
             claimer = await engine.wait_for_work(expected_count)
@@ -215,6 +218,12 @@ class AsyncClient:
         self.is_stopping = True
         if self._engine is not None:
             self._engine.request_stop()
+
+    def _set_stop_flags(self) -> None:
+        """The part of `stop` that needs no event loop, so that the trainer's thread sees it at once."""
+        self.is_stopping = True
+        if self._engine is not None:
+            self._engine.is_stopping = True
 
     async def download_model(
         self, output_path: PathArgument, *, allow_incomplete: bool = False

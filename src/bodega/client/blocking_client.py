@@ -76,6 +76,7 @@ class Client:
     def stop(self) -> None:
         """See `AsyncClient.stop`. Safe on any thread and in a signal handler."""
         if not self._loop.is_closed():
+            self._client._set_stop_flags()
             self._loop.call_soon_threadsafe(self._client.stop)
 
     def download_model(self, output_path: PathArgument, *, allow_incomplete: bool = False) -> ExportedModel:

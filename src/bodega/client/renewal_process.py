@@ -1,10 +1,12 @@
 """A subprocess that renews the lease while a training step holds the GIL or blocks the event loop.
 
 It shares one unlinked file with its parent: the LeaseState, a ready flag and its configuration. It does
-not renew while the parent is stopped, and exits when the parent has. This module must not import NumPy.
+not renew while the parent is stopped, and exits when the parent has exited or called `exec`. This module
+must not import NumPy.
 """
 
 import asyncio
+import fcntl
 import logging
 import mmap
 import os
@@ -61,6 +63,7 @@ class RenewalProcess:
             self._file = tempfile.TemporaryFile()  # noqa: SIM115 - closed by `close`.
             self._file.write(bytes(_CONFIG_OFFSET) + config)
             self._file.flush()
+            fcntl.lockf(self._file, fcntl.LOCK_EX)
         self._shared_memory = mmap.mmap(self._file.fileno(), 0)
         self.lease = LeaseState(_get_boot_time, self._shared_memory)
         self._process: subprocess.Popen[bytes] | None = None
@@ -102,13 +105,22 @@ class RenewalProcess:
             self._process.wait()
 
 
+def _is_client_alive() -> bool:
+    """The parent's POSIX lock ends with its exit or `exec`, and its forks do not inherit it."""
+    try:
+        fcntl.lockf(sys.stdin, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        return True
+    return False
+
+
 async def _renew_for_parent(config: _RenewalConfig, shared_memory: mmap.mmap) -> None:
     lease = LeaseState(_get_boot_time, shared_memory)
     parent = psutil.Process(config.parent_pid)
     router = MemberRouter(create_runtime(config.tls), config.topology)
 
     def is_parent_running() -> bool:
-        return os.getppid() == config.parent_pid and parent.status() != psutil.STATUS_STOPPED
+        return _is_client_alive() and parent.status() != psutil.STATUS_STOPPED
 
     async def renew_session() -> None:
         while not lease.session_id:
@@ -118,7 +130,7 @@ async def _renew_for_parent(config: _RenewalConfig, shared_memory: mmap.mmap) ->
     shared_memory[_READY_OFFSET] = True
     async with asyncio.TaskGroup() as tasks:
         renewal = tasks.create_task(renew_session())
-        while os.getppid() == config.parent_pid:
+        while _is_client_alive():
             await asyncio.sleep(_LIVENESS_POLL_SECONDS)
         renewal.cancel()
     await router.close()

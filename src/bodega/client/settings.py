@@ -51,7 +51,12 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
             "max_claims_in_flight": math.inf,
             "max_registrations_in_flight": math.inf,
             "max_contested_record_count": math.inf,
+            "lookahead_seconds": math.inf,
+            "stall_seconds": math.inf,
         }
         for name, limit in limits.items():
             if not 0 < getattr(self, name) <= limit:
                 raise InputError(f"{name}={getattr(self, name)} must be above 0 and at most {limit}")
+        for name, value in msgspec.structs.asdict(self).items():
+            if not value >= 0:
+                raise InputError(f"{name}={value} must be at least 0")

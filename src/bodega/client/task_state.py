@@ -140,7 +140,7 @@ class TaskState:
         if not self._is_abandoned:
             self._is_abandoned = True
             if self._submission is None:
-                self._seal_records()
+                self.records.is_sealed = True
                 self._return_all_records()
 
     async def start_submission(self, change: WeightChange) -> asyncio.Task[SubmitResult]:
@@ -152,7 +152,7 @@ class TaskState:
                     f"task {self.update_id} was abandoned, so its records went to a later task; "
                     "call submit before asking for the next task"
                 )
-            self._seal_records()
+            self.records.is_sealed = True
             self._is_encoded = False
             self._engine.models.is_upload_overlapped = change.may_change
             self._submission = self._engine.start_submission(self._submit_change(change))
@@ -198,14 +198,6 @@ class TaskState:
             models.report_task_progress(count / self._max_records)
         else:  # A download during the submission, for which the trainer waits anyway, gets a newer version.
             models.cancel_scheduled_prefetch()
-
-    def _seal_records(self) -> None:
-        engine, records = self._engine, self.records
-        records.is_sealed = True
-        if records.trained_count or records.declined_count:
-            engine.unproductive_task_count = 0
-        elif not self.session.has_ended:
-            engine.unproductive_task_count += 1
 
     async def _wait_until_trainable(self) -> bool:
         """Return whether the task may go on, waiting while the state of the lease is unknown."""
@@ -283,6 +275,7 @@ class TaskState:
                 self.records.is_sealed = False
             raise
         if verdict.accepted:
+            self._engine.unproductive_task_count = 0
             self._claims.finish_task(is_accepted=True)
         else:
             self._engine.rejected_update_count += 1
@@ -303,7 +296,7 @@ class TaskState:
         if self._claims.is_lost or self._is_model_outdated:
             return _EXPIRED_VERDICT
         model = self.model or engine.models.model
-        model = model or await engine.call_service(engine.models.fetch_newest_model())
+        model = model or await engine.models.fetch_newest_model()
         update = await asyncio.to_thread(encode_change, change, model, self.manifest)
         self._is_encoded = True
         engine.changed.notify_waiters()
@@ -364,6 +357,10 @@ class TaskState:
     def _return_all_records(self) -> None:
         """Queue the records again, declined ones apart."""
         if self._engine.is_running:
+            if self.records.declined_count:
+                self._engine.unproductive_task_count = 0
+            elif not self.session.has_ended:
+                self._engine.unproductive_task_count += 1
             self._engine.report_task(self.session, self.update_id, self._task_number, 0)
             self._engine.discarded_record_count += self.records.trained_count
             self._claims.finish_task(is_accepted=False)

@@ -1,0 +1,76 @@
+"""A client that stops, or cannot go on, keeps its finished work and frees its claims."""
+
+import asyncio
+import subprocess
+import sys
+import threading
+
+import pytest
+
+import bodega
+from tests.client.real_processes import list_sessions
+from tests.client.simulated import create_texts, simulate
+from tests.cluster.commands import wait_until
+
+TEXTS = create_texts(200)
+EXEC_SOURCE = """
+import os, sys, bodega
+with bodega.Client(sys.argv[1], [sys.argv[2]]) as client:
+    next(client.iter_tasks())
+    os.execv(sys.executable, [sys.executable, "-c", "print('replaced', flush=True); input()"])
+"""
+
+
+def test_the_lease_ends_when_its_process_calls_exec(cluster, create_member):
+    credentials, data = create_member("a", range(10))
+    command = [sys.executable, "-c", EXEC_SOURCE, credentials, data]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"replaced\n"
+        wait_until(lambda: not list_sessions(cluster, credentials), 40)
+        process.communicate(b"\n")
+
+
+@pytest.mark.parametrize("is_submitted", [False, True])
+@simulate()
+async def test_tasks_that_are_discarded_each_time_end_in_an_error(harness, is_submitted):
+    submissions = []
+
+    async def discard_tasks():
+        async for task in client.iter_tasks(20):
+            await harness.train_task(task, step_seconds=0.1)
+            if is_submitted:
+                submissions.append(asyncio.create_task(task.submit({})))
+
+    async with harness.create_client(TEXTS) as client:
+        with pytest.raises(bodega.InputError, match="abandoned or failed in submit"):
+            await discard_tasks()
+        assert (await harness.fetch_summary()).sessions == []
+    await asyncio.gather(*submissions, return_exceptions=True)
+
+
+@simulate()
+async def test_closing_waits_for_a_submission_that_has_not_started(harness):
+    async with harness.create_client(TEXTS) as client:
+        task = await anext(client.iter_tasks(20))
+        submission = asyncio.create_task(task.submit(harness.compute_delta(await harness.train_task(task))))
+    assert (await submission).accepted
+
+
+def test_no_batch_starts_after_stop(create_member):
+    has_checked = threading.Event()
+    with bodega.Client(*create_member("a", range(100))) as client:
+        task = next(client.iter_tasks())
+        client._loop.call_soon_threadsafe(has_checked.wait)  # The event loop is busy.
+        client.stop()
+        is_over = task.is_over
+        has_checked.set()
+        assert is_over
+        assert not list(task.iter_batches())
+
+
+@pytest.mark.parametrize(
+    "settings", [{"max_pending_submissions": -1}, {"lookahead_seconds": 0}, {"linger_seconds": float("nan")}]
+)
+def test_settings_that_would_hang_or_crash_are_refused(settings):
+    with pytest.raises(bodega.InputError, match=next(iter(settings))):
+        bodega.ClientSettings(**settings)
