@@ -199,6 +199,13 @@ def test_large_task_bound_gives_its_member_no_larger_share(ledger, member_count,
     assert min(shares) == pytest.approx(1 / member_count)
 
 
+def test_first_task_with_half_of_the_tokens_gets_half_of_the_weight(ledger):
+    ledger.start_tasks([5])
+    run_rounds(ledger, dict.fromkeys([1, 2, 3, 4], (100, 3200)), round_count=8)
+    ledger.submit_update(5, work=32 * 3200)
+    assert ledger.list_weights()[-1].share == pytest.approx(0.5)
+
+
 def test_slow_members_get_a_part_of_the_weight_like_their_part_of_the_records(ledger):
     """Half of the members need three times as long for a task."""
     versions = dict.fromkeys(range(1, 17), 0)

@@ -1,0 +1,25 @@
+# K42: A corpus that is one long task counted for little
+
+**Found by** the model that wrote the [weighting by work](weighting-by-work.md).
+
+**Symptom.** A member with half of all tokens, in one task, got a share of 0.14 to 0.34.
+
+**Cause.** The ledger cannot know the size of a member's first task. The others' small tasks therefore completed eight rounds, and the long one got the lateness penalty.
+
+**Fix.** An update that is larger than the work its base version lacks is late by at most their ratio, and then gets at most its part of all work since that version.
+
+`simulate.py --problem text --scenario long --members 5 --work-unit tokens --records 8192`, three seeds, and 5,000 schedules of `tests/aggregation/mean_schedules.py`:
+
+| Rule | Its share | Its loss | The others' loss | Schedules: error at p99; maximum; over 0.1 |
+|---|---|---|---|---|
+| FedAvg, as measured earlier | 0.5 | 2.53 | 2.49 | |
+| Before | 0.14-0.34 | 3.07-3.38 | 2.21-2.28 | 0.032; 0.104; 1 |
+| Only the limit on lateness | 0.80-0.81 | 2.75-2.87 | 2.99-3.04 | 0.037; 0.153; 4 |
+| **Now** | 0.50-0.51 | 2.91-3.01 | 2.43-2.45 | 0.034; 0.104; 1 |
+
+**What remains.** The share is FedAvg's, but the loss is not: the others' eight rounds have entered the model at full weight, and a published version is final. Reporting the size early
+only moved the loss to the others. Seed 2892 of the schedules still misses its bound.
+
+**Test.** `test_first_task_with_half_of_the_tokens_gets_half_of_the_weight` in `tests/ledger/test_weighting.py`.
+
+**Cost.** The others' loss in the table. The change starts with [rule version 4](k38-stated-work.md).
