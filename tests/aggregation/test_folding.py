@@ -82,6 +82,28 @@ def test_buffer_is_the_mean_of_the_first_round_and_stays_between_the_values():
         assert 0 < fold_deltas(values, variances[:count], weights[:count], 1, {"t"}) < 0.02
 
 
+@float_dtypes
+@pytest.mark.parametrize("version_length", [1, 3, 8])
+@pytest.mark.parametrize("shares", [[0.5, 0.5], [0.25, 0.75], [0.75, 0.75]])
+def test_buffer_is_the_weighted_mean_of_every_round(dtype, version_length, shares):
+    weights, variances = create_rounds(shares, 3), [7, 7, 4, 4, 1, 9]
+    during_round, after_round = (
+        fold_deltas(np.ones(1, dtype), variances[:count], weights[:count], version_length, {"t"})
+        for count in (5, 6)
+    )
+    assert (during_round, after_round) == (4 - 3 * shares[0], np.average([1, 9], weights=shares))
+
+
+@float_dtypes
+def test_constant_buffer_keeps_its_values(dtype):
+    values, weights = np.arange(1000).astype(dtype), create_rounds([1 / 7] * 7, 5)[:-2]
+    assert (fold_deltas(values, [values] * len(weights), weights, 3, {"t"}) == values).all()
+
+
+def test_mean_of_narrow_integers_saturates():
+    assert fold_deltas(np.array([200], np.uint8), [55, 55], create_rounds([0.75, 0.75])) == 255
+
+
 def test_updates_without_a_recorded_weight_are_averaged():
     updates = [AcceptedUpdate(1, 1, "u", 1, 0, record_count, b"") for record_count in (3, 1)]
     assert fold_deltas(np.ones(1), [8, -4], list_weights(updates, Aggregation.MEAN)) == 6

@@ -2,16 +2,16 @@
 
 | Tensor        | `sum`                | `mean`                                                   |
 | float         | sum of deltas        | outer_step.py's step, of share * clip factor * delta     |
-| float buffer  | sum of deltas        | a weighted mean of the members' values                   |
+| float buffer  | sum of deltas        | the mean of a round's values, weighted by their shares   |
 | integer       | sum of deltas, exact | sum of share * clip factor * delta, rounded              |
 | boolean       | logical or           | logical or                                               |
 
-Integers wrap around. Floats saturate at the largest finite value, so finite updates never produce
-an infinity or NaN.
+Integers wrap around, but a mean of fewer than 64 bits saturates. Floats saturate at the largest finite
+value, so finite updates never produce an infinity or NaN.
 
 Each version has a private *state*, so that the result does not depend on where versions begin and end.
 It holds F32 master weights of the F16 and BF16 tensors, the rounding remainders of integers, and the
-round's sum and momentum. A tensor that is absent is zero.
+round's sum, momentum and buffer means. A tensor that is absent is zero.
 """
 
 from collections.abc import Collection, Iterator, Sequence
@@ -35,6 +35,13 @@ _LOOKAHEAD_NAME = "bodega.lookahead_factor"
 _ROUND_SUM_PREFIX = "bodega.round_sum."
 _MOMENTUM_PREFIX = "bodega.momentum."
 _REMAINDER_PREFIX = "bodega.remainder."
+_BUFFER_PREFIXES = ("bodega.buffer_start.", "bodega.buffer_mean.", "bodega.buffer_share.")
+
+
+class _BufferRound(NamedTuple):
+    start: Array  # The buffer at the start of the round.
+    mean: Array  # Of the round's values so far.
+    share: Array  # Their sum of shares, as one element.
 
 
 class SliceUpdate(NamedTuple):
@@ -89,11 +96,13 @@ class UpdateAccumulator:
             self._add_deltas(tensors, weight.share * weight.clip_factor, buffer_names)
             for name in buffer_names:
                 if name in self._floats and name in tensors:
-                    self._floats[name].mix_values(tensors[name], outer_step.compute_buffer_fraction(weight))
+                    self._floats[name].add_buffer_values(np.asarray(tensors[name]), weight)
             self._last_weight = weight
             self._unapplied_share += weight.share
             if weight.ends_round:
                 self._apply_totals(weight)
+                for tensor in self._floats.values():
+                    tensor.end_buffer_round()
 
     def compute_version(self) -> tuple[Tensors, Tensors]:
         """Return the next model and its state. This uses up the accumulator."""
@@ -135,6 +144,8 @@ class _FloatTensor:
             state[prefix + name].copy() if prefix + name in state else None
             for prefix in (_ROUND_SUM_PREFIX, _MOMENTUM_PREFIX)
         )
+        parts = [state[prefix + name] for prefix in _BUFFER_PREFIXES if prefix + name in state]
+        self._buffer_round = _BufferRound(*parts) if parts else None
         self._add_lookahead(state, sign=-1)
 
     def add_delta(self, delta: Array | QuantizedRange, factor: float | None) -> None:
@@ -143,10 +154,17 @@ class _FloatTensor:
             self._total = np.zeros(delta.size, np.float64 if is_wide else self._weights.dtype)
         _add_product(self._total, delta, factor)
 
-    def mix_values(self, values: Array | QuantizedRange, fraction: float) -> None:
-        """The result lies between the two values, so a variance stays positive."""
-        self._weights *= 1 - fraction
-        _add_product(self._weights, values, fraction)
+    def add_buffer_values(self, values: Array, weight: UpdateWeight) -> None:
+        """After the first round, the previous round's mean stands for the shares that are still missing."""
+        start, mean, total = self._buffer_round or (self._weights, self._weights, np.zeros(1))
+        total_share = float(total[0]) + weight.share
+        mean = _interpolate(mean, values, weight.buffer_clip_factor * weight.share / total_share)
+        self._buffer_round = _BufferRound(start, mean, np.array([total_share]))
+        round_share = weight.round_progress if weight.round_index == 0 or weight.ends_round else 1.0
+        self._weights = _interpolate(start, mean, total_share / round_share)
+
+    def end_buffer_round(self) -> None:
+        self._buffer_round = None
 
     def apply_total(self, beta: float, share: float, ends_round: bool) -> None:
         """`share` is the sum over the updates in the total."""
@@ -176,6 +194,8 @@ class _FloatTensor:
         for prefix, array in ((_ROUND_SUM_PREFIX, self._round_sum), (_MOMENTUM_PREFIX, self._momentum)):
             if array is not None:
                 state[prefix + self._name] = array
+        for prefix, array in zip(_BUFFER_PREFIXES, self._buffer_round or (), strict=False):
+            state[prefix + self._name] = array
         self._add_lookahead(state, sign=1)
         for block in _iter_blocks(self._weights):
             weights = self._weights[block]
@@ -210,7 +230,7 @@ class _IntegerTensor:
 
     def add_delta(self, delta: Array, factor: float | None) -> None:
         if factor in (None, 1) or delta.dtype.kind == "b":
-            self._values += delta
+            self._values += delta.astype(self._values.dtype, copy=False)
             return
         if self._remainder is None:
             self._remainder = np.zeros(delta.size)
@@ -221,13 +241,27 @@ class _IntegerTensor:
         if self._remainder is not None:
             limit = np.nextafter(2.0**63, 0)
             rounded = np.rint(self._remainder)
-            self._values += np.clip(rounded, -limit, limit).astype(np.int64).astype(self._values.dtype)
+            if self._values.itemsize == 8:
+                self._values += np.clip(rounded, -limit, limit).astype(np.int64).astype(self._values.dtype)
+            else:
+                bounds = np.iinfo(self._values.dtype)
+                self._values[:] = np.clip(self._values + rounded, bounds.min, bounds.max)
             state[self._remainder_name] = self._remainder - rounded
         return self._values
 
 
 def _iter_blocks(values: Array) -> Iterator[slice]:
     return (slice(start, start + _BLOCK_ELEMENTS) for start in range(0, values.size, _BLOCK_ELEMENTS))
+
+
+def _interpolate(start: Array, end: Array, fraction: float) -> Array:
+    """The result lies between the two in spite of rounding: equal values stay, and variances positive."""
+    result = np.empty_like(start)
+    for block in _iter_blocks(start):
+        first, second = start[block].astype(np.float64), end[block].astype(np.float64)
+        mixed = (1 - fraction) * first + fraction * second
+        result[block] = mixed.clip(np.minimum(first, second), np.maximum(first, second))
+    return result
 
 
 def _add_product(total: Array, values: Array | QuantizedRange, factor: float | None) -> None:

@@ -24,12 +24,3 @@ def get_momentum(weight: UpdateWeight) -> float:
     if weight.round_index == 0 or weight.nominal_share > _MAX_MOMENTUM_SHARE:
         return 0.0
     return min(MAX_MOMENTUM, round(1 - math.sqrt(weight.nominal_share), 1))
-
-
-def compute_buffer_fraction(weight: UpdateWeight) -> float:
-    """Return how far a buffer moves toward the update's value.
-
-    The first round gives the exact mean. After it, the buffer follows about the last half round.
-    """
-    window = weight.round_progress if weight.round_index == 0 else max(0.5, weight.share)
-    return weight.buffer_clip_factor * weight.share / window

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import os
+import weakref
 from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable, Mapping
 from typing import Any, NoReturn, TypeVar
 
@@ -11,8 +12,9 @@ import numpy as np
 from bodega.client.batch import Batch, Mark, check_owner_process, create_process_error
 from bodega.client.optimizer_steps import check_caller_keeps_records, has_created_optimizer
 from bodega.client.task_state import SubmitResult, TaskState
-from bodega.client.update_encoding import Delta, WeightChange
+from bodega.client.update_encoding import Delta, WeightChange, check_not_weights
 from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Aggregation
 from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.tensors import Tensors
 
@@ -48,6 +50,7 @@ def check_positive_integer(name: str, value: int) -> None:
 class _BaseTask:
     def __init__(self, state: TaskState) -> None:
         self._state = state
+        self._loaded_arrays: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # By id.
 
     def __reduce__(self) -> NoReturn:
         raise create_process_error()
@@ -113,6 +116,29 @@ class _BaseTask:
         """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
         self._state.is_stopped = True
 
+    async def _load_arrays(self) -> Tensors:
+        arrays = await self._state.load_model()
+        self._loaded_arrays.update((id(array), array) for array in arrays.values())
+        return arrays
+
+    def _check_not_weights(self, delta: Delta) -> None:
+        state = self._state
+        if (
+            state.manifest.aggregation != Aggregation.MEAN
+            or state.records.is_sealed
+            or not isinstance(delta, Mapping)
+        ):
+            return
+        # In a later version of a model that started near zero, a true delta may resemble the weights too.
+        if (
+            self.record_count
+            and state.model
+            and (
+                state.model.version == 0 or any(id(array) in self._loaded_arrays for array in delta.values())
+            )
+        ):
+            check_not_weights(delta, state.model)
+
     def _check_unambiguous(self, delta: Delta, buffer_names: Collection[str] | None) -> None:
         """Statistics and counters change in a forward pass, so only the other tensors show a step."""
         if isinstance(delta, Mapping) and has_created_optimizer():
@@ -139,7 +165,7 @@ class Task(_BaseTask):
 
     def load_model(self) -> Tensors:
         """Return new writable arrays of the version that was the newest at about this task's first call."""
-        return self._call_on_loop(self._state.load_model())
+        return self._call_on_loop(self._load_arrays())
 
     def wait_for_lease(self) -> bool:
         """Return whether the lease is valid, waiting while that is unknown. `stop` does not end the wait."""
@@ -167,7 +193,9 @@ class Task(_BaseTask):
                 state.records.finish_batch(batch)
         state.records.steps.observe_weights()
 
-    def submit(self, delta: Delta, *, buffer_names: Collection[str] | None = None) -> SubmitResult:
+    def submit(
+        self, delta: Delta, *, buffer_names: Collection[str] | None = None, buffer_values: Delta | None = None
+    ) -> SubmitResult:
         """Submit the weight change of the trained records, and retry until there is a verdict.
 
         InputError means that nothing was sent: the delta does not match the model, or it is ambiguous which
@@ -176,21 +204,31 @@ class Task(_BaseTask):
         InputError; a later task gets its records.
 
         The arrays must not change until the verdict. `buffer_names` are the tensors that are statistics
-        rather than trained weights; by default, those named like BatchNorm's running mean and variance.
+        rather than trained weights. The initial model must declare them, unless they are named like
+        BatchNorm's running mean and variance. `buffer_values` has their trained values by name. A `mean` run
+        takes those instead of their deltas, since a difference loses a value far below the initial one.
         """
         self._check_unambiguous(delta, buffer_names)
-        return self._call_on_loop(self._state.submit(WeightChange(delta, buffer_names, may_change=False)))
+        self._check_not_weights(delta)
+        return self._call_on_loop(
+            self._state.submit(
+                WeightChange(delta, buffer_names, may_change=False, buffer_values=buffer_values)
+            )
+        )
 
     def submit_in_background(
-        self, delta: Delta, *, buffer_names: Collection[str] | None = None
+        self, delta: Delta, *, buffer_names: Collection[str] | None = None, buffer_values: Delta | None = None
     ) -> concurrent.futures.Future[SubmitResult]:
         """Like `submit`, but return once `delta` is copied and validated, so the next task can start.
 
         The refusal of an outlier also fails the client, since nothing may be waiting for the result.
         """
         self._check_unambiguous(delta, buffer_names)
+        self._check_not_weights(delta)
         submission = self._call_on_loop(
-            self._state.start_submission(WeightChange(delta, buffer_names, may_change=True))
+            self._state.start_submission(
+                WeightChange(delta, buffer_names, may_change=True, buffer_values=buffer_values)
+            )
         )
         return asyncio.run_coroutine_threadsafe(self._state.wait_for_result(submission), self._loop)
 
@@ -200,7 +238,7 @@ class AsyncTask(_BaseTask):
 
     async def load_model(self) -> Tensors:
         """See `Task.load_model`."""
-        return await self._state.load_model()
+        return await self._load_arrays()
 
     async def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
@@ -220,10 +258,15 @@ class AsyncTask(_BaseTask):
                 await asyncio.sleep(_SLOW_STEP_PAUSE_SECONDS)
         state.records.steps.observe_weights()
 
-    async def submit(self, delta: Delta, *, buffer_names: Collection[str] | None = None) -> SubmitResult:
+    async def submit(
+        self, delta: Delta, *, buffer_names: Collection[str] | None = None, buffer_values: Delta | None = None
+    ) -> SubmitResult:
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
         self._check_unambiguous(delta, buffer_names)
-        return await self._state.submit(WeightChange(delta, buffer_names, may_change=False))
+        self._check_not_weights(delta)
+        return await self._state.submit(
+            WeightChange(delta, buffer_names, may_change=False, buffer_values=buffer_values)
+        )
 
     def create_blocking_task(self) -> Task:
         """Return this task for a synchronous trainer on another thread, as with `asyncio.to_thread`."""

@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Collection, Mapping
+from types import NoneType
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -10,12 +11,17 @@ import numpy.typing as npt
 from bodega.client.model_copy import MAX_COPIED_BYTES, Model
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import encode_delta
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
-from bodega.protocol.model_metadata import list_buffer_names
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, list_buffer_names
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
+    WIDE_INTEGER_NAMES,
+    Tensors,
+    describe_tensors,
+    get_dtype,
     validate_update,
+    view_file,
     view_tensors,
     view_update,
 )
@@ -23,12 +29,39 @@ from bodega.protocol.tensors import (
 Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
 
 _SALT_BYTES = 16
+_COMPARED_VALUE_COUNT = 4096  # Per tensor.
+_MIN_SIMILAR_VALUE_COUNT = 16  # Fewer may resemble the weights by chance.
 
 
 class WeightChange(NamedTuple):
     delta: Delta
     buffer_names: Collection[str] | None  # None for the usual names of running statistics.
     may_change: bool  # The trainer goes on, and may reuse the arrays, before the verdict.
+    buffer_values: Delta | None = None  # Sent instead of base + delta. Other tensors in it are ignored.
+
+
+def check_not_weights(delta: Delta, model: Model) -> None:
+    """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
+    similar_count = total_count = 0
+    for name, tensor in view_tensors(model.data).items():
+        values = delta.get(name)
+        is_comparable = (
+            isinstance(values, np.ndarray)
+            and values.shape == tensor.shape
+            and np.can_cast(values.dtype, float)
+        )
+        if is_comparable and tensor.size and model.schema[name].dtype in FLOAT_DTYPE_NAMES:
+            initial, submitted = (
+                array.flat[:_COMPARED_VALUE_COUNT].astype(float) for array in (tensor, delta[name])
+            )
+            with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
+                total_count += (value_count := int(np.count_nonzero(initial != np.median(initial))))
+                similar_count += value_count if np.var(submitted - initial) < np.var(initial) / 4 else 0
+    if similar_count >= _MIN_SIMILAR_VALUE_COUNT and similar_count > total_count / 2:
+        raise InputError(
+            "the delta holds the weights themselves, which would be added to the model; pass new arrays "
+            "with each tensor's trained value minus its initial value"
+        )
 
 
 def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> BlobData:
@@ -36,19 +69,14 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
     delta, salt = change.delta, secrets.token_bytes(_SALT_BYTES)
     update = view_update(delta, salt)
     validate_update(model.schema, update)
-    names = (
-        list_buffer_names(model.schema, manifest.model_metadata)
-        if change.buffer_names is None
-        else change.buffer_names
-    )
-    if isinstance(names, str) or set(names) - model.schema.keys():
-        raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
-    names = [name for name in names if model.schema[name].dtype in FLOAT_DTYPE_NAMES]
-    if names and manifest.aggregation == Aggregation.MEAN:
-        # A mix of valid values, such as variances, is valid. A mix of changes to older values may not be.
+    names = _choose_buffer_names(change, model, manifest)
+    if manifest.aggregation == Aggregation.MEAN:
         base = view_tensors(model.data)
-        values = {name: base[name] + delta[name].astype(base[name].dtype) for name in names}
-        delta = {**delta, **values}
+        delta = {
+            **delta,
+            **_widen_integers(delta, base, model),
+            **_compute_buffer_values(change, base, names),
+        }
         update = view_update(delta, salt, names)
     if manifest.upload_encoding != Encoding.EXACT:  # Once, so that every retry sends the same bytes.
         random = np.random.default_rng(int.from_bytes(salt))
@@ -59,3 +87,48 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
         }
         update = view_update({**delta, **encoded}, salt, names)
     return bytes(update) if change.may_change or len(update) <= MAX_COPIED_BYTES else update
+
+
+def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManifest) -> set[str]:
+    run_names = list_buffer_names(model.schema, manifest.model_metadata)
+    names = run_names if change.buffer_names is None else change.buffer_names
+    if isinstance(names, str) or not isinstance(names, Collection) or set(names) - model.schema.keys():
+        raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
+    float_names = {name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
+    if not manifest.has_fixed_buffers:
+        return float_names.intersection(names)
+    for name in sorted(float_names.intersection(names).difference(run_names)):
+        if change.delta[name].any():  # A constant one may travel as a delta of zero.
+            raise InputError(
+                f"tensor {name!r} is submitted as a buffer, but the run's initial model does not declare "
+                f"it under {BUFFER_NAMES_KEY}; the operator must list every buffer there before `init`"
+            )
+    return float_names.intersection(run_names)
+
+
+def _compute_buffer_values(change: WeightChange, base: Tensors, names: set[str]) -> Tensors:
+    """A mix of valid values, such as variances, is valid. A mix of changes to older values may not be."""
+    check_argument_type("buffer_values", change.buffer_values, Mapping, NoneType)
+    given_values = change.buffer_values or {}
+    values = {
+        name: given_values[name]
+        if name in given_values
+        else base[name] + change.delta[name].astype(base[name].dtype)
+        for name in names
+    }
+    validate_update(describe_tensors({name: base[name] for name in names}), view_file(values))
+    return values
+
+
+def _widen_integers(delta: Delta, base: Tensors, model: Model) -> Tensors:
+    """Return the differences that the aggregator would misread, since it takes a narrow one as signed."""
+    differences = {}
+    for name, spec in model.schema.items():
+        if spec.dtype in WIDE_INTEGER_NAMES:
+            narrow = np.asarray(delta[name]).astype(base[name].dtype)
+            difference = np.subtract(
+                np.add(base[name], narrow), base[name], dtype=get_dtype(WIDE_INTEGER_NAMES[spec.dtype])
+            )
+            if (difference != narrow.view(f"<i{narrow.itemsize}")).any():
+                differences[name] = difference
+    return differences

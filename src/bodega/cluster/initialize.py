@@ -48,6 +48,7 @@ from bodega.protocol.manifest import (
     TagScheme,
     WorkUnit,
 )
+from bodega.protocol.model_metadata import mark_buffers
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
@@ -135,11 +136,12 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         work_unit=WorkUnit(options.work_unit or default_unit),
         initial_model_digest=hash_blob(model_data),
         initial_model_norm=model_norm,
+        has_fixed_buffers=aggregation == Aggregation.MEAN,
     )
     plan = ClusterPlan(
         manifest,
         topology,
-        model_schema,
+        mark_buffers(model_schema, model_metadata) if manifest.has_fixed_buffers else model_schema,
         receipt_key=secrets.token_bytes(32),
         fake_trainer_seed=previous.plan.fake_trainer_seed if previous else secrets.token_bytes(32),
         shared_tag_key=tag_key if is_key_shared else b"",

@@ -119,7 +119,8 @@ class BodegaMod:
             declined_entries += task._state.records.split_entries().declined.tobytes()
             context.state[_DECLINED_KEY] = ConfigRecord({"entries": declined_entries})
             if not reply.has_error():
-                result = task.submit(_compute_delta(_pop_arrays(reply), initial_tensors))
+                tensors = _pop_arrays(reply)
+                result = task.submit(_compute_delta(tensors, initial_tensors), buffer_values=tensors)
                 reply.content[RECORD_KEY] = ConfigRecord(
                     {
                         "accepted": result.accepted,

@@ -15,6 +15,7 @@ from bodega.integrations.model_check import check_tensor_names
 from bodega.integrations.model_tensors import (
     COMPILED_PREFIX,
     NamedTensors,
+    convert_to_array,
     hash_tensors,
     is_buffer,
     list_tensors,
@@ -94,9 +95,11 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
             torch.sub(tensors[name].detach().cpu(), initial, out=initial)
         buffer_names = {name for name, tensor in tensors.items() if is_buffer(tensor)}
         _check_steps(task, model, any(delta[name].any() for name in delta.keys() - buffer_names))
+        values = {name: convert_to_array(tensors[name]) for name in buffer_names}
+        delta = {name: array.view() for name, array in delta.items()}  # `submit` distrusts the loaded arrays.
         if wait:
-            return task.submit(delta, buffer_names=buffer_names)
-        future = task.submit_in_background(delta, buffer_names=buffer_names)
+            return task.submit(delta, buffer_names=buffer_names, buffer_values=values)
+        future = task.submit_in_background(delta, buffer_names=buffer_names, buffer_values=values)
         return None
 
     return task.call_task(submit_delta) or future

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from bodega.protocol.encodings import describe_upload
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
-from bodega.protocol.tensors import count_tensor_bytes
+from bodega.protocol.tensors import WIDE_INTEGER_NAMES, count_tensor_bytes
 
 _HEADER_BYTES_PER_TENSOR = 128
 _MAX_METADATA_BYTES = 4096
@@ -26,6 +26,10 @@ def estimate_version_bytes(schema: Mapping[str, TensorSpec], manifest: RunManife
 
 def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:
     """Limit the header, because the aggregator sizes its batches by the estimate."""
+    schema = {
+        name: TensorSpec(WIDE_INTEGER_NAMES.get(spec.dtype, spec.dtype), spec.shape)
+        for name, spec in schema.items()
+    }
     tensor_byte_count = count_tensor_bytes(schema)
     return tensor_byte_count + 8 * (estimate_update_bytes(schema) - tensor_byte_count) + _MAX_METADATA_BYTES
 

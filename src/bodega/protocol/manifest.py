@@ -70,9 +70,10 @@ class TagManifest(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, unicode_version=self.unicode_table_version + suffix)
 
 
-class TensorSpec(msgspec.Struct, frozen=True):
+class TensorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     dtype: str  # As safetensors names it: "F32", "I64", ...
     shape: list[int]
+    is_buffer: bool | None = None  # Set for the floats in the servers' schema, with `has_fixed_buffers`.
 
 
 class RunManifest(msgspec.Struct, frozen=True):

@@ -6,7 +6,8 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from bodega.protocol.tensors import find_buffer_names
+from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, find_buffer_names
 
 MODEL_METADATA_PREFIX = "bodega."
 # JSON: a pattern of the names of tensors that members do not exchange -> their hash.
@@ -25,6 +26,15 @@ def list_buffer_names(names: Iterable[str], metadata: Mapping[str, str]) -> list
     """Return the tensors that the initial model declares as buffers, or that are named like statistics."""
     declared_names = msgspec.json.decode(metadata.get(BUFFER_NAMES_KEY, "[]"), type=set[str])
     return sorted(declared_names | find_buffer_names(names))
+
+
+def mark_buffers(schema: Mapping[str, TensorSpec], metadata: Mapping[str, str]) -> dict[str, TensorSpec]:
+    """Return a schema under which an update must list exactly the initial model's buffers."""
+    names = set(list_buffer_names(schema, metadata))
+    return {
+        name: TensorSpec(spec.dtype, spec.shape, name in names) if spec.dtype in FLOAT_DTYPE_NAMES else spec
+        for name, spec in schema.items()
+    }
 
 
 class AdapterLayout(msgspec.Struct, frozen=True):

@@ -33,6 +33,8 @@ DTYPE_NAMES: Mapping[str, str] = {
     "BOOL": "bool",
 }
 FLOAT_DTYPE_NAMES = ("F64", "F32", "F16", "BF16")
+# Each holds any difference of two values of the narrower dtype.
+WIDE_INTEGER_NAMES = {f"{kind}{bit_count}": f"I{2 * bit_count}" for kind in "IU" for bit_count in (8, 16, 32)}
 
 _SAFETENSORS_DTYPE_NAMES = {numpy_name: name for name, numpy_name in DTYPE_NAMES.items()}
 _BLOCK_DTYPE_NAMES = {dtype: name for name, dtype in BLOCK_DTYPES.items()}
@@ -325,6 +327,11 @@ def _check_entries(
         )
     for name, entry in entries.items():
         spec = schema[name]
+        if spec.is_buffer not in (None, name in buffer_names):
+            raise InputError(
+                f"tensor {name!r} is {'a' if spec.is_buffer else 'no'} buffer of the run's initial model, "
+                f"but the update {'does not list' if spec.is_buffer else 'lists'} it under buffers"
+            )
         if entry.dtype in BLOCK_DTYPES:
             if spec.dtype not in FLOAT_DTYPE_NAMES or name in buffer_names:
                 raise InputError(
@@ -336,7 +343,10 @@ def _check_entries(
                 f"tensor {name!r} of the update has shape {tuple(entry.shape)}, "
                 f"but the model's has shape {tuple(spec.shape)}"
             )
-        if entry.dtype != spec.dtype and (entry.dtype, spec.dtype) != ("BF16", "F32"):
+        if entry.dtype not in (
+            spec.dtype,
+            "BF16" if spec.dtype == "F32" else WIDE_INTEGER_NAMES.get(spec.dtype),
+        ):
             raise InputError(
                 f"tensor {name!r} of the update has dtype {entry.dtype}, "
                 f"but the model's has dtype {spec.dtype}"

@@ -1,0 +1,13 @@
+# K31: Buffers were wrong in three ways
+
+**Found by** models testing aggregation and the connectors.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Variances of 1 and 9 at equal shares gave 9 | After the first round, the buffer was a moving average over half a round | A version's state keeps the round's weighted mean. Until the round ends, the previous mean has the missing share. | `test_buffer_is_the_weighted_mean_of_every_round` in `tests/aggregation/test_folding.py` |
+| A sharded model's variances went negative | `init` dropped the shards' metadata, and so `bodega.buffer_names` | It merges that of the shards and the index, and refuses conflicts | `tests/cluster/test_initial_model.py` |
+| A BF16 variance of 0.001 arrived as 0 | The client rebuilt it as base + BF16(value − base) | `submit` takes `buffer_values`, which the PyTorch and Flower connectors pass | `test_buffer_value_below_the_rounding_of_its_delta_arrives_exactly` in `tests/client/test_buffers.py` |
+
+A trainer that gives only a delta, as with `bodega train --trainer`, still gets base + delta.
+
+**Cost.** Two more arrays per buffer in the state of a version that ends within a round. Buffers lag by up to a round instead of half of one; [K42](k42-one-long-task.md) has the effect on the loss.

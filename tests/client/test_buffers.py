@@ -1,0 +1,86 @@
+"""Buffers and integers of a `mean` run, from `submit` to the export."""
+
+import numpy as np
+import pytest
+
+from bodega.aggregation.folding import UpdateAccumulator
+from bodega.client.model_copy import Model
+from bodega.client.update_encoding import WeightChange, encode_change
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.node.process_config import read_process_config
+from bodega.protocol.blob_sizes import compute_max_update_bytes
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.tensors import (
+    decode_tensors,
+    encode_tensors,
+    encode_update,
+    get_dtype,
+    read_buffer_names,
+    validate_update,
+)
+from bodega.protocol.topology import ProcessRole
+from tests.aggregation.test_folding import create_rounds
+
+INITIAL = {
+    "weight": np.ones(2, np.float32),
+    "running_var": np.ones(2, get_dtype("BF16")),
+    "unsigned": np.tile(np.array([0, 100, 250], np.uint8), 10_000),
+    "signed": np.array([-100, 100, 0], np.int8),
+}
+ZEROS = {name: np.zeros_like(values) for name, values in INITIAL.items()}
+MODEL = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors(INITIAL)))
+
+
+@pytest.fixture
+def config(tmp_path):
+    """That of a store."""
+    (model_path := tmp_path / "model.safetensors").write_bytes(MODEL.data)
+    cluster = initialize_cluster(tmp_path / "cluster", ClusterOptions(model_path=model_path))
+    topology = cluster.read_config().plan.topology
+    store = topology.processes[topology.get_process_names(ProcessRole.STORE)[0]]
+    return read_process_config(cluster.get_node_directory(store.node), store.name)
+
+
+def fold_changes(config, *changes):
+    """Return the model after one round with equal shares."""
+    accumulator = UpdateAccumulator(INITIAL, {})
+    for change, weight in zip(changes, create_rounds([1 / len(changes)] * len(changes)), strict=True):
+        update = encode_change(change, MODEL, config.manifest)
+        validate_update(config.model_schema, update)
+        assert len(update) <= compute_max_update_bytes(config.model_schema)
+        accumulator.add_update(decode_tensors(update), weight, read_buffer_names(update))
+    return accumulator.compute_version()[0]
+
+
+def test_integer_mean_takes_differences_beyond_half_of_the_range(config):
+    trained = {"unsigned": np.tile(np.array([200, 44, 0], np.uint8), 10_000), "signed": -INITIAL["signed"]}
+    delta = ZEROS | {name: values - INITIAL[name] for name, values in trained.items()}
+    model = fold_changes(config, WeightChange(delta, None, False), WeightChange(ZEROS, None, False))
+    assert (model["unsigned"][:3].tolist(), model["signed"].tolist()) == ([100, 72, 125], [0, 0, 0])
+    np.testing.assert_equal(fold_changes(config, WeightChange(delta, None, False)), INITIAL | trained)
+
+
+def test_buffer_value_below_the_rounding_of_its_delta_arrives_exactly(config):
+    values = {"running_var": np.full(2, 0.001, get_dtype("BF16"))}
+    delta = ZEROS | {"running_var": values["running_var"] - INITIAL["running_var"]}
+    np.testing.assert_equal(fold_changes(config, WeightChange(delta, None, False, values)), INITIAL | values)
+    with pytest.raises(InputError, match="shape"):
+        fold_changes(config, WeightChange(delta, None, False, {"running_var": values["running_var"][:1]}))
+
+
+def test_generator_of_buffer_names_is_refused(config):
+    with pytest.raises(InputError, match="must be a list"):
+        fold_changes(config, WeightChange(ZEROS, iter(["running_var"]), False))
+
+
+def test_client_takes_an_undeclared_buffer_only_if_it_is_constant(config):
+    np.testing.assert_equal(fold_changes(config, WeightChange(ZEROS, ["weight"], False)), INITIAL)
+    with pytest.raises(InputError, match="does not declare"):
+        fold_changes(config, WeightChange(ZEROS | {"weight": INITIAL["weight"]}, ["weight"], False))
+
+
+@pytest.mark.parametrize("buffer_names", [[], ["running_var", "weight"]])
+def test_store_refuses_other_buffers_than_those_of_the_initial_model(config, buffer_names):
+    with pytest.raises(InputError, match="buffer of the run's initial model"):
+        validate_update(config.model_schema, encode_update(ZEROS, b"", buffer_names))
