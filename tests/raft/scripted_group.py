@@ -3,10 +3,12 @@
 import copy
 import random
 
+from msgspec.structs import replace
+
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.log import Log
 from bodega.raft.consensus.mark import HighWaterMark
-from bodega.raft.messages import AppendRequest, Entry, LogBase, Membership, VoteRequest, VoteResponse
+from bodega.raft.messages import AppendRequest, Branch, Entry, LogBase, Membership, VoteRequest, VoteResponse
 from bodega.raft.settings import RaftSettings
 from tests.raft.simulator import DiskImage
 
@@ -25,7 +27,9 @@ def list_terms(core):
 def create_append(term, previous=(1, 1), entry_terms=(), commit_index=0, epoch=0, read_sequence=0):
     """`previous` is the (term, index) before the entries."""
     entries = [Entry(entry_term, b"command") for entry_term in entry_terms]
-    return AppendRequest(term, previous[1], previous[0], False, entries, epoch, commit_index, read_sequence)
+    return AppendRequest(
+        term, previous[1], previous[0], False, entries, epoch, commit_index, read_sequence, Branch()
+    )
 
 
 class ScriptedGroup:
@@ -92,6 +96,8 @@ class ScriptedGroup:
     def deliver_message(self, sender, receiver, message):
         """Return what `receiver` sends in reaction, which also stays in flight."""
         start = len(self.messages)
+        if getattr(message, "branch", None) == Branch():  # A test wrote it, for the receiver's history.
+            message = replace(message, branch=self.cores[receiver].branch)
         if not isinstance(message, tuple):
             self.cores[receiver].handle_message(sender, message)
             self.flush_core(receiver)
@@ -161,5 +167,5 @@ def start_led_group(voters="abc", spares=""):
 
 
 def request_vote(group, candidate, voter, term, position=(1, 1), is_pre_vote=False):
-    responses = group.deliver_message(candidate, voter, VoteRequest(term, is_pre_vote, 0, position))
+    responses = group.deliver_message(candidate, voter, VoteRequest(term, is_pre_vote, 0, position, Branch()))
     return any(response.is_granted for response in responses if isinstance(response, VoteResponse))

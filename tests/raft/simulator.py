@@ -20,6 +20,7 @@ from msgspec.structs import replace as replace_fields
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.log import Log
 from bodega.raft.consensus.mark import HighWaterMark
+from bodega.raft.errors import SupersededLogError
 from bodega.raft.messages import AppendResponse, Entry, FetchResponse, LogBase, Membership
 from bodega.raft.settings import RaftSettings
 
@@ -68,6 +69,8 @@ class Simulation:
         self.time = 0.0
         self.delay_seconds, self.write_seconds = 0.001, 0.001
         self.loss_probability = self.slow_probability = 0.0
+        self.fault_kinds = ["crash", "disk", "disk", "pause", "isolate", "links", "heal", "heal"]
+        self.fault_kinds += ["members", "other"]
         self.blocked_links = set()
         # Called with (sender, receiver, message); a true result drops the message.
         self.intercept_message = lambda *_: False
@@ -165,8 +168,14 @@ class Simulation:
         if node.resume_time > self.time:
             self._schedule_input(node.resume_time - self.time, node, function, *arguments)
             return
-        function(*arguments)
-        self._flush(node, core)
+        try:
+            function(*arguments)
+        except SupersededLogError:
+            self.counts["superseded_log"] += 1
+            self.lose_disk(node, DiskImage())
+            self.start_node(node)
+        else:
+            self._flush(node, core)
 
     def _tick(self, node, tick_count):
         node.core.handle_tick(tick_count)
@@ -304,9 +313,7 @@ class Simulation:
         leader = self.get_leader()
         node = self.nodes[leader.name] if leader and self.random.random() < 0.4 else choose(nodes)
         restart_delay_seconds = choose([0, 0.01, 0.3, 2])
-        match choose(
-            ["crash", "disk", "disk", "pause", "isolate", "links", "heal", "heal", "members", "other"]
-        ):
+        match choose(self.fault_kinds):
             case "crash":
                 for crashed_node in nodes if self.random.random() < 0.15 else [node]:
                     self.crash_node(crashed_node, is_reboot=self.random.random() < 0.4)
@@ -380,10 +387,10 @@ class Simulation:
         self.counts.update(election=len(self.leaders), commit=len(self.committed))
 
 
-def main(first_seed, seed_count):
+def main(first_seed, seed_count, create_simulation=Simulation):
     counts = Counter()
     for seed in range(first_seed, first_seed + seed_count):
-        simulation = Simulation(seed)
+        simulation = create_simulation(seed)
         try:
             simulation.run_random_scenario()
         except Exception as error:

@@ -10,6 +10,7 @@ from bodega.raft.consensus.leader import Leader
 from bodega.raft.consensus.recovery import Recovery
 from bodega.raft.messages import AppendRequest, AppendResponse, VoteResponse
 from bodega.raft.settings import RaftSettings
+from tests.raft.fork_simulator import ForkSimulation
 from tests.raft.simulator import DiskImage, Simulation
 
 RARE_EVENTS = [
@@ -60,6 +61,16 @@ def test_random_fault_schedules_are_safe_and_converge():
         simulation.run_random_scenario()
         counts += simulation.counts
     assert [event for event in RARE_EVENTS if not counts[event]] == []
+
+
+def test_old_images_of_an_earlier_membership_never_replace_the_later_history():
+    counts = Counter()
+    for seed in range(30):
+        print(f"{seed=}")
+        simulation = ForkSimulation(seed)
+        simulation.run_random_scenario()
+        counts += simulation.counts
+    assert counts["superseded_log"]
 
 
 def confirm_reads_locally(leader):

@@ -360,9 +360,9 @@ async def test_bad_input_is_refused(tmp_path):
         with pytest.raises(InputError, match="no format version"):
             cluster.hosts["a"].receive_payload(b"")
         with pytest.raises(FormatVersionError):
-            cluster.hosts["a"].receive_payload(b"\x93\x04\xa1b\x90")
+            cluster.hosts["a"].receive_payload(b"\x93\x05\xa1b\x90")
         with pytest.raises(InputError, match="malformed"):
-            cluster.hosts["a"].receive_payload(b"\x93\x03\xa1b")
+            cluster.hosts["a"].receive_payload(b"\x93\x04\xa1b")
         await cluster.check_convergence()
 
 

@@ -435,7 +435,7 @@ def test_leader_that_restarts_is_replaced_without_an_election_timeout():
 def test_recovery_polls_the_voters_of_its_own_log_if_no_answer_is_newer():
     group = start_led_group()
     request = create_append(2, (2, 2))
-    request.entries = [Entry(2, None, Membership(tuple("abcd")))]
+    request.entries = [Entry(2, None, Membership(tuple("abcd"), (), group["b"].log.membership.markers))]
     group.deliver_message("former leader", "b", request)
     group.take_messages()
     group.start_replica("b", is_reboot=True)

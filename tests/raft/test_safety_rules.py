@@ -360,20 +360,24 @@ def test_learner_counts_toward_no_commit():
     assert group["a"].commit_index == 2
 
 
+def get_members(core):
+    return core.log.membership.voters, core.log.membership.learners
+
+
 def test_learner_is_promoted_only_once_it_has_caught_up():
     group = start_led_group(spares="d")
     group["a"].desired_voters = tuple("abcd")
     group.run_rounds("abc", 5)
-    assert group["a"].log.membership == Membership(tuple("abc"), ("d",))
+    assert get_members(group["a"]) == (tuple("abc"), ("d",))
     group.run_rounds("abcd", 3)
-    assert group["a"].log.membership == Membership(tuple("abcd"))
+    assert get_members(group["a"]) == (tuple("abcd"), ())
 
 
 def test_live_voter_stays_until_its_replacement_is_a_voter():
     group = start_led_group(spares="d")
     group["a"].desired_voters = tuple("abd")
     group.run_rounds("abc", 5)
-    assert group["a"].log.membership == Membership(tuple("abc"), ("d",))
+    assert get_members(group["a"]) == (tuple("abc"), ("d",))
 
 
 def test_replica_outside_the_membership_neither_campaigns_nor_elects():
@@ -429,7 +433,7 @@ def test_leader_steps_down_without_a_majority():
 def test_snapshot_replaces_only_a_log_that_lacks_its_last_entry():
     group = start_led_group()
     group.deliver_message("a", "b", create_append(2, (2, 2), [2, 2]))
-    core, membership = group["b"], Membership(tuple("bcd"))
+    core, membership = group["b"], Membership(tuple("bcd"), (), group["b"].log.membership.markers)
     assert not core.is_snapshot_needed(LogBase(3, 2, membership))
     assert not group["a"].is_snapshot_needed(LogBase(9, 2, membership))
     base = LogBase(3, 5, membership)

@@ -24,8 +24,11 @@ from tests.simulation.scripting import (
 
 @pytest.fixture
 def run_with_cluster(tmp_path):
-    cluster = SimulatedCluster(0, ClusterShape(shard_count=1, lease_seconds=30.0), tmp_path)
+    shape = ClusterShape(shard_count=1, lease_seconds=30.0)
+    return create_scenario_runner(SimulatedCluster(0, shape, tmp_path))
 
+
+def create_scenario_runner(cluster):
     async def run_scenario(scenario):
         try:
             async with asyncio.timeout(600):

@@ -11,7 +11,10 @@ from bodega.ledger import service as ledger_service
 from bodega.node.claim_queues import ClaimQueues
 from bodega.node.group_events import watch_groups
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
+from bodega.node.surplus_replicas import delete_surplus_replicas
 from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
+from bodega.node.topology_discovery import TopologyDiscovery
+from bodega.node.topology_restore import reconcile_topologies
 from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
@@ -70,6 +73,9 @@ class RegistryService:
             context.config.get_settings("healing", TopologyControllerSettings),
             lambda: self.host.get_leader(LEDGER_GROUP) == context.process_name,
         )
+        self._discovery = TopologyDiscovery(
+            context.router, context.config.name, self.host, self._configure_groups
+        )
 
     def get_handlers(self) -> Handlers:
         return {
@@ -98,7 +104,10 @@ class RegistryService:
         return self._claim_queues.choose_queue(peer.member_number, request.shard, is_urgent, now)
 
     def get_metrics(self) -> dict[str, float]:
-        return {"bulk_claims_total": self._claim_queues.bulk_claim_count}
+        return {
+            "bulk_claims_total": self._claim_queues.bulk_claim_count,
+            "diverged_replica_count": self.host.count_diverged_directories(),
+        }
 
     def get_group_statuses(self) -> dict[str, GroupStatus]:
         statuses = {}
@@ -110,24 +119,30 @@ class RegistryService:
         return statuses
 
     async def run(self) -> None:
+        router, name = self._context.router, self._context.process_name
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_topology())
             tasks.create_task(self.host.run(self._context.runtime.get_unix_time))
             tasks.create_task(self._feed.run())
             tasks.create_task(self._topology_controller.run())
+            tasks.create_task(self._discovery.run())
+            tasks.create_task(reconcile_topologies(router, self.host, name))
+            tasks.create_task(delete_surplus_replicas(router, self.host, name))
 
     async def _follow_topology(self) -> None:
         """Also follow a topology learned from a peer: the ledger may be waiting for a replica in it."""
         router = self._context.router
         while True:
             topology = router.topology
-            for group, voters in topology.replicas.items():
-                if self._context.process_name in topology.get_group_hosts(group):
-                    self.host.set_group(group, voters, functools.partial(self.open_state_machine, group))
-            for group in list(self.host.get_status()):
-                if self._context.process_name not in topology.get_group_hosts(group):
-                    await self.host.remove_group(group)
+            self._configure_groups()
             await router.topology_changed.wait_until(lambda: router.topology is not topology)  # noqa: B023
+
+    def _configure_groups(self) -> None:
+        """Also run each replica that is only on the disk: if it was restored, its peers wait for it."""
+        topology = self._context.router.topology
+        for group, voters in topology.replicas.items():
+            if self._context.process_name in topology.get_group_hosts(group) or self.host.has_group(group):
+                self.host.set_group(group, voters, functools.partial(self.open_state_machine, group))
 
     async def open_state_machine(self, group: str, directory: Path) -> StateMachine:
         if group == LEDGER_GROUP:

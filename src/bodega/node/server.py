@@ -15,7 +15,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds
 from bodega.protocol.identity import Peer
-from bodega.protocol.process_messages import GetProcessStatus, GetTopology, ProcessStatus
+from bodega.protocol.process_messages import GetProcessStatus, GetTopology, OfferTopology, ProcessStatus
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.router import Router
@@ -61,6 +61,7 @@ class ServerProcess:
             GetSyncSeconds: self._self_check.get_sync_seconds,
             **self.service.get_handlers(),
             GetTopology: self._get_topology,
+            OfferTopology: self._adopt_topology,
             GetProcessStatus: self._get_status,
         }
         notification_handlers = self.registry.get_notification_handlers() if self.registry else {}
@@ -98,6 +99,7 @@ class ServerProcess:
             cpu_seconds=time.process_time(),
             free_disk_bytes=self.context.runtime.disk.get_free_bytes(self.context.data_directory),
             topology_version=self.context.router.topology.version,
+            topology_digest=self.context.router.topology.digest,
             metrics={
                 "defect_count": len(self.context.router.health.own_report.defects),
                 "connection_count": len(self.rpc_server.connections),
@@ -127,6 +129,9 @@ class ServerProcess:
 
     async def _get_topology(self, peer: Peer, request: GetTopology) -> Topology:
         return self.context.router.topology
+
+    async def _adopt_topology(self, peer: Peer, request: OfferTopology) -> None:
+        self.context.router.update_topology(request.topology)
 
     async def _get_status(self, peer: Peer, request: GetProcessStatus) -> ProcessStatus:
         return self.get_status()

@@ -14,7 +14,7 @@ from bodega.node import topology_changes
 from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
-from bodega.protocol.ledger_messages import SetTopology
+from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.topology import Topology
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
@@ -70,7 +70,7 @@ class TopologyController:
             topology, moved_groups, await self._are_blobs_copied(topology)
         )
         updated = await asyncio.to_thread(topology_changes.update_activity, updated, responding, dead)
-        if updated != topology:
+        if updated != topology and await self._is_ledger_topology(topology):
             updated = msgspec.structs.replace(updated, version=topology.version + 1)
             await self._router.call_leader(SetTopology(updated), CALL_TIMEOUT_SECONDS)
             logger.info(
@@ -80,6 +80,11 @@ class TopologyController:
                 updated.retiring_processes,
                 len(updated.retiring_replicas),
             )
+
+    async def _is_ledger_topology(self, topology: Topology) -> bool:
+        """After a restore, the ledger may have another topology with the same version."""
+        control = await self._router.call_leader(WatchControlState(-1), CALL_TIMEOUT_SECONDS)
+        return control is not None and control.topology == topology
 
     def _classify_processes(
         self, topology: Topology, names: list[str], poll: StatusPoll

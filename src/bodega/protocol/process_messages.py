@@ -14,6 +14,13 @@ class GetTopology(Request[Topology]):
     roles = EVERYONE
 
 
+class OfferTopology(Request[None]):
+    """The receiver adopts `topology` if its own has a lower version."""
+
+    roles = NODES
+    topology: Topology
+
+
 class RequestCredit(Request[None]):
     """Answered when the process has room for a bulk request whose encoding has `byte_count` bytes."""
 
@@ -35,6 +42,7 @@ class ProcessStatus(msgspec.Struct):
     metrics: dict[str, float]  # A name that ends in _total is a counter; the others are gauges.
     groups: dict[str, GroupStatus] = {}
     claim_latency: LatencyHistogram | None = None
+    topology_digest: int = 0
 
 
 class GetProcessStatus(Request[ProcessStatus]):

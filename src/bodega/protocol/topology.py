@@ -6,6 +6,7 @@ import hashlib
 from collections.abc import Iterable
 
 import msgspec
+import xxhash
 
 from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation
 
@@ -52,6 +53,11 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
     retiring_processes: list[str] = []
     # Nodes that have left. Their certificates are refused unless a node of that name is added again.
     removed_nodes: list[str] = []
+
+    @functools.cached_property
+    def digest(self) -> int:
+        """Identifies the content. A version does not, because a restored ledger uses it again."""
+        return _compute_digest(self)
 
     def get_process_names(self, role: ProcessRole) -> list[str]:
         return [process.name for process in self.processes.values() if process.role == role]
@@ -130,6 +136,10 @@ class ControlState(msgspec.Struct, frozen=True):
     @property
     def version(self) -> int:
         return self.topology.version + len(self.revoked_members)  # Both only grow.
+
+
+def _compute_digest(value: object) -> int:
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(value, order="deterministic")) % 2**53
 
 
 def format_shard_group(shard: int) -> str:

@@ -11,6 +11,10 @@ _RESOURCE_ERRNOS = frozenset(
 _DAMAGE_ERRNOS = frozenset({errno.EIO, errno.EBADMSG, errno.EUCLEAN})
 
 
+class SupersededLogError(Exception):
+    """This replica's log continues an old disk, and a peer serves the group's later history."""
+
+
 class RepairImpossibleError(Exception):
     """The peers may lack entries of the log that was moved aside after an I/O error."""
 

@@ -20,16 +20,16 @@ from bodega.raft.driver.leadership_return import LeadershipReturn
 from bodega.raft.driver.replica import Replica
 from bodega.raft.driver.supervisor import ReplicaSupervisor
 from bodega.raft.interface import StateMachine, StateMachineOpener
-from bodega.raft.messages import AnyMessage, Heartbeat
+from bodega.raft.messages import AnyMessage, Branch, BranchNotice, Heartbeat
 from bodega.raft.settings import MAX_PAYLOAD_BYTES, RaftSettings
 from bodega.raft.status import ReplicaStatus
-from bodega.raft.storage import ReplicaDirectory, delete_directory, validate_voters
+from bodega.raft.storage import DIVERGED_INFIX, ReplicaDirectory, delete_directory, validate_voters
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking, unwrap_exception_group, wait_uninterrupted
 
 logger = logging.getLogger(__name__)
 
-PAYLOAD_VERSION = 3
+PAYLOAD_VERSION = 4
 _MAX_TICKS_PER_WAKEUP = 3
 _SPACE_CHECK_TICKS = 10
 _HANDOVER_POLL_SECONDS = 0.01
@@ -62,6 +62,7 @@ class ReplicaHost:
         self._removals: dict[str, asyncio.Task[None]] = {}
         self._tasks: asyncio.TaskGroup | None = None
         self._is_retiring = False
+        self._awaited_witnesses: tuple[str, ...] = ()
         self._leadership_return = LeadershipReturn(settings)
         self._is_flush_scheduled = False
         self._groups_to_flush: dict[str, None] = {}
@@ -152,8 +153,30 @@ class ReplicaHost:
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
         supervisor.is_degraded = self._is_degraded
+        supervisor.awaited_witnesses = self._awaited_witnesses
         supervisor.configure_core()
         self._start_supervisors()
+
+    def has_group(self, group: str) -> bool:
+        """Tell whether `group` runs here, or has a directory that is not being deleted."""
+        return group in self._supervisors or (
+            group not in self._removals and (self._directory / group).exists()
+        )
+
+    def set_awaited_witnesses(self, names: Sequence[str]) -> None:
+        """Unless `names` is empty, no replica without a high-water mark ends its recovery."""
+        self._awaited_witnesses = tuple(names)
+        for supervisor in self._supervisors.values():
+            supervisor.awaited_witnesses = self._awaited_witnesses
+            supervisor.configure_core()
+
+    def report_branch(self, group: str, peer: str, branch: Branch) -> None:
+        """Show the replica a peer's branch. It moves its data aside if that supersedes its own."""
+        if (replica := self._get_replica(group)) is not None:
+            replica.handle_message(peer, BranchNotice(branch))
+
+    def count_diverged_directories(self) -> int:
+        return len(list(self._directory.glob(f"*{DIVERGED_INFIX}*")))
 
     def _start_supervisors(self) -> None:
         for group, supervisor in self._supervisors.items():

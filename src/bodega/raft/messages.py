@@ -11,13 +11,30 @@ LogPosition: TypeAlias = tuple[int, int]
 ENTRY_OVERHEAD_BYTES = 128
 
 
+class BranchMarker(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies an entry that changes the voters, or that starts the first term after a restart."""
+
+    index: int
+    random_id: int
+    changes_voters: bool
+
+
 class Membership(msgspec.Struct, frozen=True, array_like=True):
     voters: tuple[str, ...] = ()
     learners: tuple[str, ...] = ()
+    markers: tuple[BranchMarker, ...] = ()  # All since the group began, oldest first.
 
     @property
     def majority_count(self) -> int:
         return len(self.voters) // 2 + 1
+
+
+class Branch(msgspec.Struct, frozen=True, array_like=True):
+    """Which history a replica's log belongs to; see consensus/branches.py."""
+
+    membership: Membership = Membership()
+    commit_index: int = 0
+    is_recovering: bool = False
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -82,6 +99,7 @@ class VoteRequest(TermMessage, tag=1):
     is_pre_vote: bool
     epoch: int
     position: LogPosition
+    branch: Branch = Branch()
 
 
 class VoteResponse(TermMessage, tag=2):
@@ -103,6 +121,7 @@ class AppendRequest(LogSlice, tag=3):
     epoch: int
     commit_index: int
     read_sequence: int
+    branch: Branch | None  # Omitted once the follower has acknowledged a request of this epoch.
 
 
 class AppendResponse(TermMessage, tag=4):
@@ -134,6 +153,11 @@ class PollResponse(TermMessage, tag=7):
     lineage: int | None  # The sender's own. None while it is recovering.
     is_lineage_confirmed: bool  # The request's lineage is the latest that the sender knows.
     damage: Damage | None
+    commit_index: int = 0
+
+    @property
+    def branch(self) -> Branch:
+        return Branch(self.membership, self.commit_index, self.is_recovering)
 
     @property
     def is_recovering(self) -> bool:
@@ -149,6 +173,13 @@ class FetchResponse(LogSlice, tag=9):
     nonce: int
     requested_index: int
     position: LogPosition
+    branch: Branch
+
+
+class BranchNotice(Message, tag=15):
+    """The reply to any message from a replica whose log the sender's supersedes."""
+
+    branch: Branch
 
 
 class SnapshotMessage(Message):
@@ -195,6 +226,7 @@ AnyMessage: TypeAlias = (
     | PollResponse
     | FetchRequest
     | FetchResponse
+    | BranchNotice
     | SnapshotRequest
     | SnapshotManifest
     | ChunkRequest

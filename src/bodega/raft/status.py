@@ -4,6 +4,8 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
+from bodega.raft.messages import Branch
+
 Role: TypeAlias = Literal["leader", "follower", "candidate", "learner", "recovering", "stopped"]
 
 
@@ -14,6 +16,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     voters: tuple[str, ...] = ()
     learners: tuple[str, ...] = ()
     is_membership_committed: bool = False
+    branch: Branch = Branch()
     commit_index: int = 0
     applied_index: int = 0
     last_index: int = 0

@@ -6,8 +6,11 @@ incoming/  a snapshot that is being received
 exports/   snapshots that are being sent
 damaged/   the log and state that failed a check, until the replica is repaired
 repair     present from the failed check until the replica is repaired
+
+A directory whose log was superseded is renamed to GROUP.diverged-N. Only the operator deletes it.
 """
 
+import itertools
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -20,6 +23,8 @@ from bodega.raft.segments import FORMAT_VERSION, METADATA_NAME, LogMetadata, Seg
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+
+DIVERGED_INFIX = ".diverged-"
 
 
 def bootstrap_replica(disk: Disk, directory: Path, voters: Sequence[str]) -> None:
@@ -121,6 +126,12 @@ class ReplicaDirectory:
             (self.damaged_path / path.name).rename(path)
         self._disk.sync_directory(self.path)
         self.finish_repair(keeps_damaged_data=False)
+
+    def archive_diverged_data(self) -> Path:
+        paths = (self.path.with_name(f"{self.path.name}{DIVERGED_INFIX}{n}") for n in itertools.count(1))
+        archive_path = self.path.rename(next(path for path in paths if not path.exists()))
+        self._disk.sync_directory(self.path.parent)
+        return archive_path
 
     def finish_repair(self, keeps_damaged_data: bool) -> None:
         self._repair_path.unlink(missing_ok=True)

@@ -13,15 +13,19 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from bodega.protocol.errors import InvariantError
+from bodega.raft.consensus.branches import have_conflicting_commits, is_superseded, lacks_committed_marker
 from bodega.raft.consensus.leader import Leader
 from bodega.raft.consensus.log import Log
 from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.consensus.recovery import Phase, Recovery, build_fetch_response
 from bodega.raft.consensus.state import ReplicaState
+from bodega.raft.errors import SupersededLogError
 from bodega.raft.messages import (
     AnyMessage,
     AppendRequest,
     AppendResponse,
+    Branch,
+    BranchNotice,
     Damage,
     FetchRequest,
     FetchResponse,
@@ -86,6 +90,7 @@ class RaftCore(ReplicaState):
         self._elapsed_ticks = 0  # Since the leader was heard, a vote was granted or a campaign began.
         self._timeout_ticks = settings.election_ticks
         self._acknowledgement: Acknowledgement | None = None
+        self._checked_leader: tuple[str, int] | None = None  # With its term. Its branch was accepted.
         self._fetch_requests: dict[str, FetchRequest] = {}  # By peer, until their entries are in memory.
 
     @property
@@ -102,6 +107,10 @@ class RaftCore(ReplicaState):
             return Readiness.DEGRADED
         is_cold = not self.is_prepared and self.desired_voters[:1] == (self.name,)
         return Readiness.COLD if is_cold else Readiness.READY
+
+    @property
+    def branch(self) -> Branch:
+        return self.get_branch(is_recovering=self.recovery is not None)
 
     def _can_campaign(self) -> bool:
         return self.is_state_machine_open and not self.is_retiring and not self.is_disk_stalled
@@ -124,7 +133,7 @@ class RaftCore(ReplicaState):
                 self.send_message(self.leader_name, self._build_response(state))
                 state.is_due, state.sent_match_index = False, match_index
         for peer in list(self._fetch_requests):
-            if (response := build_fetch_response(self, self._fetch_requests[peer])) is not None:
+            if (response := build_fetch_response(self, self._fetch_requests[peer], self.branch)) is not None:
                 self.send_message(peer, response)
                 del self._fetch_requests[peer]
         messages, self._messages = self._messages, []
@@ -215,6 +224,8 @@ class RaftCore(ReplicaState):
         return False
 
     def handle_message(self, peer: str, message: AnyMessage) -> None:
+        if not self._check_sender(peer, message):
+            return
         if isinstance(message, TermMessage) and message.term > self.term:
             self._enter_term(message.term)
         match message:
@@ -236,6 +247,48 @@ class RaftCore(ReplicaState):
                 self._fetch_requests[peer] = message
             case FetchResponse() if message.nonce == self.incarnation:
                 self._handle_fetch_response(peer, message)
+
+    # Forks
+
+    def _check_sender(self, peer: str, message: AnyMessage) -> bool:
+        """Return whether the sender's branch allows `message` to be handled."""
+        match message:
+            case AppendRequest():
+                leader = peer, message.term
+                if message.branch is None:
+                    return leader == self._checked_leader or message.term < self.term
+                if not self._check_branch(peer, message.branch):
+                    return False
+                if leader != self._checked_leader and message.term >= self.term:
+                    self._checked_leader, self._acknowledgement = leader, None
+            case VoteRequest() | FetchResponse() | BranchNotice():
+                return self._check_branch(peer, message.branch)
+            case PollResponse():
+                self._check_branch(peer, message.branch)  # `Recovery` discounts the answer.
+        return True
+
+    def _check_branch(self, peer: str, branch: Branch) -> bool:
+        """Return whether `branch` may replace entries. Raise SupersededLogError if it replaces this log."""
+        own_branch = self.branch
+        if is_stale := is_superseded(own_branch, branch):
+            if not branch.is_recovering:
+                raise SupersededLogError(
+                    f"this log continues an old disk with the voters {own_branch.membership.voters}, and "
+                    f"{peer} has the later history with the voters {branch.membership.voters}"
+                )
+            if self.recovery is None:
+                self.become_follower()
+                self.recovery = Recovery(self, None, None)
+        elif is_superseded(branch, own_branch):
+            self.send_message(peer, BranchNotice(own_branch))
+        if self.recovery is not None:
+            self.recovery.peer_branches[peer] = branch
+        return not is_stale and self._is_compatible(branch)
+
+    def _is_compatible(self, branch: Branch) -> bool:
+        return not (
+            lacks_committed_marker(branch, self.branch) or have_conflicting_commits(branch, self.branch)
+        )
 
     # Elections
 
@@ -273,7 +326,9 @@ class RaftCore(ReplicaState):
 
     def _request_votes(self) -> None:
         if self.campaign is not None:
-            request = VoteRequest(self.term, self.campaign.is_pre_vote, self.fence.epoch, self.log.position)
+            request = VoteRequest(
+                self.term, self.campaign.is_pre_vote, self.fence.epoch, self.log.position, self.branch
+            )
             for voter in self.log.membership.voters:
                 if voter != self.name and voter not in self.campaign.granted_voters:
                     self.send_message(voter, request)
@@ -384,7 +439,8 @@ class RaftCore(ReplicaState):
         )
 
     def is_snapshot_needed(self, base: LogBase) -> bool:
-        return self.leader is None and not self.log.has_entry(base.index, base.term)
+        is_missing = self.leader is None and not self.log.has_entry(base.index, base.term)
+        return is_missing and self._is_compatible(Branch(base.membership, base.index))
 
     def restore_snapshot(self, base: LogBase) -> None:
         """Replace the log. No write may be outstanding, and no input since `is_snapshot_needed`."""

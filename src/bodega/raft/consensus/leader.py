@@ -13,6 +13,7 @@ from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import (
     AppendRequest,
     AppendResponse,
+    BranchMarker,
     Entry,
     Heartbeat,
     Membership,
@@ -74,7 +75,8 @@ class Leader:
         self._is_timeout_sent = False
         self._recent_commit_indexes = deque([self.first_index], maxlen=_CATCH_UP_TICKS)
         self._update_followers()
-        self._append_internal_entry(None)
+        self._append_internal_entry(state.log.membership if state.has_seen_restart else None)
+        state.has_seen_restart = False
 
     def append_command(self, command: bytes) -> None:
         self._log.append_entries((Entry(self.term, command),))
@@ -189,6 +191,7 @@ class Leader:
 
     def _send_append(self, peer: str, progress: Progress, entries: list[Entry]) -> None:
         state, previous_index = self._state, progress.next_index - 1
+        has_checked_branch = progress.counted_index and progress.silent_ticks <= state.max_heartbeat_gap_ticks
         request = AppendRequest(
             self.term,
             previous_index,
@@ -198,6 +201,7 @@ class Leader:
             state.fence.epoch,
             state.commit_index,
             self.read_sequence,
+            None if has_checked_branch else state.get_branch(),
         )
         state.send_message(peer, request)
         progress.next_index += len(entries)
@@ -365,7 +369,13 @@ class Leader:
         return False
 
     def _append_internal_entry(self, membership: Membership | None) -> None:
-        self._log.append_entries((Entry(self.term, None, membership),))
+        log, markers = self._log, self._log.membership.markers
+        if membership is not None:
+            index, changes_voters = log.last_index + 1, membership.voters != log.membership.voters
+            if changes_voters or index == self.first_index:
+                markers += (BranchMarker(index, self._state.incarnation ^ self.term, changes_voters),)
+            membership = Membership(membership.voters, membership.learners, markers)
+        log.append_entries((Entry(self.term, None, membership),))
         self._update_followers()
 
     def _update_followers(self) -> None:

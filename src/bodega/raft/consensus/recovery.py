@@ -7,8 +7,12 @@ best log among enough peers. See docs/consensus.md for the argument and spec/res
 import enum
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from bodega.raft.consensus.branches import has_diverged, is_superseded, lacks_committed_marker
 from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import (
+    Branch,
     Damage,
     Entry,
     FetchRequest,
@@ -46,6 +50,7 @@ class Recovery:
     def __init__(self, state: ReplicaState, damage: Damage | None, lineage: int | None) -> None:
         self.damage = damage
         self.ignored_peers: tuple[str, ...] = ()
+        self.peer_branches: dict[str, Branch] = {}  # The latest that each peer has sent.
         self._state = state
         self._name = state.name
         self._log = state.log
@@ -63,7 +68,7 @@ class Recovery:
     def send_polls(self) -> None:
         state = self._state
         peers = [*self._get_membership().voters, *state.desired_voters, *self._answers, state.leader_name]
-        for peer in dict.fromkeys(peers):
+        for peer in dict.fromkeys([*peers, *self._list_superseding_peers()]):
             if peer is not None and peer != self._name:
                 self.send_poll(peer)
 
@@ -77,12 +82,20 @@ class Recovery:
             self._empty_replicas.add(peer)
         elif not answer.is_recovering:
             self._empty_replicas.discard(peer)
+        if lacks_committed_marker(answer.branch, branch := self._state.get_branch()):
+            # Whatever its term, that log has no entry that this one needs.
+            position = min(answer.position, self._log.position)
+            if has_diverged(answer.branch, branch):
+                answer = replace(answer, lineage=None, is_lineage_confirmed=False)
+            answer = replace(answer, position=position, membership=self._log.membership)
         if known is None or known.is_recovering or answer.position < known.position:
             self._answers[peer] = answer
 
     def get_status(self) -> RecoveryStatus:
         membership = self._get_membership()
         voters = membership.voters
+        if superseding_peers := self._list_superseding_peers():
+            return RecoveryStatus(Phase.POLLING, superseding_peers)
         if self._is_lineage_confirmed(membership):
             return RecoveryStatus(Phase.PROVEN)
         # An old disk may predate the second voter, so a sole voter also waits for the desired ones.
@@ -100,6 +113,8 @@ class Recovery:
                 return RecoveryStatus(Phase.POLLING, missing_peers)
             if damaged_voters := self._list_unrepairable_voters(membership):
                 return RecoveryStatus(Phase.UNREPAIRABLE, damaged_voters)
+        if witnesses := self._list_missing_witnesses():
+            return RecoveryStatus(Phase.POLLING, witnesses)
         donor = self._get_donor()
         if donor is not None and self._log.durable_position < self._get_target():
             return RecoveryStatus(Phase.COPYING, (self._state.leader_name or donor,))
@@ -134,6 +149,25 @@ class Recovery:
 
     def restart_fetch(self) -> None:
         self._fetch_index, self._fetch_timeout_ticks = None, 0
+
+    def _list_superseding_peers(self) -> tuple[str, ...]:
+        """Return the recovering peers whose history replaces this log if they recover it."""
+        return tuple(
+            peer
+            for peer, branch in self.peer_branches.items()
+            if peer not in self.ignored_peers and is_superseded(self._state.get_branch(), branch)
+        )
+
+    def _list_missing_witnesses(self) -> tuple[str, ...]:
+        """Every voter known so far may have an old disk. A majority of their successors does not."""
+        state = self._state
+        heard = {self._name, *self._answers, *self.ignored_peers}
+        silent_voters = tuple(voter for voter in state.desired_voters if voter not in heard)
+        if len(silent_voters) >= Membership(state.desired_voters).majority_count:
+            return silent_voters
+        if self._poll.lineage is not None:
+            return ()
+        return tuple(name for name in state.awaited_witnesses if name not in self.ignored_peers)
 
     def _is_lineage_confirmed(self, membership: Membership) -> bool:
         """A later lineage has polled a majority of the voters, so the confirming peers must intersect it.
@@ -178,7 +212,7 @@ class Recovery:
         return lost if len(lost) + empty_count >= membership.majority_count else ()
 
 
-def build_fetch_response(state: ReplicaState, request: FetchRequest) -> FetchResponse | None:
+def build_fetch_response(state: ReplicaState, request: FetchRequest, branch: Branch) -> FetchResponse | None:
     """Return None if the entries must be loaded from disk first."""
     log = state.log
     index = max(log.base.index, min(request.previous_index, log.last_index))
@@ -196,4 +230,5 @@ def build_fetch_response(state: ReplicaState, request: FetchRequest) -> FetchRes
         request.nonce,
         request.previous_index,
         log.position,
+        branch,
     )

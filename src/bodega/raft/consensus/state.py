@@ -3,7 +3,7 @@
 from bodega.protocol.errors import InvariantError
 from bodega.raft.consensus.fence import RestartFence
 from bodega.raft.consensus.log import Log
-from bodega.raft.messages import AnyMessage, AppendResponse, LogSlice, VoteRequest, VoteResponse
+from bodega.raft.messages import AnyMessage, AppendResponse, Branch, LogSlice, VoteRequest, VoteResponse
 from bodega.raft.settings import RaftSettings
 
 
@@ -22,10 +22,14 @@ class ReplicaState:
         self.commit_index = log.base.index
         self.leader_name: str | None = None  # Of `term`, until it has been silent for an election timeout.
         self.snapshot_source: str | None = None  # The peer from which the driver should fetch a snapshot.
+        # Since the last message from a leader, this replica has started, or a peer has without a proof.
+        self.has_seen_restart = True
 
         # Set by the driver.
         self.applied_index = log.base.index
         self.desired_voters: tuple[str, ...] = ()
+        # Processes outside the group that may still report other desired voters.
+        self.awaited_witnesses: tuple[str, ...] = ()
         self.is_state_machine_open = False
         self.is_retiring = False
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
@@ -40,6 +44,9 @@ class ReplicaState:
     @property
     def is_disk_stalled(self) -> bool:
         return self._write_ticks is not None and self._write_ticks >= self.settings.disk_stall_ticks
+
+    def get_branch(self, is_recovering: bool = False) -> Branch:
+        return Branch(self.log.membership, self.commit_index, is_recovering)
 
     def send_message(self, peer: str, message: AnyMessage) -> None:
         """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""

@@ -8,11 +8,12 @@ from msgspec.structs import replace
 from bodega.protocol.errors import FormatVersionError
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.log import Log
+from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.consensus.recovery import Phase
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.replica import Replica
-from bodega.raft.errors import RepairImpossibleError, is_damage_error
+from bodega.raft.errors import RepairImpossibleError, SupersededLogError, is_damage_error
 from bodega.raft.messages import Damage
 from bodega.raft.status import ReplicaStatus, Role
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
@@ -27,6 +28,7 @@ class ReplicaSupervisor:
     def __init__(self, context: ReplicaContext, desired_voters: tuple[str, ...]) -> None:
         self.replica: Replica | None = None
         self.desired_voters = desired_voters
+        self.awaited_witnesses: tuple[str, ...] = ()
         self.is_retiring = False
         self.is_degraded = False
         self._context = context
@@ -70,12 +72,17 @@ class ReplicaSupervisor:
             self._error = None
         try:
             await self.replica.run()
+        except* SupersededLogError:
+            marks.save_mark(HighWaterMark())  # Its position is on the other branch.
+            path = await run_blocking(directory.archive_diverged_data)
+            logger.error("group %s: moved the diverged data to %s", context.group, path)
         finally:
             self.replica = None
 
     def configure_core(self) -> None:
         if self.replica is not None:
             self.replica.core.desired_voters = self.desired_voters
+            self.replica.core.awaited_witnesses = self.awaited_witnesses
             self.replica.core.is_retiring = self.is_retiring
             self.replica.core.is_degraded = self.is_degraded
 
@@ -140,6 +147,7 @@ class ReplicaSupervisor:
             voters=log.membership.voters,
             learners=log.membership.learners,
             is_membership_committed=0 < log.membership_index <= core.commit_index,
+            branch=core.branch,
             commit_index=core.commit_index,
             applied_index=core.applied_index,
             last_index=log.last_index,

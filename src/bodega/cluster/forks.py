@@ -1,0 +1,32 @@
+"""Reports the replicas and topologies that belong to another history than the one that serves."""
+
+import itertools
+from collections.abc import Iterator
+
+from bodega.node.status_poll import StatusPoll
+from bodega.protocol.topology import Topology
+from bodega.raft.consensus.branches import have_conflicting_commits, is_superseded
+
+
+def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, str]]:
+    """Yield a description and a remedy for each forked group, and for data that a fork has left."""
+    for group in topology.replicas:
+        for first, second in itertools.permutations(poll.get_replicas(group), 2):
+            branches = first.status.branch, second.status.branch
+            if have_conflicting_commits(*branches) or is_superseded(*branches):
+                yield (
+                    f"{group} has two histories: on {first.process_name} with the voters "
+                    f"{', '.join(first.status.voters)}, and on {second.process_name} with the voters "
+                    f"{', '.join(second.status.voters)}. One continues a restored disk.",
+                    "Let their nodes reach each other. If it lasts, stop the processes with the wrong "
+                    f"history, move their data/PROCESS/groups/{group} away, and start them.",
+                )
+                break
+    if names := [
+        name for name, status in poll.statuses.items() if status.metrics.get("diverged_replica_count")
+    ]:
+        yield (
+            f"Moved aside a log that diverged from its group's later history: {', '.join(names)}. If they "
+            "served from an old disk, the updates accepted there are not in the model.",
+            "Restart the members that ran meanwhile. Then delete data/PROCESS/groups/*.diverged-* there.",
+        )

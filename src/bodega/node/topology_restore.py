@@ -1,0 +1,119 @@
+"""Makes every process follow a restored ledger.
+
+Processes, members and configuration files keep the topology with the highest version that they have seen.
+After a restore that can be a *lost* topology, which the ledger no longer has. The ledger then commits its own
+again until its version is higher, so no holder of a topology needs to go back.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from bodega.node.status_poll import StatusPoll
+from bodega.node.topology_discovery import adopt_newest_topology, offer_topology
+from bodega.protocol.errors import BodegaError, NotLeaderError
+from bodega.protocol.ledger_messages import SetTopology, WatchControlState
+from bodega.protocol.process_messages import GetProcessStatus, GetTopology
+from bodega.protocol.topology import LEDGER_GROUP, Topology
+from bodega.raft.consensus.branches import is_superseded, lacks_committed_marker
+from bodega.raft.host import ReplicaHost
+from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
+
+logger = logging.getLogger(__name__)
+
+_LEADERSHIP_POLL_SECONDS = 0.5
+_CHECK_INTERVAL_SECONDS = 10.0
+_MAX_STEP_COUNT = 1000  # Versions per attempt.
+
+
+async def reconcile_topologies(router: Router, host: ReplicaHost, process_name: str) -> None:
+    """While this process leads the ledger, compare every process's topology with the ledger's."""
+    while True:
+        await asyncio.sleep(_LEADERSHIP_POLL_SECONDS)
+        if host.get_leader(LEDGER_GROUP) == process_name:
+            try:
+                await _compare_topologies(router, process_name)
+            except BodegaError as error:
+                logger.warning("cannot compare the topologies of the processes: %s", error)
+            else:
+                await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+
+
+async def _compare_topologies(router: Router, leader: str) -> None:
+    poll = StatusPoll()
+    await poll.ask_processes(router, router.topology.processes, CALL_TIMEOUT_SECONDS)
+    current = await fetch_ledger_topology(router, leader)
+    if router.topology == current:
+        offer_topology(router, poll)
+    holders = {  # One for each other topology that the ledger's would not replace.
+        (status.topology_version, status.topology_digest): name
+        for name, status in poll.statuses.items()
+        if status.topology_version >= current.version and status.topology_digest != current.digest
+    }
+    for name in holders.values():
+        topology = await router.call_process(name, GetTopology())
+        if awaited_voters := await supersede_lost_topology(router, leader, topology):
+            logger.warning("the ledger lacks the topology of %s, and waits for %s", name, awaited_voters)
+            # This ledger may continue an old disk. Its replicas find that out from the topology's voters.
+            await adopt_newest_topology(router, poll)
+
+
+async def fetch_ledger_topology(router: Router, leader: str) -> Topology:
+    """Return the topology of `leader` once a quorum has confirmed its leadership."""
+    control = await router.call_process(leader, WatchControlState(-1))
+    if control is None:
+        raise NotLeaderError(f"the ledger on {leader} has not committed its first topology yet")
+    return control.topology
+
+
+def is_topology_lost(topology: Topology, ledger_topology: Topology) -> bool:
+    """`ledger_topology` must have been requested after `topology` was received."""
+    return topology.version >= ledger_topology.version and topology != ledger_topology
+
+
+async def list_awaited_voters(router: Router, leader: str, lost: Topology) -> list[str]:
+    """Return the ledger's voters in `lost` that may still recover the history which `leader` lacks."""
+    poll, voters = StatusPoll(), lost.replicas[LEDGER_GROUP]
+    poll.add_status(leader, await router.call_process(leader, GetProcessStatus()))
+    if (replica := poll.find_leader(LEDGER_GROUP)) is None:
+        raise NotLeaderError(f"{leader} no longer leads the ledger")
+    other_voters = [name for name in voters if name not in replica.status.voters]
+    if 2 * len(other_voters) < len(voters):
+        return []
+    lost_router = Router(router.runtime, lost)
+    try:
+        await poll.ask_processes(lost_router, other_voters, CALL_TIMEOUT_SECONDS)
+    finally:
+        await lost_router.close()
+    branch = replica.status.branch
+    return [*poll.errors] + [
+        name
+        for name, status, _ in poll.get_replicas(LEDGER_GROUP)
+        if lacks_committed_marker(branch, status.branch) and not is_superseded(status.branch, branch)
+    ]
+
+
+async def supersede_lost_topology(
+    router: Router, leader: str, topology: Topology, ignored_voters: Collection[str] = ()
+) -> list[str]:
+    """If `topology` is lost, raise the ledger's version above it. Return the voters that prevent that."""
+    current = await fetch_ledger_topology(router, leader)
+    if not is_topology_lost(topology, current):
+        return []
+    voters = await list_awaited_voters(router, leader, topology)
+    if awaited_voters := [name for name in voters if name not in ignored_voters]:
+        return awaited_voters
+    known_nodes = {
+        *current.removed_nodes,
+        *topology.removed_nodes,
+        *(p.node for p in topology.processes.values()),
+    }
+    removed_nodes = sorted(known_nodes - {process.node for process in current.processes.values()})
+    logger.warning("the restored topology version %d replaces version %d", current.version, topology.version)
+    for version in range(current.version + 1, min(topology.version, current.version + _MAX_STEP_COUNT) + 2):
+        current = replace(current, version=version, removed_nodes=removed_nodes)
+        await router.call_process(leader, SetTopology(current))
+    router.update_topology(current)
+    return []
