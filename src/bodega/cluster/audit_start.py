@@ -4,17 +4,20 @@ The directory may be a backup, which has the addresses and certificates of the r
 it, since the run would never get the updates that it accepts.
 """
 
+import asyncio
 import contextlib
 import socket
 from collections.abc import AsyncIterator
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_cluster, wait_until_serving
+from bodega.cluster.recovery import ignore_stopped_witnesses
 from bodega.cluster.status import are_groups_serving
 from bodega.node import layout
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.topology import ProcessRole
+from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.tls import split_address
 
 _START_TIMEOUT_SECONDS = 60.0
@@ -54,10 +57,13 @@ async def _start_for_audit(cluster: ClusterDirectory) -> list[str]:
     findings = []
     stored_replicas = _list_stored_replicas(cluster)
     processes = [process for process in cluster.list_local_processes() if process.role in DATA_ROLES]
+    override = asyncio.create_task(ignore_stopped_witnesses(cluster))
     try:
         await launch_processes(cluster, processes, wait_for_groups)
     except OutcomeUnknownError as error:
         findings.append(str(error))
+    finally:
+        await cancel_tasks([override])
     topology = cluster.read_topology()  # The start has brought it up to date.
     return findings + [
         f"{group} on {name} had no data, and was copied from its peers"

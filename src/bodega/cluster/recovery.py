@@ -1,12 +1,17 @@
 """The operator's override for a group that waits on a dead replica. docs/operator-guide.md has the risk."""
 
+import asyncio
+import contextlib
 from collections.abc import Collection
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.status import poll_cluster
-from bodega.protocol.errors import InputError
+from bodega.node.topology_changes import DATA_ROLES
+from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.process_messages import ForceRecovery
 from bodega.transport.router import CALL_TIMEOUT_SECONDS
+
+_RETRY_SECONDS = 0.2
 
 
 async def plan_forced_recovery(
@@ -32,3 +37,16 @@ async def force_recovery(cluster: ClusterDirectory, requests: list[tuple[str, Fo
     async with cluster.connect_as_operator() as router:
         for process_name, request in requests:
             await router.call_process(process_name, request)
+
+
+async def ignore_stopped_witnesses(cluster: ClusterDirectory) -> None:
+    """Until cancelled, let sole voters recover although only the registries and stores run."""
+    async with cluster.connect_as_operator() as router:
+        topology = router.topology
+        names = [process.name for process in topology.processes.values() if process.role not in DATA_ROLES]
+        while True:
+            for group, voters in topology.replicas.items():
+                if len(voters) == 1:
+                    with contextlib.suppress(BodegaError):
+                        await router.call_process(voters[0], ForceRecovery(group, names))
+            await asyncio.sleep(_RETRY_SECONDS)
