@@ -18,7 +18,8 @@ def run_until_signalled(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
 
     async def run_task() -> ResultT:
         task = asyncio.create_task(coroutine)
-        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        is_main_thread = threading.current_thread() is threading.main_thread()  # Only it can have handlers.
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP) if is_main_thread else ():
             if signal.getsignal(signal_number) != signal.SIG_IGN:  # As under nohup.
                 asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once, task)
         return await task
