@@ -222,3 +222,35 @@ async def test_duplicate_of_a_declined_row_is_offered(harness, max_records, lose
     statistics = client.get_statistics()
     assert (statistics.is_complete, statistics.remaining_record_count) == (True, 0)
     await harness.check_model(distinct_texts)
+
+
+class LicensedCorpus(MemoryCorpus):
+    """Only the last row is open."""
+
+    def read_records(self, record_indexes):
+        batch = super().read_records(record_indexes)
+        for row, index in zip(batch.rows, record_indexes.tolist(), strict=True):
+            row["is_open"] = index == len(self.texts) - 1
+        return batch
+
+
+@pytest.mark.parametrize("reads_rows", [False, True])
+@simulate()
+async def test_rows_identical_to_a_declined_one_take_no_task(harness, reads_rows):
+    task_count = 0
+    async with harness.create_client(LicensedCorpus(TEXTS[:1] * 600)) as client:
+        async for task in client.iter_tasks():
+            task_count, texts = task_count + 1, []
+            async for batch in task.iter_batches(1):
+                if reads_rows and batch.rows[0]["is_open"]:
+                    texts += batch.texts
+                else:
+                    batch.mark_declined()
+            await task.submit(harness.compute_delta(texts))
+    statistics = client.get_statistics()
+    assert task_count <= 3
+    assert (statistics.is_complete, statistics.remaining_record_count) == (True, 0)
+    assert (statistics.trained_record_count, statistics.declined_record_count) == (
+        reads_rows,
+        600 - reads_rows,
+    )

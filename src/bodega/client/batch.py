@@ -109,12 +109,14 @@ class Batch:
     def rows(self) -> Sequence[dict[str, Any]]:
         """Each record with all of its fields."""
         self._record_read()
+        self._records.has_read_rows = True
         return self._chunk.rows[self._chunk_slice]
 
     @property
     def record_indexes(self) -> list[int]:
         """Each record's index in the source, from 0."""
         self._record_read()
+        self._records.has_read_record_indexes = True
         return self._records.get_record_indexes(self.task_indexes).tolist()  # type: ignore[no-any-return]
 
     def _record_read(self) -> None:
@@ -162,6 +164,8 @@ class TaskRecords:
         self.steps = StepLog(update_id)
         self.owner_pid = os.getpid()
         self.token_count: int | None = None  # None unless the trainer has stated any.
+        # What the trainer's reason to decline a record may depend on, besides its text.
+        self.has_read_rows = self.has_read_record_indexes = False
         self._update_id = update_id
         self.report_progress = report_progress
         self._entries = bytearray()

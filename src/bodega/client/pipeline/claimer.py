@@ -1,12 +1,16 @@
 """One session's claims: fills the hot queue just ahead of the trainer's need."""
 
 import asyncio
+import collections
 import contextlib
 
 import numpy as np
 
+from bodega.client.batch import TaskRecords
+from bodega.client.corpus import Corpus
 from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag, split_by_shard
 from bodega.client.pipeline.consumption import Consumption
+from bodega.client.pipeline.identical_rows import RowComparison, find_identical_rows
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import UNCLAIMED_OFFSET, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState
@@ -46,12 +50,14 @@ class Claimer:
         backlog: Backlog,
         watcher: ClaimWatcher,
         settings: ClientSettings,
+        corpus: Corpus | None = None,
     ) -> None:
         self.session = session
         self._router = router
         self._backlog = backlog
         self._watcher = watcher
         self._settings = settings
+        self._corpus = corpus
         shard_count = backlog.shard_count
 
         self.max_update_records = 0  # Nothing is claimed while this is 0.
@@ -60,6 +66,7 @@ class Claimer:
         self.declined_record_count = 0  # They stay claimed until the session ends (P5).
         self.calls = ShardCalls(shard_count, self._handle_stall)
         self._offset_filters = [OffsetFilter() for _ in range(shard_count)]
+        self._comparisons: collections.deque[RowComparison] = collections.deque()
 
         self._shard_order = np.array(router.runtime.random.sample(range(shard_count), shard_count))
         self._order_index = 0
@@ -72,7 +79,9 @@ class Claimer:
         self._consumption = Consumption(settings.lookahead_seconds)
 
     def is_progressing(self) -> bool:
-        """Whether a shard that answers has a claim in flight, or records to claim."""
+        """Whether a shard that answers has a claim in flight, or more records may follow at once."""
+        if self._comparisons:
+            return True
         if self.calls.active_call_count or self._find_shard_index(Stage.FREED) is not None:
             return True
         return self._watcher.record_count < self._settings.max_contested_record_count and any(
@@ -106,14 +115,40 @@ class Claimer:
         self._backlog.declined_record_count += record_count
         self._backlog.changed.notify_waiters()
 
-    def queue_duplicates(self, declined: Entries) -> None:
-        """Queue the next row with the tag of each declined entry, since the trainer may accept that one."""
+    def queue_duplicates(self, declined: Entries, records: TaskRecords) -> None:
+        """Queue the next row with the tag of each declined entry, since the trainer may accept that one.
+
+        Each takes a task, so rows that are identical in all that the trainer has read are declined too.
+        """
         held = declined.compress(declined["offset"] != UNCLAIMED_OFFSET)
         for shard, entries in split_by_shard(held, self._backlog.shard_count):
-            duplicates = self._offset_filters[shard].release_offsets(entries["offset"])
-            self.hot_queue.append_entries(duplicates)
-            self.held_record_count += len(duplicates)
-            self._backlog.skipped_record_count -= len(duplicates)
+            duplicates = self._offset_filters[shard].find_duplicates(entries["offset"])
+            if len(duplicates) and self._corpus is not None and not records.has_read_record_indexes:
+                self._comparisons.append(RowComparison(shard, entries, duplicates, records.has_read_rows))
+                self._backlog.skipped_record_count -= len(duplicates)  # The client is not complete meanwhile.
+            else:
+                self._release_offsets(shard, entries)
+
+    def _release_offsets(self, shard: int, declined: Entries) -> None:
+        duplicates = self._offset_filters[shard].release_offsets(declined["offset"])
+        self.hot_queue.append_entries(duplicates)
+        self.held_record_count += len(duplicates)
+        self._backlog.skipped_record_count -= len(duplicates)
+
+    def _pop_comparison(self) -> RowComparison:
+        comparison = self._comparisons.popleft()
+        self._backlog.skipped_record_count += len(comparison.duplicates)
+        return comparison
+
+    async def _decline_identical_rows(self) -> None:
+        while self._corpus is not None:
+            await self._backlog.changed.wait_until(lambda: self._comparisons)
+            identical = await find_identical_rows(self._corpus, self._comparisons[0])
+            comparison = self._pop_comparison()
+            self._offset_filters[comparison.shard].discard_duplicates(identical)
+            self._backlog.skipped_record_count -= len(identical)
+            self._release_offsets(comparison.shard, comparison.declined)
+            self.record_declined(len(identical))
 
     def adopt_entries(self, entries: Entries) -> None:
         """Account for entries that a task has won by itself in this session."""
@@ -131,6 +166,8 @@ class Claimer:
 
         The duplicates of records that are not done move too, since those records may yet be declined.
         """
+        while self._comparisons:
+            self._pop_comparison()
         for shard, offset_filter in enumerate(self._offset_filters):
             duplicates = offset_filter.pop_pending_duplicates()
             self._backlog.skipped_record_count -= len(duplicates)
@@ -142,6 +179,7 @@ class Claimer:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._probe_after_stalls(tasks))
+            tasks.create_task(self._decline_identical_rows())
             while True:
                 await self._backlog.changed.wait_until(self._choose_queue)
                 while choice := self._choose_queue():

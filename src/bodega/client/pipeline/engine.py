@@ -380,7 +380,7 @@ class Engine:
             ) as session:
                 self._session_count += 1
                 self._claimer = claimer = Claimer(
-                    session, self._router, self._backlog, self._watcher, self.settings
+                    session, self._router, self._backlog, self._watcher, self.settings, self.corpus
                 )
                 self.set_demand(self._max_update_records)
                 await recover_tasks(self._list_open_tasks(), claimer, self.changed)

@@ -41,6 +41,15 @@ class OffsetFilter:
         self._duplicates = bytearray(duplicates.compress(~is_done).tobytes())
         return duplicates.compress(is_done)
 
+    def find_duplicates(self, offsets: npt.NDArray[Any]) -> Entries:
+        duplicates = decode_entries(self._duplicates)
+        return duplicates.compress(np.isin(duplicates["offset"], offsets))
+
+    def discard_duplicates(self, entries: Entries) -> None:
+        duplicates = self.pop_pending_duplicates()
+        is_kept = ~np.isin(duplicates["record_index"], entries["record_index"])
+        self._duplicates += duplicates.compress(is_kept).tobytes()
+
     def release_offsets(self, offsets: npt.NDArray[Any]) -> Entries:
         """Give each of `offsets` to its next entry, now or in a later call. Return those that are known."""
         self._offset_states[offsets] = _UNSEEN

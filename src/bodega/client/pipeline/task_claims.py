@@ -57,7 +57,7 @@ class TaskClaims:
         self._on_recovery = lambda: None  # Otherwise a reference cycle would keep the task's texts and model.
         if self._owns_entries:
             trained, declined, untrained = self.records.split_entries()
-            self.claimer.queue_duplicates(declined)
+            self.claimer.queue_duplicates(declined, self.records)
             self.claimer.record_declined(len(declined))
             self.claimer.return_entries(untrained)
             (self.claimer.record_acceptance if is_accepted else self.claimer.return_entries)(trained)
