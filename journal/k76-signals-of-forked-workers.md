@@ -8,3 +8,4 @@ A model testing the client used `multiprocessing.Pool` in a trainer. The command
 workers, so that Ctrl-C still lets the current batch finish.
 
 **Test.** `test_trainer_may_terminate_a_forked_worker`. **Cost.** A SIGTERM to the whole process group now ends the trainer's workers, as in any other program.
+A trainer that is in `Pool.map` then hangs until a second signal, where 0.3.0 finished the batch.
