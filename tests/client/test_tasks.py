@@ -292,3 +292,24 @@ async def test_stop_ends_after_the_current_batch(harness):
             await task.submit(harness.compute_delta(texts))
     assert len(texts) == 10
     await harness.check_model(texts)
+
+
+@simulate()
+async def test_concurrent_calls_of_load_model_return_one_version(harness, monkeypatch):
+    async with harness.create_client(create_texts(10)) as client:
+        task = await anext(client.iter_tasks())
+        fetch_task_model, may_fetch = client._engine.fetch_task_model, asyncio.Semaphore(0)
+
+        async def fetch_when_allowed():
+            await may_fetch.acquire()
+            return await fetch_task_model()
+
+        monkeypatch.setattr(client._engine, "fetch_task_model", fetch_when_allowed)
+        first, second = (asyncio.create_task(task.load_model()) for _ in range(2))
+        may_fetch.release()
+        await first
+        async with harness.create_client(other_texts := create_texts(10, "other")) as other:
+            await harness.train_all(other)
+        await harness.check_model(other_texts)
+        may_fetch.release()
+        np.testing.assert_equal(await second, await first)

@@ -87,8 +87,9 @@ class TaskState:
 
     async def load_model(self) -> Tensors:
         if self.model is None:
-            self.model = await self._engine.fetch_task_model()
-            self._is_model_outdated = self._engine.models.is_model_outdated
+            model = await self._engine.fetch_task_model()
+            if self.model is None:  # Otherwise a concurrent call has returned a version already.
+                self.model, self._is_model_outdated = model, self._engine.models.is_model_outdated
         return self.model.create_arrays()
 
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
