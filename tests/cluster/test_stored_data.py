@@ -1,25 +1,17 @@
-import asyncio
 import json
 import struct
 
 import xxhash
 
-from bodega.protocol.ledger_messages import SetTopology
 from tests.cluster import stored_data
 from tests.cluster.commands import check_model, run_command, train_texts
 from tests.cluster.stored_data import DONE_COUNT, TEXTS
-
-
-async def publish_topology(cluster):
-    async with cluster.connect_as_operator() as router:
-        await router.call_leader(SetTopology(router.topology), 30)
 
 
 def test_the_first_formats_open_whole(create_cluster):
     cluster = create_cluster(**stored_data.OPTIONS)
     stored_data.restore_stored_data(cluster)
     run_command("up", cluster.path, "--detach")
-    asyncio.run(publish_topology(cluster))
     report = json.loads(run_command("audit", cluster.path, "--json").stdout)
     assert (report["done_tag_count"], report["notes"]) == (DONE_COUNT, [])
     check_model(cluster, TEXTS[:DONE_COUNT])

@@ -7,7 +7,7 @@ import pytest
 
 from bodega.client.history import HistoryVerifier
 from bodega.protocol.errors import HistoryLostError, OutcomeUnknownError
-from bodega.protocol.ledger_messages import ListUpdates
+from bodega.protocol.ledger_messages import ListUpdates, RevokeMember
 from bodega.protocol.shard_messages import LookUpTags, TagState
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
@@ -137,5 +137,24 @@ def test_shard_refuses_to_serve_with_a_ledger_from_another_time(run_with_cluster
         assert get_shard_metrics(cluster)[metric_name]
         with pytest.raises(OutcomeUnknownError, match="hold data from different times"):
             await member.router.call_leader(LookUpTags(0, b""), 3.0)
+
+    run_with_cluster(scenario)
+
+
+def test_process_that_runs_through_a_restore_gets_and_keeps_every_revocation(run_with_cluster):
+    async def scenario(cluster):
+        aggregator = cluster.servers.pop(cluster.get_node_servers("aggregator-1")[0].name)
+        copy_servers(cluster)
+        await cluster.router.call_leader(RevokeMember(7))
+        await asyncio.sleep(1)
+        await restore_servers(cluster)
+        cluster.servers[aggregator.name] = aggregator
+        await cluster.router.call_leader(RevokeMember(8))
+        await asyncio.sleep(10)
+        assert aggregator.server.rpc_server.revoked_members == {7, 8}
+        for server in cluster.servers.values():
+            server.kill(loses_power=True)
+        await start_servers(cluster)
+        assert all(server.server.rpc_server.revoked_members == {7, 8} for server in cluster.servers.values())
 
     run_with_cluster(scenario)

@@ -31,6 +31,7 @@ from bodega.cluster.revocation import write_revocations_to_nodes
 from bodega.cluster.settings import validate_settings
 from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.node import layout
+from bodega.node.run_marker import write_run_marker
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.digests import hash_blob
@@ -146,6 +147,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         fake_trainer_seed=previous.plan.fake_trainer_seed if previous else secrets.token_bytes(32),
         shared_tag_key=tag_key if is_key_shared else b"",
         settings=options.settings,
+        requires_run_marker=True,
     )
     authority = create_authority(manifest.run_id)
     if previous is not None:  # A node of the previous run that still runs must not join this one's groups.
@@ -273,7 +275,7 @@ def _write_cluster(
         write_model_file(cluster.path / INITIAL_MODEL_FILE_NAME, model_data)
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key)
-        _bootstrap_replicas(cluster, config.plan.topology)
+        _bootstrap_replicas(cluster, config.plan.topology, config.plan.manifest.run_id)
         cluster.write_members(previous_run.list_members() if previous_run else [])
         if previous_run is not None:
             inherit_usage(previous_run, cluster, config.plan.topology)
@@ -288,7 +290,7 @@ def _write_cluster(
         raise
 
 
-def _bootstrap_replicas(cluster: ClusterDirectory, topology: Topology) -> None:
+def _bootstrap_replicas(cluster: ClusterDirectory, topology: Topology, run_id: str) -> None:
     disk = Disk()
 
     def bootstrap_group(group: str) -> None:
@@ -296,6 +298,7 @@ def _bootstrap_replicas(cluster: ClusterDirectory, topology: Topology) -> None:
             node_directory = cluster.get_node_directory(topology.processes[name].node)
             group_directory = layout.get_group_directory(node_directory, name, group)
             group_directory.parent.mkdir(parents=True, exist_ok=True)
+            write_run_marker(disk, layout.get_data_directory(node_directory, name), run_id)
             bootstrap_replica(disk, group_directory, voters)
 
     def finish_directory(path: Path) -> None:

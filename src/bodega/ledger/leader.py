@@ -298,13 +298,13 @@ class LedgerLeader:
     async def watch_control_state(
         self, peer: Peer, request: messages.WatchControlState
     ) -> ControlState | None:
-        def is_newer() -> bool:
-            return self._live.control is not None and self._live.control.version > request.known_version
+        def has_changed() -> bool:
+            return self._live.control is not None and self._live.control.digest != request.known_digest
 
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()
-        await self._wait_until(self._control_signal, is_newer, request.wait_seconds)
-        return self._live.control if is_newer() else None
+        await self._wait_until(self._control_signal, has_changed, request.wait_seconds)
+        return self._live.control if has_changed() else None
 
     async def set_topology(self, peer: Peer, request: messages.SetTopology) -> None:
         await self._commit_command(commands.TopologyCommand(request.topology))

@@ -18,29 +18,37 @@ _POLL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
 
 
-def load_control_state(path: Path, configured_topology: Topology) -> ControlState:
+class _SavedControlState(ControlState, frozen=True):
+    run_id: str = ""  # Empty unless the node's configuration has `requires_run_marker`.
+
+
+def load_control_state(path: Path, configured_topology: Topology, run_id: str = "") -> ControlState:
+    """The saved topology counts only if it is from `run_id`. Revocations count in every run."""
     try:
-        saved = read_checked_file(path, ControlState, CONTROL_FORMAT_VERSION)
+        saved = read_checked_file(path, _SavedControlState, CONTROL_FORMAT_VERSION)
     except (FileNotFoundError, CorruptionError):
         return ControlState(configured_topology)
-    topology = max(saved.topology, configured_topology, key=lambda candidate: candidate.version)
-    return ControlState(topology, saved.revoked_members)
+    is_current = saved.run_id == run_id and saved.topology.version >= configured_topology.version
+    return ControlState(saved.topology if is_current else configured_topology, saved.revoked_members)
 
 
 async def follow_control_state(
-    router: Router, path: Path, apply_state: Callable[[ControlState], None]
+    router: Router, path: Path, run_id: str, apply_state: Callable[[ControlState], None]
 ) -> None:
-    known_version = -1  # The saved state may combine two sources, so its version proves nothing.
+    """A restored ledger lacks the later revocations, so the file keeps all that this process has seen."""
+    revoked_members = set(load_control_state(path, router.topology).revoked_members)
+    known_digest = -1
     while True:
         try:
-            state = await router.call_leader(WatchControlState(known_version, _POLL_SECONDS))
-            if state is not None and state.topology.version >= router.topology.version:
-                apply_state(state)
-                await asyncio.to_thread(
-                    write_checked_file, router.runtime.disk, path, state, CONTROL_FORMAT_VERSION
-                )
+            state = await router.call_leader(WatchControlState(known_digest, _POLL_SECONDS))
             if state is not None:
-                known_version = state.version
+                apply_state(state)
+                revoked_members.update(state.revoked_members)
+                saved = _SavedControlState(router.topology, sorted(revoked_members), run_id)
+                await asyncio.to_thread(
+                    write_checked_file, router.runtime.disk, path, saved, CONTROL_FORMAT_VERSION
+                )
+                known_digest = state.digest
         except (BodegaError, OSError) as error:
             logger.warning("cannot follow the control state: %s", error)
             await asyncio.sleep(_RETRY_SECONDS)

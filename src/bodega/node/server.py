@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, cast
 from bodega.node.control import follow_control_state, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
+from bodega.node.run_marker import claim_data_directory
 from bodega.node.self_check import SelfCheck
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
@@ -49,8 +50,11 @@ class ServerProcess:
         for directory in (self._control_path.parent, data_directory.parent, data_directory):
             directory.mkdir(mode=0o700, exist_ok=True)
             runtime.disk.sync_directory(directory.parent)
+        if info.role in (ProcessRole.REGISTRY, ProcessRole.STORE):
+            claim_data_directory(runtime.disk, data_directory, config)
 
-        control = load_control_state(self._control_path, config.topology)
+        self._run_id = config.manifest.run_id if config.requires_run_marker else ""
+        control = load_control_state(self._control_path, config.topology, self._run_id)
         router = Router(runtime, control.topology, is_server=True)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
@@ -81,7 +85,9 @@ class ServerProcess:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.service.run())
                 tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
-                tasks.create_task(follow_control_state(router, self._control_path, self._apply_control_state))
+                tasks.create_task(
+                    follow_control_state(router, self._control_path, self._run_id, self._apply_control_state)
+                )
                 tasks.create_task(self._self_check.run())
                 tasks.create_task(self._publish_reports())
                 if self.info.role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):

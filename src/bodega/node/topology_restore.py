@@ -16,7 +16,7 @@ from bodega.node.topology_discovery import adopt_newest_topology, offer_topology
 from bodega.protocol.errors import BodegaError, NotLeaderError
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
-from bodega.protocol.topology import LEDGER_GROUP, Topology
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
 from bodega.raft.consensus.branches import is_superseded, lacks_committed_marker
 from bodega.raft.host import ReplicaHost
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
@@ -47,13 +47,17 @@ async def _compare_topologies(router: Router, leader: str) -> None:
     current = await fetch_ledger_topology(router, leader)
     if router.topology == current:
         offer_topology(router, poll)
-    holders = {  # One for each other topology that the ledger's would not replace.
+    gateways = router.topology.get_process_names(ProcessRole.GATEWAY)
+    holders = {  # One, if possible no gateway, for each topology that the ledger's would not replace.
         (status.topology_version, status.topology_digest): name
-        for name, status in poll.statuses.items()
+        for name, status in sorted(poll.statuses.items(), key=lambda item: item[0] not in gateways)
         if status.topology_version >= current.version and status.topology_digest != current.digest
     }
     for name in holders.values():
         topology = await router.call_process(name, GetTopology())
+        if name in gateways:  # Its word changes no address.
+            others = {n: p for n, p in topology.processes.items() if p.role != ProcessRole.GATEWAY}
+            topology = replace(topology, processes=others | router.topology.processes)
         if awaited_voters := await supersede_lost_topology(router, leader, topology):
             logger.warning("the ledger lacks the topology of %s, and waits for %s", name, awaited_voters)
             # This ledger may continue an old disk. Its replicas find that out from the topology's voters.
@@ -105,15 +109,22 @@ async def supersede_lost_topology(
     voters = await list_awaited_voters(router, leader, topology)
     if awaited_voters := [name for name in voters if name not in ignored_voters]:
         return awaited_voters
-    known_nodes = {
-        *current.removed_nodes,
-        *topology.removed_nodes,
-        *(p.node for p in topology.processes.values()),
-    }
-    removed_nodes = sorted(known_nodes - {process.node for process in current.processes.values()})
+    current = merge_lost_topology(current, topology)
     logger.warning("the restored topology version %d replaces version %d", current.version, topology.version)
     for version in range(current.version + 1, min(topology.version, current.version + _MAX_STEP_COUNT) + 2):
-        current = replace(current, version=version, removed_nodes=removed_nodes)
+        current = replace(current, version=version)
         await router.call_process(leader, SetTopology(current))
     router.update_topology(current)
     return []
+
+
+def merge_lost_topology(restored: Topology, lost: Topology) -> Topology:
+    """A restore of the data undoes no change to a node's addresses. Nodes that were added since have left."""
+    nodes = {process.node for process in restored.processes.values()}
+    processes = restored.processes | {
+        name: process
+        for name, process in lost.processes.items()
+        if name in restored.processes or (process.node in nodes and process.role == ProcessRole.GATEWAY)
+    }
+    known_nodes = {*restored.removed_nodes, *lost.removed_nodes, *(p.node for p in lost.processes.values())}
+    return replace(restored, processes=processes, removed_nodes=sorted(known_nodes - nodes))

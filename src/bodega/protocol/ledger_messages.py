@@ -452,10 +452,10 @@ class ReadEvents(LedgerRequest[FeedReply]):
 
 
 class WatchControlState(LedgerRequest[ControlState | None]):
-    """Wait for a control state newer than `known_version`. None if the wait ends without one."""
+    """Wait for a control state without `known_digest`. None if the wait ends without one."""
 
     roles = EVERYONE - {Role.MEMBER}
-    known_version: int
+    known_digest: int
     wait_seconds: WaitSeconds = 0.0
 
 

@@ -134,8 +134,8 @@ class ControlState(msgspec.Struct, frozen=True):
     revoked_members: list[int] = []
 
     @property
-    def version(self) -> int:
-        return self.topology.version + len(self.revoked_members)  # Both only grow.
+    def digest(self) -> int:
+        return _compute_digest((self.topology.digest, self.revoked_members))
 
 
 def _compute_digest(value: object) -> int:
