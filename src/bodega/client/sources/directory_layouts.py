@@ -30,6 +30,8 @@ _DECLARED_SPLIT = re.compile(r"^[ -]*split: *[\"']?([\w.]+)", re.MULTILINE)
 _SPLIT_IN_PATH = re.compile(
     r"(?<![^-._/\d])(train|training|validation|valid|val|dev|test|testing|eval|evaluation)(?=[-._/\d])"
 )
+# A name of one word, or that of a file other than .txt. Elsewhere a capitalized word is part of a title.
+_CASELESS_NAME = re.compile(r"/[A-Za-z]+\d*(?=[./])|/(?![^/]*\.txt)[^/]*$")
 _GLOB_REMEDY = "name the files to train, or pass one glob for each split to train"
 
 
@@ -47,9 +49,30 @@ class _DatasetMetadata(msgspec.Struct):
 
 def check_split_names(directory: str, relative_paths: Iterable[str]) -> None:
     """Refuse a directory that has both training and held-out files."""
-    splits = _find_splits(_SPLIT_IN_PATH, relative_paths)
-    if len({split.startswith("train") for split in splits}) > 1:
-        _check_single_split(directory, splits, _GLOB_REMEDY)
+    paths = [_CASELESS_NAME.sub(lambda match: match[0].lower(), path) for path in relative_paths]
+    # Directories are also checked alone, since a word in a file's name would hide theirs.
+    for candidates in (paths, {os.path.dirname(path) + os.sep for path in paths}):
+        splits = _find_splits(_SPLIT_IN_PATH, candidates)
+        if len({split.startswith("train") for split in splits}) > 1:
+            _check_single_split(directory, splits, _GLOB_REMEDY)
+
+
+def check_table_ancestors(directory: str) -> None:
+    """Refuse a partition or the data directory of a table that has a log."""
+    path = Path(directory).resolve()
+    for child in (path, *path.parents):
+        # Only Hudi's partitions may have any name.
+        if "=" in child.name or child.name == "data" or os.path.exists(child.parent / ".hoodie"):
+            names = [name for name in (*_TABLE_LOGS, "metadata") if os.path.exists(child.parent / name)]
+            _check_table_log(str(child.parent), names)
+
+
+def _check_table_log(directory: str, names: Sequence[str]) -> None:
+    for name, description in _TABLE_LOGS.items():
+        if name in names:
+            raise _create_table_error(directory, description)
+    if "metadata" in names and any(Path(directory, "metadata").glob("*.metadata.json")):
+        raise _create_table_error(directory, "an Iceberg table")
 
 
 def check_declared_splits(pattern: str, root: str, paths: Iterable[str]) -> None:
@@ -80,11 +103,7 @@ def select_data_names(
     directory: str, names: Sequence[str], warnings: list[str], *, is_whole: bool
 ) -> list[str]:
     """Return the `names` that are data. `is_whole` is False if a glob selects among them."""
-    for name, description in _TABLE_LOGS.items():
-        if name in names:
-            raise _create_table_error(directory, description)
-    if "metadata" in names and any(Path(directory, "metadata").glob("*.metadata.json")):
-        raise _create_table_error(directory, "an Iceberg table")
+    _check_table_log(directory, names)
 
     if "bagit.txt" in names and "data" in names:  # RFC 8493. The other files describe the bag.
         return ["data"]

@@ -6,6 +6,7 @@ import os
 import re
 import stat
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 import xxhash
@@ -14,9 +15,17 @@ from bodega.client.sources.compression import COMPRESSIONS
 from bodega.client.sources.directory_layouts import (
     check_declared_splits,
     check_split_names,
+    check_table_ancestors,
     select_data_names,
 )
-from bodega.client.sources.globbing import check_link, is_link_loop, is_within, iter_glob_matches, split_glob
+from bodega.client.sources.globbing import (
+    check_link,
+    is_link_loop,
+    is_within,
+    iter_glob_matches,
+    normalize_path,
+    split_glob,
+)
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.state_directory import TAG_CACHE_NAME
 from bodega.protocol.errors import InputError
@@ -43,6 +52,7 @@ _DOCUMENT_KINDS = {
     **dict.fromkeys((".warc", ".wet", ".wat"), "WARC"),
     **{f".{kind.lower()}": kind for kind in ("EPUB", "PDF", "DOCX", "ODT", "RTF", "XLSX", "ODS")},
 }
+_TABLE_FORMATS = (SourceFormat.CSV, SourceFormat.TSV, SourceFormat.PARQUET, SourceFormat.ARROW)
 EXTRACTION_REMEDY = "extract its text, and convert that to JSON Lines or text files"
 _URL = re.compile(r"[A-Za-z][A-Za-z\d+.-]*://")
 
@@ -69,7 +79,7 @@ def anchor_pattern(pattern: str) -> str:
     """Return an absolute path or glob that matches the same files."""
     pattern = os.path.expanduser(pattern)
     if os.path.isabs(pattern) or os.path.lexists(pattern):
-        return os.path.abspath(pattern)
+        return str(Path(pattern).absolute())
     return os.path.join(glob.escape(os.getcwd()), pattern)
 
 
@@ -102,7 +112,9 @@ class FileFinder:
 
     def _expand_pattern(self, pattern: str) -> Iterator[str]:
         is_literal = os.path.lexists(pattern)
-        root, components = (os.path.abspath(pattern), []) if is_literal else split_glob(pattern)
+        root, components = (normalize_path(pattern), []) if is_literal else split_glob(pattern)
+        if os.path.isdir(root):
+            check_table_ancestors(root)
         has_excluded_path = False
 
         def is_included(path: str) -> bool:
@@ -192,7 +204,7 @@ class FileFinder:
         if not stat.S_ISREG(status.st_mode):
             raise InputError(f"{path} is not a regular file; save piped input to a file first")
         signature = compute_signature(status)
-        is_declared = bool(self._options.format) and extension in (".csv", ".tsv")
+        is_declared = bool(self._options.format) and _FORMATS.get(extension) in _TABLE_FORMATS
         return SourceFile(
             path,
             SourceFormat(source_format),

@@ -50,7 +50,7 @@ class FileContent:
 
     def verify_checksums(self) -> None:
         """Decompress everything, since a checksum follows its data. Exclude a half-written member."""
-        if not (self.source_file.compression and self._byte_count):
+        if not self.source_file.compression:
             return
         streams = ConcatenatedStreams(self._open_stored(), self.source_file.compression)
         buffer = bytearray(_BUFFER_BYTES)

@@ -1,20 +1,33 @@
 """Glob expansion that reports errors. The `glob` module treats an unreadable directory as an empty one."""
 
 import fnmatch
+import functools
 import os
 import re
 import stat
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 
 from bodega.protocol.errors import InputError
 
 _WILDCARD = re.compile(r"[*?[]")
 
 
+def normalize_path(path: str) -> str:
+    """Return an absolute path to the same file. `os.path.abspath` removes `..` even after a symbolic link."""
+    return functools.reduce(_join_component, Path(path).absolute().parts)
+
+
+def _join_component(directory: str, component: str) -> str:
+    if component == os.pardir and os.path.islink(directory):
+        directory = os.path.realpath(directory)
+    return os.path.normpath(os.path.join(directory, component))
+
+
 def split_glob(pattern: str) -> tuple[str, list[str]]:
     """Return the absolute directory before the first wildcard, and the components after it."""
     root = os.path.dirname(_WILDCARD.split(pattern)[0])
-    return os.path.abspath(root), pattern[len(root) :].lstrip(os.sep).split(os.sep)
+    return normalize_path(root), pattern[len(root) :].lstrip(os.sep).split(os.sep)
 
 
 def iter_glob_matches(
@@ -35,7 +48,7 @@ def iter_glob_matches(
     if not stat.S_ISDIR(os.stat(path).st_mode):
         return
     if not _WILDCARD.search(component):
-        yield from iter_glob_matches(os.path.normpath(os.path.join(path, component)), rest, is_included)
+        yield from iter_glob_matches(_join_component(path, component), rest, is_included)
         return
     if component == "**":
         yield from iter_glob_matches(path, rest, is_included)

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
 from bodega.client.sources.file_source import FileSource
+from bodega.client.sources.globbing import normalize_path
 from bodega.client.sources.identity import decode_identities
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import RecordSource, ScanProgress, SourcePosition
@@ -49,7 +50,7 @@ def open_source(
     if isinstance(value, Sequence) and len(value) and isinstance(value[0], str | os.PathLike):
         if not all(isinstance(element, str | os.PathLike) for element in value):
             raise InputError("source mixes paths with records")
-        root_path = os.path.abspath(state_root) if state_root else None
+        root_path = normalize_path(os.fspath(state_root)) if state_root else None
         return FileSource(list(map(os.fspath, value)), options, normalization, root_path, identity_version)
     return SequenceSource(value, options, normalization)
 

@@ -1,0 +1,58 @@
+"""Paths that must not lead to other files, held-out splits or a table's deleted rows."""
+
+from pathlib import Path
+
+import pytest
+
+from bodega.client.sources.source import iter_texts
+from bodega.protocol.errors import InputError
+
+
+@pytest.fixture(autouse=True)
+def enter_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def create_files(*names):
+    for path in map(Path, names):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("text\n" * (path.suffix == ".csv") + str(path))
+
+
+@pytest.mark.parametrize("source", ["current/../a.txt", "current/../*.txt", "curr*/../a.txt"])
+def test_the_parent_of_a_link_is_that_of_its_target(source):
+    create_files("a.txt", "mount/a.txt", "mount/release/b.txt")
+    Path("current").symlink_to("mount/release")
+    assert list(iter_texts(source)) == ["mount/a.txt"]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("Train.txt", "Test.txt"),
+        ("News_TRAIN.csv", "News_TEST.csv"),
+        ("Train/a.txt", "Test/a.txt"),
+        ("train/dev-docs.txt", "test/dev-docs.txt"),
+    ],
+)
+def test_splits_are_found_in_any_case_and_above_other_words(names):
+    create_files(*names)
+    with pytest.raises(InputError, match="holds the splits test, train"):
+        list(iter_texts("."))
+
+
+def test_capitalized_titles_are_not_splits():
+    create_files(*(names := ["The_Acid_Test.txt", "The_Train/1.txt", "Train_Robbery.txt"]))
+    assert list(iter_texts(".")) == names
+
+
+@pytest.mark.parametrize(
+    ("log", "partition"),
+    [("_delta_log/0.json", "year=1/day=2"), ("metadata/1.metadata.json", "data"), (".hoodie/1", "asia/1")],
+)
+def test_a_partition_of_a_table_is_refused(log, partition):
+    create_files(f"table/{log}", name := f"table/{partition}/a.txt")
+    for source in (f"table/{partition}", f"table/{partition}/*"):
+        with pytest.raises(InputError, match="may include deleted"):
+            list(iter_texts(source))
+    assert list(iter_texts(name)) == [name]
