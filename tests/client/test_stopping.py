@@ -8,6 +8,8 @@ import threading
 import pytest
 
 import bodega
+from bodega.cli import train
+from bodega.client.pipeline.engine import Engine
 from tests.client.real_processes import list_sessions
 from tests.client.simulated import create_texts, simulate
 from tests.cluster.commands import wait_until
@@ -74,3 +76,31 @@ def test_no_batch_starts_after_stop(create_member):
 def test_settings_that_would_hang_or_crash_are_refused(settings):
     with pytest.raises(bodega.InputError, match=next(iter(settings))):
         bodega.ClientSettings(**settings)
+
+
+@simulate()
+async def test_iter_tasks_ends_after_stop_during_an_outage(harness):
+    async with harness.create_client(TEXTS) as client, asyncio.timeout(60):
+        async for task in client.iter_tasks(20):
+            delta = harness.compute_delta(await harness.train_task(task))
+            harness.disconnect(client)
+            submission = asyncio.create_task(task.submit(delta))
+            client.stop()
+    await asyncio.gather(submission, return_exceptions=True)
+    assert client.get_statistics().unconfirmed_update_count == 1
+
+
+@simulate()
+async def test_a_stopped_command_submits_a_slow_batch_while_part_of_the_service_is_down(harness, monkeypatch):
+    async def train_until_stopped():
+        async for task in client.iter_tasks(20):
+            async for batch in task.iter_batches():
+                client.stop()
+                delta = harness.compute_delta(batch.texts)
+                await asyncio.sleep(8)
+            await task.submit(delta)
+
+    monkeypatch.setattr(Engine, "_describe_outage", lambda _: "no answer from 1 of 3 shards")
+    async with harness.create_client(TEXTS) as client:
+        await train._wait_for_training(client, asyncio.create_task(train_until_stopped()))
+    assert client.get_statistics().accepted_update_count == 1

@@ -176,7 +176,7 @@ async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) 
     try:
         while not (await asyncio.wait([training], timeout=1.0))[0]:
             outage_seconds = (
-                outage_seconds + 1 if client.is_stopping and client.get_statistics().outage else 0
+                outage_seconds + 1 if client.is_stopping and client._is_blocked_by_outage() else 0
             )
             if outage_seconds >= _STOP_OUTAGE_SECONDS:
                 logger.warning("the service is still unreachable; exiting without waiting for it")

@@ -219,6 +219,9 @@ class AsyncClient:
         if self._engine is not None:
             self._engine.request_stop()
 
+    def _is_blocked_by_outage(self) -> bool:
+        return self._engine is not None and self._engine.is_blocked_by_outage
+
     def _set_stop_flags(self) -> None:
         """The part of `stop` that needs no event loop, so that the trainer's thread sees it at once."""
         self.is_stopping = True

@@ -26,6 +26,10 @@ class OutageMonitor:
         self._tagger = tagger
         self._describe_effect = describe_effect
 
+    def ignore_key_service(self) -> None:
+        """For a caller that needs no more tags."""
+        self._tagger = None
+
     async def run(self) -> None:
         check_count = 0
         while True:

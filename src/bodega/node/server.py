@@ -108,6 +108,7 @@ class ServerProcess:
             topology_digest=self.context.router.topology.digest,
             metrics={
                 "defect_count": len(self.context.router.health.own_report.defects),
+                "revoked_member_count": len(self.rpc_server.revoked_members),
                 "connection_count": len(self.rpc_server.connections),
                 **self._self_check.metrics,
                 **self.context.credits.get_metrics(),

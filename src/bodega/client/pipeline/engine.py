@@ -119,6 +119,11 @@ class Engine:
     def is_running(self) -> bool:
         return self._pipeline is not None and not self._pipeline.done() and self._shutdown is None
 
+    @property
+    def is_blocked_by_outage(self) -> bool:
+        """Whether a download or a submission is pending while the service does not answer."""
+        return bool((self._submissions or self._service_calls) and self._outage_monitor.outage)
+
     def start(self) -> None:
         self._pipeline = asyncio.create_task(self._run_pipeline())
         self._pipeline.add_done_callback(lambda _: self.changed.notify_waiters())
@@ -188,6 +193,7 @@ class Engine:
 
     def request_stop(self) -> None:
         self.is_stopping = self.models.is_stopping = True
+        self._outage_monitor.ignore_key_service()
         self.set_demand(0)
 
     def has_pending_records(self) -> bool:
@@ -223,7 +229,9 @@ class Engine:
         await self._raise_source_error()
         if not self.is_stopping and not self._is_settled():
             return self._claimer
-        await self.wait_until(lambda: not self._submissions)
+        while self._submissions and not (self.is_stopping and self.is_blocked_by_outage):
+            await self.wait_until(lambda: not self._submissions, _SAVE_POLL_SECONDS)
+        await self.check_running()
         if not self.is_stopping:
             await self.call_service(self._wait_until_saved())
         return None
