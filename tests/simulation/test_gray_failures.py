@@ -32,7 +32,7 @@ SHAPE = ClusterShape(node_count=6, shard_count=3, zone_count=3, lease_seconds=30
 SEED = 0
 
 
-def check_scenario(scenario):
+def check_scenario(scenario, seed=SEED):
     async def run_in_cluster(cluster):
         await start_servers(cluster)
         replicas = cluster.router.topology.replicas
@@ -44,7 +44,7 @@ def check_scenario(scenario):
         cluster.network.conditions.member_delay_seconds = 0.04
         await scenario(cluster)
 
-    failures = run_scenario(run_in_cluster, SEED, SHAPE).failures
+    failures = run_scenario(run_in_cluster, seed, SHAPE).failures
     assert not failures, failures[0]
 
 
@@ -185,15 +185,14 @@ def test_session_opens_within_two_seconds_through_any_working_gateway(inject_fau
     check_scenario(scenario)
 
 
-def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect():
+@pytest.mark.parametrize("seed", range(10))
+def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect(seed):
     async def scenario(cluster):
         async with Load(cluster) as load:
             terms = list_terms(cluster)
             cluster.network.conditions.member_delay_seconds = 0.8
             for node in cluster.nodes:
-                # At 0.26 s, a registry's queued log writes take 1 s, and its leaderships may move.
-                slow_down_disk(cluster, node, sync_seconds=0.15)
-                cluster.servers[f"{node}-store"].disk.sync_seconds = 0.26
+                slow_down_disk(cluster, node, sync_seconds=0.26)
             for server in cluster.servers.values():
                 server.endpoint.loop.callback_seconds = 0.002
             for _ in range(16):
@@ -204,7 +203,7 @@ def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect():
             assert list_terms(cluster) == terms
             cluster.clear_faults()
 
-    check_scenario(scenario)
+    check_scenario(scenario, seed)
 
 
 def test_packet_loss_is_reported_only_if_most_answering_nodes_have_it():

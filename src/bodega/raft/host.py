@@ -45,8 +45,12 @@ class ReplicaHost:
         settings: RaftSettings,
         send_payload: Callable[[str, bytes], None],
         min_free_disk_bytes: int = 0,
+        reserved_disk_bytes: int = 0,
     ) -> None:
-        """Below `min_free_disk_bytes` or with a defect, a replica leads only if no other voter is ready."""
+        """Below `min_free_disk_bytes` or with a defect, a replica leads only if no other voter is ready.
+
+        The leaders together keep no more log for lagging followers than is free beyond `reserved_disk_bytes`.
+        """
         self.has_backlog: Callable[[], bool] = lambda: False
         self.has_defect = False  # Such as a slow disk.
         self._is_low_on_space = self._is_degraded = False
@@ -57,6 +61,7 @@ class ReplicaHost:
         self._directory = directory
         self._send_payload = send_payload
         self._min_free_disk_bytes = min_free_disk_bytes
+        self._reserved_disk_bytes = reserved_disk_bytes
         self._supervisors: dict[str, ReplicaSupervisor] = {}
         self._supervisor_tasks: dict[str, asyncio.Task[None]] = {}
         self._removals: dict[str, asyncio.Task[None]] = {}
@@ -105,7 +110,12 @@ class ReplicaHost:
 
     def _check_free_space(self) -> None:
         with contextlib.suppress(OSError):  # The replicas report a directory that is missing or unreadable.
-            self._is_low_on_space = self._disk.get_free_bytes(self._directory) < self._min_free_disk_bytes
+            free_bytes = self._disk.get_free_bytes(self._directory)
+            self._is_low_on_space = free_bytes < self._min_free_disk_bytes
+            budget_bytes = max(0, free_bytes - self._reserved_disk_bytes) // max(1, len(self.get_led_terms()))
+            for supervisor in self._supervisors.values():
+                if supervisor.replica is not None:
+                    supervisor.replica.core.log_budget_bytes = budget_bytes
 
     def _handle_tick(self, tick_count: int) -> None:
         if tick_count % _SPACE_CHECK_TICKS == 1:

@@ -12,7 +12,8 @@ class RaftSettings(msgspec.Struct, frozen=True, kw_only=True):
     tick_seconds: float = 0.1
     heartbeat_ticks: int = 2
     election_ticks: int = 10
-    # A leader whose log write takes this long hands leadership to a voter with a working disk.
+    # A replica whose log write takes this long does not become leader. A leader hands over once its write
+    # has taken this much longer than the group's load explains.
     disk_stall_ticks: int = 10
     # The preferred leader gets leadership after it has been caught up for this long.
     preferred_leader_ticks: int = 30

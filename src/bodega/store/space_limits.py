@@ -5,6 +5,8 @@ Only the publication of a version frees updates, so every other write leaves roo
 
 from typing import NamedTuple
 
+from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
+from bodega.protocol.config import NodeConfig
 from bodega.store.settings import StoreSettings
 
 _QUORUM_COPY_COUNT = 2  # Both copies of a blob may go to stores that share a disk.
@@ -26,3 +28,12 @@ def compute_space_limits(
     update_bytes = max(settings.min_free_bytes + version_byte_count, repair_bytes + update_byte_count)
     third_copy_bytes = update_bytes + _QUORUM_COPY_COUNT * update_byte_count
     return SpaceLimits(settings.min_free_bytes // 4, repair_bytes, update_bytes, third_copy_bytes)
+
+
+def compute_upload_reserve_bytes(config: NodeConfig) -> int:
+    """Return the free space with which a store accepts updates and all of their copies."""
+    return compute_space_limits(
+        config.get_settings("store", StoreSettings),
+        estimate_update_bytes(config.model_schema, config.manifest.upload_encoding),
+        estimate_version_bytes(config.model_schema, config.manifest),
+    ).third_copy_bytes

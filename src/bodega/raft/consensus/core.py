@@ -44,6 +44,7 @@ from bodega.raft.settings import RaftSettings
 
 # Covers a wide-area round trip: separates the voters' election timeouts, and bounds the tie-break.
 _STAGGER_TICKS = 2
+_MIN_FREED_SEGMENT_COUNT = 4  # More than a shard's log grows between two regular checkpoints.
 
 
 @dataclass(slots=True)
@@ -86,6 +87,8 @@ class RaftCore(ReplicaState):
         self._has_mark_changed = False
         self._random = random
         self._voted_for: str | None = None
+        # The undecided campaign for `term`. It outlasts its timeout, since a vote waits for the voter's sync.
+        self._election: Campaign | None = None
         self._written_term = term
         self._elapsed_ticks = 0  # Since the leader was heard, a vote was granted or a campaign began.
         self._timeout_ticks = settings.election_ticks
@@ -155,6 +158,7 @@ class RaftCore(ReplicaState):
         return batch
 
     def complete_write(self) -> None:
+        self.recent_write_ticks.append(self.write_age_ticks)
         self._write_ticks = None
         self.durable_term = self._written_term
         self.log.durable_index = self.log.written_index
@@ -302,7 +306,7 @@ class RaftCore(ReplicaState):
     def become_follower(self) -> None:
         if self.leader is not None or self.campaign is not None:
             self._reset_timeout()
-        self.leader = self.campaign = self.leader_name = self._acknowledgement = None
+        self.leader = self.campaign = self._election = self.leader_name = self._acknowledgement = None
 
     def _reset_timeout(self) -> None:
         successors = [voter for voter in self.desired_voters if voter != self.leader_name]
@@ -313,29 +317,34 @@ class RaftCore(ReplicaState):
 
     def _start_campaign(self, is_pre_vote: bool) -> None:
         if self.name not in self.log.membership.voters or not self._can_campaign():
-            self.campaign = None
+            self.campaign = self._election = None
             return
         if not is_pre_vote:
             self._enter_term(self.term + 1)
             self._voted_for = self.name
         self.leader_name = None
         self.campaign = Campaign(is_pre_vote)
+        if not is_pre_vote:
+            self._election = self.campaign
         self._reset_timeout()
         self._request_votes()
         self._count_votes()
 
     def _request_votes(self) -> None:
-        if self.campaign is not None:
+        pre_vote = None if self.campaign is self._election else self.campaign
+        for campaign in filter(None, (self._election, pre_vote)):
             request = VoteRequest(
-                self.term, self.campaign.is_pre_vote, self.fence.epoch, self.log.position, self.branch
+                self.term, campaign.is_pre_vote, self.fence.epoch, self.log.position, self.branch
             )
             for voter in self.log.membership.voters:
-                if voter != self.name and voter not in self.campaign.granted_voters:
+                if voter != self.name and voter not in campaign.granted_voters:
                     self.send_message(voter, request)
 
     def _handle_vote_request(self, peer: str, request: VoteRequest) -> None:
         is_granted = request.term == self.term and request.position >= self.log.position
         if request.is_pre_vote:
+            if (peer, VoteResponse) in self._messages_awaiting_sync:
+                return  # The response would replace a vote that waits for the sync. The request is repeated.
             # Followers hear the last heartbeat at slightly different ticks.
             lease_ticks = self.settings.election_ticks - _STAGGER_TICKS
             has_leader = self.leader_name is not None and self._elapsed_ticks < lease_ticks
@@ -346,7 +355,7 @@ class RaftCore(ReplicaState):
                 and request.position == self.log.position
                 and (self.name < peer or not self.campaign.is_pre_vote)
             )
-            is_granted = is_granted and not has_leader and not wins_tie
+            is_granted = is_granted and not (has_leader or wins_tie or self._has_late_vote())
             if is_granted and self.campaign is not None and self.campaign.is_pre_vote:
                 self.campaign = None
         elif is_granted := is_granted and self._voted_for in (None, peer):
@@ -355,10 +364,17 @@ class RaftCore(ReplicaState):
         response = VoteResponse(self.term, request.is_pre_vote, request.epoch, self.fence.token, is_granted)
         self.send_message(peer, response)
 
+    def _has_late_vote(self) -> bool:
+        """Tell whether a vote that a slow sync has delayed may be about to elect another replica."""
+        if self._voted_for in (None, self.name) or self.campaign is not None:
+            return False
+        is_in_flight = self._elapsed_ticks < _STAGGER_TICKS <= self.recent_write_ticks[-1]
+        return self.durable_term < self.term or is_in_flight
+
     def _handle_vote_response(self, peer: str, response: VoteResponse) -> None:
         if self.fence.observe_token(peer, response.restart_token):
             self._discard_responses()
-        campaign = self.campaign
+        campaign = self.campaign if response.is_pre_vote else self._election
         if campaign is None or not response.is_granted or response.is_pre_vote != campaign.is_pre_vote:
             return
         if campaign.is_pre_vote or response.epoch == self.fence.epoch:
@@ -368,21 +384,24 @@ class RaftCore(ReplicaState):
     def _discard_responses(self) -> None:
         if self.leader is not None:
             self.leader.discard_acknowledgements()
-        elif self.campaign is not None and not self.campaign.is_pre_vote:
-            self.campaign.granted_voters.clear()
+        elif self._election is not None:
+            self._election.granted_voters.clear()
             self._request_votes()
 
     def _count_votes(self) -> None:
-        campaign, membership = self.campaign, self.log.membership
-        if campaign is None:
-            return
-        if 1 + len(campaign.granted_voters.intersection(membership.voters)) < membership.majority_count:
-            return
-        if campaign.is_pre_vote:
+        if self._has_majority(self._election):
+            if self.durable_term == self.term:
+                self.campaign = self._election = None
+                self.leader_name, self._elapsed_ticks = self.name, 0
+                self.leader = Leader(self)
+        elif self._has_majority(self.campaign):
             self._start_campaign(is_pre_vote=False)
-        elif self.durable_term == self.term:
-            self.campaign, self.leader_name, self._elapsed_ticks = None, self.name, 0
-            self.leader = Leader(self)
+
+    def _has_majority(self, campaign: Campaign | None) -> bool:
+        if campaign is None:
+            return False
+        membership = self.log.membership
+        return 1 + len(campaign.granted_voters.intersection(membership.voters)) >= membership.majority_count
 
     # Following
 
@@ -393,7 +412,7 @@ class RaftCore(ReplicaState):
         if self.leader is not None:
             raise InvariantError(f"{self.name} and {peer} both lead term {self.term}")
         if self.leader_name != peer:
-            self.leader_name, self.campaign = peer, None
+            self.leader_name, self.campaign, self._election = peer, None, None
             self._reset_timeout()
         self._elapsed_ticks = 0
         state = self._acknowledgement
@@ -433,10 +452,16 @@ class RaftCore(ReplicaState):
         index = max(index, log.last_index - settings.min_retained_entry_count)
         if self.leader is None:
             return index
-        return min(
-            index,
-            max(self.leader.get_retained_index(), log.find_suffix_start(settings.max_retained_log_bytes)),
-        )
+        max_bytes = min(settings.max_retained_log_bytes, self.log_budget_bytes)
+        return min(index, max(self.leader.get_retained_index(), log.find_suffix_start(max_bytes)))
+
+    def is_compaction_urgent(self) -> bool:
+        """Tell whether the log exceeds `log_budget_bytes`, and a checkpoint would free several segments."""
+        log = self.log
+        if log.count_bytes(log.base.index, log.last_index) <= self.log_budget_bytes:
+            return False
+        index = max(log.base.index, min(self.applied_index, self.get_retained_index()))
+        return log.count_bytes(log.base.index, index) > _MIN_FREED_SEGMENT_COUNT * self.settings.segment_bytes
 
     def is_snapshot_needed(self, base: LogBase) -> bool:
         is_missing = self.leader is None and not self.log.has_entry(base.index, base.term)
@@ -449,7 +474,7 @@ class RaftCore(ReplicaState):
         self.log.reset(base)
         self._has_mark_changed = True
         self.commit_index = self.applied_index = base.index
-        self.campaign = self.snapshot_source = self._acknowledgement = None
+        self.campaign = self._election = self.snapshot_source = self._acknowledgement = None
         if self.recovery is not None:
             self.recovery.restart_fetch()
 

@@ -26,6 +26,7 @@ _CATCH_UP_TICKS = 4
 # A backlog postpones the return to the preferred leader, but not for ever: the imbalance may be its cause.
 _BACKLOG_WAIT_FACTOR = 5
 _MAX_DEFERRED_BYTES = 512 * 1024
+_WRITE_SPREAD_FACTOR = 4  # Writes on equally loaded disks may differ in duration by this much.
 
 
 @dataclass(slots=True)
@@ -73,6 +74,7 @@ class Leader:
         self._due_index = self._due_read_sequence = 0  # Nothing up to these is deferred any longer.
         self._transfer_ticks = 0
         self._is_timeout_sent = False
+        self._follower_write_ticks = 0  # Of the outstanding write's age, until a follower's disk was ahead.
         self._recent_commit_indexes = deque([self.first_index], maxlen=_CATCH_UP_TICKS)
         self._update_followers()
         self._append_internal_entry(state.log.membership if state.has_seen_restart else None)
@@ -211,6 +213,7 @@ class Leader:
         """Return whether the group is idle: every follower is in sync, and there is nothing to reconcile."""
         settings, is_reconciled = self._settings, self._is_reconciled()
         is_idle = is_reconciled
+        self._measure_follower_writes()
         for peer, progress in self.followers.items():
             progress.silent_ticks += 1
             if self._is_in_sync(progress, peer in self.deferred_peers):
@@ -231,6 +234,21 @@ class Leader:
         elif not is_idle:
             self._choose_deferred_peers()
         return is_idle
+
+    def _measure_follower_writes(self) -> None:
+        age_ticks, durable_index = self._state.write_age_ticks, self._log.durable_index
+        if age_ticks and all(progress.match_index <= durable_index for progress in self.followers.values()):
+            self._follower_write_ticks = age_ticks
+        elif age_ticks <= 1:
+            self._follower_write_ticks = 0
+
+    def _estimate_write_ticks(self) -> int:
+        return max(self._follower_write_ticks, *self._state.recent_write_ticks)
+
+    def _is_write_outlier(self) -> bool:
+        """Tell whether the outstanding write is far slower than the followers' and than earlier ones."""
+        max_ticks = self._settings.disk_stall_ticks + _WRITE_SPREAD_FACTOR * self._estimate_write_ticks()
+        return self._state.write_age_ticks >= max_ticks
 
     def _choose_deferred_peers(self) -> None:
         """The first successors are not deferred, so that they have the log to win an election."""
@@ -270,10 +288,13 @@ class Leader:
             self._transfer_ticks += 1
             self._is_timeout_sent = False
             target = self.followers[self.transfer_target]
-            if self._transfer_ticks > self._settings.election_ticks or target.readiness < Readiness.DEGRADED:
+            # The target must finish its outstanding write, and then one for the rest of the log.
+            drain_ticks = 2 * min(self._estimate_write_ticks(), self._settings.disk_stall_ticks)
+            timeout_ticks = self._settings.election_ticks + drain_ticks
+            if self._transfer_ticks > timeout_ticks or target.readiness < Readiness.DEGRADED:
                 target.ready_ticks = 0
                 self.transfer_target = None
-        elif state.is_disk_stalled:
+        elif self._is_write_outlier():
             # If no follower's disk is ahead, they are all slow and another leader would gain nothing.
             self.start_transfer(minimum_index=self._log.durable_index + 1)
         else:

@@ -1,10 +1,14 @@
 """What a replica knows in every role. `Leader` and `Recovery` work on it; `RaftCore` adds the transitions."""
 
+from collections import deque
+
 from bodega.protocol.errors import InvariantError
 from bodega.raft.consensus.fence import RestartFence
 from bodega.raft.consensus.log import Log
 from bodega.raft.messages import AnyMessage, AppendResponse, Branch, LogSlice, VoteRequest, VoteResponse
 from bodega.raft.settings import RaftSettings
+
+_WRITE_SAMPLE_COUNT = 8
 
 
 class ReplicaState:
@@ -35,15 +39,21 @@ class ReplicaState:
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
         self.has_backlog = False  # Requests queue at this process, and a transfer would fail them.
         self.is_prepared = True  # To take over as the preferred leader.
+        self.log_budget_bytes = settings.max_retained_log_bytes  # The disk space for lagging followers.
 
+        self.recent_write_ticks = deque([0], maxlen=_WRITE_SAMPLE_COUNT)  # Durations of completed writes.
         self._write_ticks: int | None = None  # Age of the outstanding write.
         self._messages: list[tuple[str, AnyMessage]] = []
         # Per peer and type, the latest message that waits for the term to become durable.
         self._messages_awaiting_sync: dict[tuple[str, type], AnyMessage] = {}
 
     @property
+    def write_age_ticks(self) -> int:
+        return self._write_ticks or 0
+
+    @property
     def is_disk_stalled(self) -> bool:
-        return self._write_ticks is not None and self._write_ticks >= self.settings.disk_stall_ticks
+        return self.write_age_ticks >= self.settings.disk_stall_ticks
 
     def get_branch(self, is_recovering: bool = False) -> Branch:
         return Branch(self.log.membership, self.commit_index, is_recovering)

@@ -106,7 +106,7 @@ class StateMachineRunner:
                 self._leader_task.add_done_callback(self._finish_leading)
 
     def handle_tick(self) -> None:
-        self._start_checkpoint()
+        self._start_checkpoint(is_urgent=self._core.is_compaction_urgent())
         source, context = self._core.snapshot_source, self._context
         if source is not None and self._receiver is None:
             self._receiver = SnapshotReceiver(context, source)
@@ -204,8 +204,10 @@ class StateMachineRunner:
 
     # Checkpoints and snapshots
 
-    def _start_checkpoint(self) -> None:
-        if not self._is_checkpoint_running and self.state_machine.is_checkpoint_due(self._applied_byte_count):
+    def _start_checkpoint(self, is_urgent: bool = False) -> None:
+        if self._is_checkpoint_running:
+            return
+        if is_urgent or self.state_machine.is_checkpoint_due(self._applied_byte_count):
             self._is_checkpoint_running = True
             self._start_task(self._save_checkpoint())
 
