@@ -35,6 +35,7 @@ from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.topology import ControlState
 from bodega.raft.interface import Leadership
+from bodega.raft.settings import MAX_COMMAND_BYTES
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.member_issuer import certify_member
 from bodega.transport.service import ServiceContext
@@ -398,6 +399,8 @@ class LedgerLeader:
             int(self._get_unix_time()),
         )
         self._feed.saved_positions = {}
+        while len(commands.encode_command(tick)) > MAX_COMMAND_BYTES:
+            del tick.lease_requests[len(tick.lease_requests) // 2 :]  # They wait for the next tick.
         try:
             results = await self._commit_command(tick)
         except RetryableError as error:
