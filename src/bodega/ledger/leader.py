@@ -43,6 +43,9 @@ from bodega.transport.service import ServiceContext
 _MAX_LISTED_ROWS = 16_384
 _MIN_REPLIES_PER_ITERATION = 24
 _MAX_REPLY_ITERATIONS = 4
+_MAX_QUEUED_REQUESTS_PER_SESSION = 4  # A client repeats its request for as long as nothing commits.
+
+_LeaseRequest = tuple[commands.Opening | commands.Renewal, asyncio.Future[Any]]
 
 
 class LedgerLeader:
@@ -72,7 +75,9 @@ class LedgerLeader:
             settings, context.config.manifest.lease_seconds, asyncio.get_running_loop().time()
         )
         self._is_leading = True
-        self._lease_requests: list[tuple[commands.Opening | commands.Renewal, asyncio.Future[Any]]] = []
+        self._lease_requests: list[_LeaseRequest] = []  # Of the current tick, and what did not fit in it.
+        # Those that have arrived since: by type, member number, and session or opening id.
+        self._queued_requests: dict[tuple[type, int, int], list[_LeaseRequest]] = {}
         self._feed = FeedServer(state, leadership)
         self._update_signal = ChangeSignal()
         self._model_signal = ChangeSignal()
@@ -89,6 +94,7 @@ class LedgerLeader:
                 await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
                 await self._commit_configured_revocations()
                 elapsed_ms += self._clock.take_elapsed_ms(loop.time())
+                self._dequeue_lease_requests()
                 if not self._live.sessions and not self._lease_requests:
                     elapsed_ms = 0  # No lease is running. No renewal will carry the feed's cursors either.
                     if self._feed.saved_positions:
@@ -99,6 +105,7 @@ class LedgerLeader:
         finally:
             self._is_leading = False
             self._feed.end_term()
+            self._dequeue_lease_requests()
             self._answer_lease_requests(
                 [OutcomeUnknownError("the ledger's leader changed")] * len(self._lease_requests)
             )
@@ -380,8 +387,18 @@ class LedgerLeader:
 
     def _enqueue_lease_request(self, request: commands.Opening | commands.Renewal) -> asyncio.Future[Any]:
         result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
-        self._lease_requests.append((request, result))
+        request_id = request.opening_id if isinstance(request, commands.Opening) else request.session_id
+        queue = self._queued_requests.setdefault((type(request), request.member_number, request_id), [])
+        queue.append((request, result))
+        if len(queue) > _MAX_QUEUED_REQUESTS_PER_SESSION and not (oldest := queue.pop(0)[1]).done():
+            message = "a later request of the same session has replaced this one"
+            oldest.set_result(RequestRefusedError(message, retry_after_seconds=1.0))
         return result
+
+    def _dequeue_lease_requests(self) -> None:
+        for queue in self._queued_requests.values():
+            self._lease_requests += queue
+        self._queued_requests = {}
 
     async def _commit_configured_revocations(self) -> None:
         """node.toml has the revocations of earlier runs."""
