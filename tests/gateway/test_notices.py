@@ -168,7 +168,7 @@ def test_incremental_poll_needs_its_predecessor_and_may_be_repeated():
 
 def test_unshared_freed_tags_wake_only_their_own_member():
     async def run_scenario(gateway):
-        gateway.page = FreedTagPage(b"", 1, {2: b"abcd"})
+        gateway.page = FreedTagPage(b"", 1, unshared_fingerprints={2: b"abcd"})
         other, own = [await gateway.start_poll([], freed_positions=bytes(8), member_number=n) for n in (1, 2)]
         gateway.notices.record_events(0, None, ShardEvents(0, 1, 0, [], []))
         await asyncio.sleep(20)

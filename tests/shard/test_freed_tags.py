@@ -7,7 +7,7 @@ import pytest
 
 from bodega.protocol.errors import CorruptionError, FormatVersionError
 from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
-from bodega.protocol.shard_messages import ListFreedTags
+from bodega.protocol.shard_messages import ListFreedTags, LookUpTags
 from bodega.protocol.tags import compute_fingerprints, decode_tags
 from bodega.runtime.checked_file import write_checked_file
 from bodega.shard.storage import EXPIRIES_FILE_NAME, EXPIRIES_FORMAT_VERSION
@@ -128,3 +128,32 @@ def test_damaged_or_newer_expiries_file_is_refused(tmp_path):
 def test_fingerprint_is_the_first_four_bytes():
     tags = np.random.default_rng(0).bytes(32)
     assert compute_fingerprints(decode_tags(tags)).tobytes() == tags[:4] + tags[16:20]
+
+
+def test_new_leader_answers_a_late_position_with_its_first_reply(tmp_path):
+    async def scenario(harness):
+        await free_shared_tags(harness, range(50_000))
+        await harness.change_leader()
+        await free_shared_tags(harness, range(50_000, 50_005))
+        page = await harness.send_request(ListFreedTags(0, 50_000), OTHER_MEMBER)
+        assert (page.fingerprints, page.position) == (encode_fingerprints(range(50_000, 50_005)), 50_005)
+        assert await list_freed_tags(harness) == (encode_fingerprints(range(50_005)), 50_005)
+
+    run_scenario(tmp_path, scenario)
+
+
+def test_lookup_finds_the_tags_that_overflowed_the_list_also_after_a_restart(tmp_path):
+    async def scenario(harness):
+        for start in (0, 4, 8):
+            await free_shared_tags(harness, range(start, start + 4))
+        await harness.claim_tags(await harness.open_session(), [1])
+        await harness.replicas[1].save_checkpoint()
+        await harness.replicas[1].close()
+        harness.replicas[1] = await harness.open_replica("second")
+        await harness.change_leader()
+        pages = [await harness.send_request(ListFreedTags(0, position), OTHER_MEMBER) for position in (7, 8)]
+        assert [page.has_gap for page in pages] == [True, False]
+        result = await harness.send_request(LookUpTags(0, create_tags([0, 1, 7, 99])), OTHER_MEMBER)
+        assert list(result.freed_flags) == [1, 0, 1, 0]
+
+    run_scenario(tmp_path, scenario, max_retained_freed_tags=3)

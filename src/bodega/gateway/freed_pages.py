@@ -45,7 +45,7 @@ class FreedPages:
             page = fetch.result()
             if page and page.position > positions[shard] and byte_count < _MAX_REPLY_FINGERPRINT_BYTES:
                 fingerprints = page.fingerprints + page.unshared_fingerprints.get(registrant_value, b"")
-                pages[shard] = FreedTags(fingerprints, page.position)
+                pages[shard] = FreedTags(fingerprints, page.position, page.has_gap)
                 byte_count += len(fingerprints)
         return pages
 

@@ -205,7 +205,7 @@ class Notices:
                 return freed_tags
             pages = await self._freed_pages.read_pages(watcher.member_number, watcher.freed_positions)
             for shard, page in pages.items():
-                if page.fingerprints:
+                if page.fingerprints or page.has_gap:
                     freed_tags[shard] = page
                 else:
                     watcher.freed_positions[shard] = page.position

@@ -62,6 +62,8 @@ class ClaimTags(ShardRequest[ClaimResult]):
 
 class LookupResult(msgspec.Struct):
     states: bytes  # One TagState byte per tag.
+    # Empty, or one byte per tag: 1 if it is unclaimed and may have overflowed the list of freed tags.
+    freed_flags: bytes = b""
 
 
 class LookUpTags(ShardRequest[LookupResult]):
@@ -88,6 +90,7 @@ class RegisterTags(ShardRequest[RegisterResult]):
 class FreedTags(msgspec.Struct):
     fingerprints: bytes  # The first 4 bytes of each tag.
     position: int  # For the next request.
+    has_gap: bool = False  # Unread tags have overflowed the list. LookUpTags finds them.
 
 
 class FreedTagPage(FreedTags):

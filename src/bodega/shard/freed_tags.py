@@ -3,11 +3,15 @@
 The shard does not know which members hold a tag, so each client reads short fingerprints of the freed
 tags and searches its own queues (journal/takeover-of-unasked-records.md). A position counts the tags
 that the shard has ever freed, so it is the same on every replica.
+
+Tags that overflow the list go into a Bloom filter. A client that has missed some looks its records up there.
 """
 
 import asyncio
 import bisect
 import dataclasses
+import itertools
+from collections.abc import Iterable
 from operator import attrgetter
 
 import msgspec
@@ -25,28 +29,41 @@ from bodega.shard.state import Session
 
 _MAX_CLOCK_STEP_SECONDS = 5.0  # So that an outage does not count towards the retention time.
 _PAGE_TAG_COUNT = 16_384
+_FILTER_WORD_COUNT = 2**19  # 4 MiB. A false positive only makes a client claim a record early.
 
 _get_stop_position = attrgetter("stop_position")
 
 
 class Expiry(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The open tags of one expired session."""
+    """The open tags of one expired session, or with `overflow_filter` instead, those of several."""
 
     stop_position: int
     member_number: int
     tags: bytes
     clock_seconds: float  # Of the ExpiryLog that added it.
+    overflow_filter: bytes = b""
 
     @property
     def start_position(self) -> int:
         return self.stop_position - len(self.tags) // TAG_BYTES
 
 
+def _compute_filter_bits(tags: TagArray) -> tuple[np.typing.NDArray[np.intp], np.typing.NDArray[np.uint64]]:
+    """Return the index of each tag's word in an overflow filter, and a mask of three bits."""
+    keys = tags[:, 0] ^ tags[:, 1]
+    masks = np.zeros(len(tags), np.uint64)
+    for shift in (40, 46, 52):
+        masks |= np.uint64(1) << (keys >> np.uint64(shift) & np.uint64(63))
+    return (keys % np.uint64(_FILTER_WORD_COUNT)).astype(np.intp), masks
+
+
 class ExpiryLog:
     """Every replica keeps one. It only orders clients' work, so replicas may retain different amounts."""
 
     def __init__(self, settings: ShardSettings, expiries: list[Expiry]) -> None:
-        self.expiries = expiries
+        self.expiries = [expiry for expiry in expiries if not expiry.overflow_filter]
+        # One per retention period, so that a filter does not fill up. That makes at most two.
+        self.overflows = [expiry for expiry in expiries if expiry.overflow_filter]
         self._settings = settings
         self._clock_seconds = expiries[-1].clock_seconds if expiries else 0.0
         self._clock_step_time = asyncio.get_running_loop().time()
@@ -66,15 +83,54 @@ class ExpiryLog:
         self._clock_step_time = now
         min_position = stop_position - self._settings.max_retained_freed_tags
         position = stop_position - sum(session.open_tag_count for session in expired_sessions)
+        excess_sessions: dict[int, Session] = {}  # By stop position.
         for session in expired_sessions:
             position += session.open_tag_count
-            if session.open_tag_count and position > max(self.stop_position, min_position):
-                tags = session.select_open_tags()
-                self.expiries.append(Expiry(position, session.member_number, tags, self._clock_seconds))
-        min_clock_seconds = self._clock_seconds - self._settings.freed_tag_retention_seconds
-        old_count = bisect.bisect_left(self.expiries, min_clock_seconds, key=attrgetter("clock_seconds"))
+            if not session.open_tag_count or position <= self.stop_position:
+                continue
+            if position <= min_position:
+                excess_sessions[position] = session
+            else:
+                self.expiries.append(self._create_expiry(position, session))
         excess_count = bisect.bisect_right(self.expiries, min_position, key=_get_stop_position)
-        del self.expiries[: max(old_count, excess_count)]
+        if excess_count or excess_sessions:
+            new_expiries = itertools.starmap(self._create_expiry, excess_sessions.items())
+            self._record_overflow(itertools.chain(self.expiries[:excess_count], new_expiries))
+            del self.expiries[:excess_count]
+        min_clock_seconds = self._clock_seconds - self._settings.freed_tag_retention_seconds
+        for expiries in (self.expiries, self.overflows):
+            del expiries[: bisect.bisect_left(expiries, min_clock_seconds, key=attrgetter("clock_seconds"))]
+
+    def _create_expiry(self, stop_position: int, session: Session) -> Expiry:
+        return Expiry(stop_position, session.member_number, session.select_open_tags(), self._clock_seconds)
+
+    def _record_overflow(self, expiries: Iterable[Expiry]) -> None:
+        period_seconds = max(1.0, self._settings.freed_tag_retention_seconds)
+        period = self._clock_seconds // period_seconds
+        if self.overflows and self.overflows[-1].clock_seconds // period_seconds == period:
+            words = np.frombuffer(self.overflows.pop().overflow_filter, "<u8").copy()
+        else:
+            words = np.zeros(_FILTER_WORD_COUNT, "<u8")
+        stop_position = 0
+        for expiry in expiries:
+            np.bitwise_or.at(words, *_compute_filter_bits(decode_tags(expiry.tags)))
+            stop_position = expiry.stop_position
+        self.overflows.append(Expiry(stop_position, 0, b"", self._clock_seconds, words.tobytes()))
+
+    def has_gap(self, position: int) -> bool:
+        """Tell whether tags after `position` have overflowed the list."""
+        return bool(self.overflows) and position < self.overflows[-1].stop_position
+
+    def encode_freed_flags(self, tags: TagArray, states: bytes) -> bytes:
+        """Return `LookupResult.freed_flags`."""
+        if not self.overflows:
+            return b""
+        indexes, masks = _compute_filter_bits(tags)
+        is_freed = np.zeros(len(tags), np.bool_)
+        for overflow in self.overflows:
+            is_freed |= np.frombuffer(overflow.overflow_filter, "<u8")[indexes] & masks == masks
+        is_freed &= np.frombuffer(states, np.uint8) == TagState.UNCLAIMED.value
+        return is_freed.tobytes()
 
     def read_tags(self, position: int, max_count: int) -> tuple[TagArray, np.typing.NDArray[np.uint64], int]:
         """Return the tags from `position`, each one's holder as a registrant value, and the next position."""
@@ -99,6 +155,7 @@ class ExpiryLog:
 
 @dataclasses.dataclass(slots=True)
 class _Page:
+    start_position: int
     stop_position: int
     tags: TagArray  # Registered by another member than their last holder, and unclaimed at `check_time`.
     fingerprints: bytes
@@ -122,37 +179,43 @@ class FreedTagFeed:
         self._claim_table = claim_table
         self._leadership = leadership
         self._settings = settings
-        self._pages: list[_Page] = []
-        self._filtered_position = 0
+        self._pages: list[_Page] = []  # Sorted and disjoint. Nobody has asked for the ranges between them.
         self._filter_lock = asyncio.Lock()
 
     async def list_freed_tags(self, position: int) -> FreedTagPage:
         del self._pages[: bisect.bisect_right(self._pages, self._log.start_position, key=_get_stop_position)]
         if position >= self._log.stop_position:
             return FreedTagPage(b"", position)
-        if self._filtered_position < self._log.stop_position:
-            await self._filter_next_page(self._filtered_position)
+        has_gap = self._log.has_gap(position)
+        position = max(position, self._log.start_position)
         parts, fingerprint_count = [], 0
         unshared: dict[int, bytes] = {}
-        next_position = max(position, self._filtered_position)
-        for page in self._pages[bisect.bisect_right(self._pages, position, key=_get_stop_position) :]:
+        page = self._find_page(position) or await self._filter_page(position)
+        while page is not None and fingerprint_count + _PAGE_TAG_COUNT <= MAX_FREED_FINGERPRINTS:
             await self._recheck_page(page)
             parts.append(page.fingerprints)
             fingerprint_count += len(page.tags)
             for registrant_value, fingerprints in page.unshared_fingerprints.items():
                 unshared[registrant_value] = unshared.get(registrant_value, b"") + fingerprints
                 fingerprint_count += len(fingerprints) // FINGERPRINT_DTYPE.itemsize
-            if fingerprint_count + _PAGE_TAG_COUNT > MAX_FREED_FINGERPRINTS:
-                next_position = page.stop_position
-                break
-        return FreedTagPage(b"".join(parts), next_position, unshared)
+            position = page.stop_position
+            page = self._find_page(position)
+        return FreedTagPage(b"".join(parts), position, has_gap, unshared)
 
-    async def _filter_next_page(self, position: int) -> None:
-        """Do nothing if a concurrent request filters the page at `position` first."""
+    def _find_page(self, position: int) -> _Page | None:
+        index = bisect.bisect_right(self._pages, position, key=_get_stop_position)
+        is_filtered = index < len(self._pages) and self._pages[index].start_position <= position
+        return self._pages[index] if is_filtered else None
+
+    async def _filter_page(self, position: int) -> _Page | None:
+        """Return None if the log has dropped `position` meanwhile."""
         async with self._filter_lock:
-            if self._filtered_position > position or self._log.stop_position <= position:
-                return
-            tags, registrant_values, stop_position = self._log.read_tags(position, _PAGE_TAG_COUNT)
+            page = self._find_page(position)
+            if page is not None or not self._log.start_position <= position < self._log.stop_position:
+                return page
+            distances = [p.start_position - position for p in self._pages if p.start_position > position]
+            max_count = min([_PAGE_TAG_COUNT, *distances])
+            tags, registrant_values, stop_position = self._log.read_tags(position, max_count)
             is_unclaimed = await self._find_unclaimed_tags(tags)
             tags = tags.compress(is_unclaimed, axis=0)
             registrants = await self._registrants.lookup_values(tags)
@@ -163,12 +226,10 @@ class FreedTagFeed:
                 for value in np.unique(registrants[is_unshared]).tolist()
             }
             tags = tags.compress((registrants != 0) & ~is_unshared, axis=0)
-            if len(tags) or unshared:
-                now = asyncio.get_running_loop().time()
-                self._pages.append(
-                    _Page(stop_position, tags, compute_fingerprints(tags).tobytes(), now, unshared)
-                )
-            self._filtered_position = stop_position
+            now = asyncio.get_running_loop().time()
+            page = _Page(position, stop_position, tags, compute_fingerprints(tags).tobytes(), now, unshared)
+            bisect.insort(self._pages, page, key=_get_stop_position)
+            return page
 
     async def _recheck_page(self, page: _Page) -> None:
         """Drop the tags that were taken over, so that later clients do not race for them."""

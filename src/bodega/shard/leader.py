@@ -171,7 +171,7 @@ class ShardLeader:
         states = self.claim_table.lookup_states(tags, done_values).tobytes()
         await self._leadership.confirm_leadership()
         self._counters["done_answers_total"] += states.count(TagState.DONE)
-        return LookupResult(states)
+        return LookupResult(states, self._storage.expiry_log.encode_freed_flags(tags, states))
 
     async def register_tags(self, peer: Peer, request: RegisterTags) -> RegisterResult:
         tags = self._decode_own_tags(request.tags, limits.MAX_REGISTER_TAGS)

@@ -169,8 +169,9 @@ class ShardStorage:
     async def _save_expiries(self) -> None:
         log = self.expiry_log
         if (positions := (log.start_position, log.stop_position)) != self._saved_expiry_positions:
-            header = _CONTAINER_HEADER.pack(_ARRAY_TYPE, len(log.expiries))
-            items = itertools.chain([header], map(msgspec.msgpack.encode, log.expiries.copy()))
+            expiries = log.overflows + log.expiries
+            header = _CONTAINER_HEADER.pack(_ARRAY_TYPE, len(expiries))
+            items = itertools.chain([header], map(msgspec.msgpack.encode, expiries))
             await self._write_file(EXPIRIES_FILE_NAME, items, EXPIRIES_FORMAT_VERSION)
             self._saved_expiry_positions = positions
 

@@ -130,6 +130,18 @@ class Backlog:
                 await asyncio.sleep(0)
             self.search_counts[shard] += stage == Stage.UNIQUE
 
+    def iter_unasked_entries(self, shard: int) -> Iterator[Entries]:
+        """Yield the entries in short steps, and leave them queued. No other search may run meanwhile."""
+        visited_entries: list[Entries] = []
+
+        def match_nothing(entries: Entries) -> npt.NDArray[np.bool_]:
+            visited_entries.append(entries.copy())
+            return np.zeros(len(entries), np.bool_)
+
+        for stage in _UNASKED_STAGES:
+            for _ in self._queues[stage][shard].remove_matching_entries(match_nothing):
+                yield visited_entries.pop()
+
     async def demote_matching_entries(
         self, shard: int, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
     ) -> None:

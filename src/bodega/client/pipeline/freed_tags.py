@@ -1,14 +1,20 @@
 """The unasked part of the cold queue: finds the queued records whose holder's session has expired."""
 
+import asyncio
 from collections.abc import Callable
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.pipeline.record_queue import Entries
+from bodega.client.pipeline.backlog import Backlog, sort_by_tag
+from bodega.client.pipeline.record_queue import ENTRY_DTYPE, Entries
+from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.shard_messages import LookUpTags
 from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
+from bodega.transport.member_router import MemberRouter
 
 _PREFIX_BITS = 21
+_LOOKUP_TIMEOUT_SECONDS = 5.0  # The notices of the other shards wait meanwhile.
 
 
 def create_fingerprint_matcher(data: bytes | bytearray) -> Callable[[Entries], npt.NDArray[np.bool_]]:
@@ -28,3 +34,24 @@ def create_fingerprint_matcher(data: bytes | bytearray) -> Callable[[Entries], n
         return is_match
 
     return match_entries
+
+
+async def fetch_overflowed_fingerprints(router: MemberRouter, backlog: Backlog, shard: int) -> bytes:
+    """Return the fingerprints of the queued records that may have overflowed the list of freed tags."""
+
+    async def look_up_entries(entries: Entries) -> bytes:
+        tags = entries["tag"].take(sort_by_tag(entries), axis=0)
+        result = await router.call_leader(LookUpTags(shard, tags.tobytes()), _LOOKUP_TIMEOUT_SECONDS)
+        freed_indexes = np.flatnonzero(np.frombuffer(result.freed_flags, np.uint8))
+        return compute_fingerprints(tags).take(freed_indexes).tobytes()
+
+    parts, pending_entries = [], np.zeros(0, ENTRY_DTYPE)
+    for entries in backlog.iter_unasked_entries(shard):
+        pending_entries = np.concatenate([pending_entries, entries])
+        while len(pending_entries) >= MAX_CLAIM_TAGS:
+            parts.append(await look_up_entries(pending_entries[:MAX_CLAIM_TAGS]))
+            pending_entries = pending_entries[MAX_CLAIM_TAGS:]
+        await asyncio.sleep(0)
+    if len(pending_entries):
+        parts.append(await look_up_entries(pending_entries))
+    return b"".join(parts)

@@ -5,16 +5,19 @@ the backlog, and are searched for the tags that expiries have freed or other mem
 """
 
 import asyncio
+import contextlib
 import dataclasses
 
 import numpy as np
 import numpy.typing as npt
 
 from bodega.client.pipeline.backlog import Backlog, Stage
-from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
+from bodega.client.pipeline.freed_tags import create_fingerprint_matcher, fetch_overflowed_fingerprints
 from bodega.client.pipeline.record_queue import Entries, decode_entries
+from bodega.protocol.errors import RetryableError
 from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
+from bodega.protocol.shard_messages import FreedTags
 from bodega.protocol.tags import FINGERPRINT_DTYPE, SHARING_HINT_DTYPE
 from bodega.transport.member_router import MemberRouter
 
@@ -158,15 +161,21 @@ class ClaimWatcher:
         self.record_count -= int(np.count_nonzero(has_ended))
         self._backlog.append_entries(Stage.FREED, shard, entries.compress(has_ended))
 
+    async def _search_freed_tags(self, shard: int, freed: FreedTags) -> None:
+        fingerprints = freed.fingerprints
+        # After a failure the position stays, so the next poll reports the gap again.
+        with contextlib.suppress(RetryableError):
+            if freed.has_gap:
+                fingerprints += await fetch_overflowed_fingerprints(self._router, self._backlog, shard)
+            self._freed_positions[shard] = freed.position
+        if fingerprints:
+            await self._backlog.free_matching_entries(shard, create_fingerprint_matcher(fingerprints))
+
     async def _search_backlog(self, notices: RecordNotices) -> None:
         async with self._search_lock:
             for shard, freed in notices.freed_tags.items():
                 if freed.position > self._freed_positions[shard]:
-                    self._freed_positions[shard] = freed.position
-                    if freed.fingerprints:
-                        await self._backlog.free_matching_entries(
-                            shard, create_fingerprint_matcher(freed.fingerprints)
-                        )
+                    await self._search_freed_tags(shard, freed)
         hints = np.frombuffer(notices.sharing_hints if self._uses_sharing_hints else b"", SHARING_HINT_DTYPE)
         for shard in np.unique(hints["shard"]).tolist():
             fingerprints = self._shared_fingerprints[shard]

@@ -1,0 +1,16 @@
+# K83: Takeover missed 30 s after an overflow or a change of leader
+
+The overflow was a documented limit, which a model that checked recorded histories reproduced: after 3 million claims expired on one shard, a third of a survivor's records stayed unclaimed.
+A model testing the client found that takeover took 48 s after a change of leader.
+
+**Causes.** Tags beyond the last 2 million were dropped without notice. And a new leader filtered its list from the start, one page per request, whatever position was asked for.
+The gateway saw no progress, and waited 0.5 s for each of 98 pages.
+
+**Fix.** The leader filters from the requested position. Tags that overflow go into a Bloom filter of 4 MiB, which is saved with the list and kept as long.
+A reply says if it skips such tags. The client then looks up its queued records of that shard, and claims those that are unclaimed and in the filter.
+Claiming all of them would have needed no filter, but would have put every member's whole corpus into the claim table at the worst moment.
+
+**Tests.** `tests/simulation/test_freed_tag_overflow.py`, and the last two of `tests/shard/test_freed_tags.py`.
+
+**Cost.** Two new reply fields, and a new trailing field in a shard's saved list; older files open unchanged. After an overflow, a replica holds up to 8 MiB more, and each client
+sends 16 bytes per queued record of the shard, as bulk work. So a very large queue can still take over 30 s to check. False positives, which grow with the overflow, are claimed early.
