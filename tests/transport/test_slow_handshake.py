@@ -1,8 +1,10 @@
 import asyncio
+import socket
 
 import pytest
 
 from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.limits import IDLE_TIMEOUT_SECONDS
 from bodega.protocol.shard_messages import LookupResult, LookUpTags
 from bodega.protocol.topology import Topology
 from bodega.transport import router as router_module
@@ -57,5 +59,40 @@ def test_connection_is_closed_only_after_a_long_silence(monkeypatch):
                 await router.call_process("p", LookUpTags(0, b""), 60)
                 assert len(attempts) == expected_count
             await router.close()
+
+    asyncio.run(run_scenario())
+
+
+def test_keepalive_probes_are_frequent_only_during_the_handshake(monkeypatch):
+    """A machine that is reset during a handshake answers only a probe, with a reset."""
+
+    def get_keepalive_seconds(tcp_socket):
+        assert tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        options = (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL)
+        return [tcp_socket.getsockopt(socket.IPPROTO_TCP, option) for option in options]
+
+    async def run_scenario():
+        process, runtime = describe_process("p"), create_peer_runtime(MEMBER)
+        open_socket, sockets, handshake_seconds = runtime.network._open_socket, [], []
+
+        async def record_socket(*arguments):
+            sockets.append(await open_socket(*arguments))
+            return sockets[0]
+
+        class RecordingProtocol(asyncio.Protocol):
+            def __init__(self):
+                handshake_seconds.extend(get_keepalive_seconds(sockets[0]))
+
+            def connection_made(self, transport):
+                transports.append(transport)
+
+        transports = []
+        monkeypatch.setattr(runtime.network, "_open_socket", record_socket)
+        async with serve_handlers(process, {}):
+            await runtime.network.connect(process, RecordingProtocol)
+            idle_seconds, interval_seconds = get_keepalive_seconds(sockets[0])
+            transports[0].abort()
+        assert max(handshake_seconds) <= 2 < interval_seconds
+        assert idle_seconds == IDLE_TIMEOUT_SECONDS
 
     asyncio.run(run_scenario())

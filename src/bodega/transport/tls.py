@@ -32,6 +32,8 @@ _ACCEPTS_PER_ITERATION = 32
 # partition lasted. It also ends a connection whose peer is slow to read, so members do not use it.
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
 _TCP_CONNECT_TIMEOUT_SECONDS = 5.0
+_HANDSHAKE_KEEPALIVE_SECONDS = 2
+_KEEPALIVE_INTERVAL_SECONDS = 75  # Linux's default.
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25  # RFC 8305.
 
 
@@ -115,12 +117,13 @@ class TlsNetwork:
         # An unreachable host fails the short first step. A busy one gets longer for the handshake.
         async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
             tcp_socket = await self._open_socket(*split_address(process.address))
-        _enable_keepalive(tcp_socket)
+        # A peer that is reset after it has acknowledged the ClientHello sends nothing until it gets a probe.
+        _enable_keepalive(tcp_socket, _HANDSHAKE_KEEPALIVE_SECONDS, _HANDSHAKE_KEEPALIVE_SECONDS)
         server_name = _get_server_name(process, self._identity.node_name_suffix)
         if self._identity.run_id and process.role in (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE):
             protocol_factory = functools.partial(_RunCheck, protocol_factory)
         try:
-            _, protocol = await asyncio.get_running_loop().create_connection(
+            transport, protocol = await asyncio.get_running_loop().create_connection(
                 protocol_factory,
                 sock=tcp_socket,
                 ssl=self._client_context,
@@ -137,6 +140,8 @@ class TlsNetwork:
                 f"the TLS handshake failed ({error.strerror or 'the peer closed the connection'}); a load "
                 "balancer must pass TCP through to a running server, without TLS or a PROXY protocol header"
             ) from error
+        if not transport.is_closing() and (open_socket := transport.get_extra_info("socket")):
+            _enable_keepalive(open_socket)
         if isinstance(protocol, _RunCheck) and not protocol.is_same_run:
             raise TagKeyMismatchError(
                 f"the {process.role} at {process.address} does not serve run {self._identity.run_id} of "
@@ -193,11 +198,16 @@ class TlsNetwork:
         return tcp_socket
 
 
-def _enable_keepalive(tcp_socket: socket.socket | TransportSocket) -> None:
+def _enable_keepalive(
+    tcp_socket: socket.socket | TransportSocket,
+    idle_seconds: float = IDLE_TIMEOUT_SECONDS,
+    interval_seconds: int = _KEEPALIVE_INTERVAL_SECONDS,
+) -> None:
     """The kernel keeps an idle standby connection's NAT mapping, and ends it if the peer has vanished."""
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     if sys.platform != "darwin":  # It names the option differently, and the server's probes suffice.
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, round(IDLE_TIMEOUT_SECONDS))
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, round(idle_seconds))
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, interval_seconds)
 
 
 def _get_server_name(process: ProcessInfo, node_name_suffix: str) -> str:
