@@ -217,3 +217,17 @@ def test_small_request_in_the_bulk_queue_overtakes_its_members_bulk_requests():
             await replies
 
     run_in_virtual_time(run_scenario())
+
+
+def test_member_that_ignores_credits_does_not_delay_the_credit_of_another():
+    async def run_scenario():
+        async with start_server() as server:
+            channel = server.open_channel(1)
+            await channel.start_call(WaitUntilSaved(0, 0, 0.0))
+            for call_id in range(100, 125):
+                channel.write_frame(encode_request_frame(call_id, REQUEST))
+            await asyncio.sleep(0.5)
+            await server.open_channel(2).start_call(REQUEST)
+            assert server.served_members.index(2) <= 3
+
+    run_in_virtual_time(run_scenario())

@@ -172,8 +172,10 @@ def write_node_directory(
 ) -> None:
     """Create a node's directory without data. Its replicas will join their groups as learners."""
     directory = cluster.get_node_directory(machine.name)
+    cluster.nodes_path.mkdir(mode=0o700, exist_ok=True)
     directory.mkdir(mode=0o700)
-    if ProcessRole.AGGREGATOR in machine.roles:
+    # A directory from a backup lacks the file. An aggregator needs it only to publish version 0.
+    if ProcessRole.AGGREGATOR in machine.roles and (cluster.path / INITIAL_MODEL_FILE_NAME).exists():
         model_data = map_file(cluster.path / INITIAL_MODEL_FILE_NAME)
         Disk().replace_file(directory / INITIAL_MODEL_FILE_NAME, model_data)
     tls = issue_identity(config.authority, describe_node_peer(config.plan.topology, machine.name))

@@ -36,6 +36,7 @@ _RUNNING_BYTES = 16 * 2**20
 _MIN_RUNNING_BYTES = 2**18
 _MAX_COMMIT_SECONDS = 0.3  # Well below the second after which a leader with a stalled disk steps down.
 _MAX_SENDER_FRACTION = 0.25  # Of the buffer, for the credits that one sender has not used yet.
+_MAX_UNCREDITED_FRACTION = 0.5  # Of the buffer. The rest is left to the senders that ask for credit.
 # Beyond this many queued bytes that came without credit, a sender may have only one such request.
 _MAX_QUEUED_UNCREDITED_BYTES = 256 * 2**20
 _OVERLOAD_RETRY_SECONDS = 2.0
@@ -123,7 +124,8 @@ class CreditPool:
         if queue is None:
             is_small = call.credit is None and call.byte_count <= MAX_UNCREDITED_BYTES
             queue = self.small_queue if is_small else self.bulk_queue
-            if call.credit is None and not is_small:
+            has_room = self._uncredited_byte_count <= _MAX_UNCREDITED_FRACTION * self.buffer.capacity
+            if call.credit is None and not is_small and has_room:
                 self.buffer.add_running_item(call, call.byte_count)
         if self._add_waiting_call(call):
             call.queue = queue
