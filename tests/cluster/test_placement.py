@@ -1,3 +1,4 @@
+import itertools
 import random
 from collections import Counter
 
@@ -74,6 +75,24 @@ def test_replicas_span_all_zones_even_if_one_is_small():
     for group, voters in topology.replicas.items():
         counts = Counter(topology.processes[name].zone for name in voters)
         assert sorted(counts.values()) == ([1, 2, 2] if group == LEDGER_GROUP else [1, 1, 1])
+
+
+@pytest.mark.parametrize("zones", ["abcaa", "aaaaabc", "aaabbc", "aaabbcc", "aaaabcd", "aabbc"])
+def test_no_zone_of_three_or_more_holds_the_majority_of_a_group(zones):
+    def check_zones(topology):
+        active = changes.list_active_processes(topology, ProcessRole.REGISTRY)
+        if len({process.zone for process in active}) >= 3:
+            for voters in topology.replicas.values():
+                assert 2 * max(Counter(topology.processes[n].zone for n in voters).values()) < len(voters)
+
+    servers = [describe_server(f"server-{number}", zone) for number, zone in enumerate(zones)]
+    aggregator = Machine("aggregator", "a.test", roles=(ProcessRole.AGGREGATOR,))
+    check_zones(plan_topology([*servers, aggregator]))
+    topology = plan_topology([*servers[:3], aggregator])
+    for server in servers[3:]:
+        check_zones(topology := finish_all_moves(add_active_servers(topology, server)))
+    for names in itertools.combinations_with_replacement([server.name for server in servers], 2):
+        check_zones(changes.update_activity(topology, [], list_node_processes(topology, *names)))
 
 
 def test_a_new_zone_gets_one_replica_of_every_group():

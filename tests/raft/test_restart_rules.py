@@ -377,7 +377,36 @@ def test_peer_that_was_empty_counts_as_empty_until_it_has_recovered():
     assert answer_poll("b", (2, 2), lineage=1) is Phase.COPYING
 
 
+def test_empty_majority_recovers_from_a_lagging_replica_only_by_the_override():
+    group = start_led_group()
+    commit_command(group, "ab")
+    for name in "ab":
+        group.start_replica(name, DiskImage(), is_reboot=True)
+    group.run_rounds("abc", 20)
+    for name in "ab":
+        assert group[name].recovery.get_status() == (Phase.UNREPAIRABLE, ("a", "b"))
+        group[name].recovery.ignored_peers = ("a", "b")
+    group.run_rounds("abc", 20)
+    assert not any(core.recovery for core in group.cores.values())
+
+
 # Copying the log
+
+
+@pytest.mark.parametrize("is_log_shared", [False, True])
+def test_recovery_leaves_a_dead_donor_for_an_equal_one_or_by_the_override(is_log_shared):
+    group = start_led_group()
+    commit_command(group, "ac")
+    if not is_log_shared:
+        group.propose_command("a")
+    group.take_messages()
+    for name in "abc":
+        group.start_replica(name, is_reboot=True)
+    group.exchange_messages("ab")
+    if not is_log_shared:
+        group["b"].recovery.ignored_peers = ("a",)
+    group.run_rounds("bc", 20)
+    assert (group["b"].recovery, group["b"].log.position) == (None, (2, 3))
 
 
 def start_fetch(group):

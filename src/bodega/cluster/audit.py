@@ -13,6 +13,7 @@ import numpy as np
 
 from bodega.cluster.audit_start import run_for_audit
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.forks import describe_forks
 from bodega.cluster.status import poll_cluster
 from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
@@ -108,6 +109,7 @@ class _Audit:
 
     async def run(self, has_just_started: bool) -> None:
         first_poll = await poll_cluster(self._router, CALL_TIMEOUT_SECONDS)
+        self._report.findings += map(" ".join, describe_forks(self._router.topology, first_poll))
         await asyncio.gather(*map(self._compare_replicas, self._router.topology.replicas))
         try:
             summary = await self._fetch_summary()

@@ -9,8 +9,10 @@ from collections.abc import Collection, Iterator
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.forks import describe_forks
 from bodega.cluster.renewal import read_expiry_time
 from bodega.node.status_poll import StatusPoll
+from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import AccessDeniedError, ConflictError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
@@ -78,6 +80,8 @@ class Diagnosis:
         if not self._poll.statuses:
             return [*self._check_processes(), *self._check_certificate()]
         return [
+            *(Problem(*texts) for texts in describe_forks(self._topology, self._poll)),
+            *self._check_topology(control),
             *self._check_consistency(),
             *self._check_groups(),
             *self._check_roles(),
@@ -126,6 +130,15 @@ class Diagnosis:
             f"`bodega node replace {path} {process.node}`.",
         )
 
+    def _check_topology(self, control: ControlState | None) -> Iterator[Problem]:
+        if control is not None and is_topology_lost(self._topology, control.topology):
+            yield Problem(
+                f"The ledger was restored from a copy that lacks topology version {self._topology.version}.",
+                "Start the servers that were added since the copy, with data/ empty to keep the restore, "
+                f"and run `bodega up {self._path} --detach`. If they are gone, run "
+                f"`bodega node force-recovery {self._path}`.",
+            )
+
     def _check_consistency(self) -> Iterator[Problem]:
         def list_shards(metric_name: str) -> list[str]:
             return [g for g in self._topology.replicas if self._poll.get_highest_metric(g, metric_name)]
@@ -166,11 +179,14 @@ class Diagnosis:
                 ]
             elif damaged_names := self._list_unrepairable_voters(group):
                 yield Problem(
-                    f"No leader for {group}: {_format_names(damaged_names)} moved damaged data to "
+                    f"No leader for {group}: {_format_names(damaged_names)} started empty or moved data to "
                     f"data/PROCESS/groups/{group}/damaged, and no other replica is known to have all of it.",
-                    "Keep those directories. Put back an intact copy of one, or accept the loss with "
+                    "Put back an intact copy of one of them, or accept the loss with "
                     f"`bodega node force-recovery {self._path}`.",
                 )
+            elif absent_names := self._poll.list_absent_peers(group):
+                blocked.append(group)
+                missing_names |= dict.fromkeys([*silent, *absent_names])
             elif silent and self._is_quorum_missing(group):
                 blocked.append(group)
                 missing_names |= dict.fromkeys(silent)
@@ -182,8 +198,8 @@ class Diagnosis:
             yield Problem(
                 f"No leader for {_format_names(blocked)}: waiting for {_format_names(list(missing_names))}. "
                 "A restarted replica does not vote until it has heard from enough of its peers.",
-                "This is normal while they start. If it lasts, bring them back; the operator's guide has the "
-                "steps for a lost disk.",
+                "This is normal while they start. If it lasts, bring them back with their disks; the "
+                "operator's guide has the steps for a lost disk.",
             )
         if empty:
             yield Problem(

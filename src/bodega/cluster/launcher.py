@@ -8,11 +8,12 @@ import os
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.recovery import reconcile_topology
 from bodega.cluster.revocation import deliver_revocations
 from bodega.cluster.status import Observation, observe_cluster
 from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
-from bodega.protocol.errors import InputError, OutcomeUnknownError
+from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError, RetryableError
 from bodega.protocol.topology import ProcessInfo
 
 logger = logging.getLogger(__name__)
@@ -64,6 +65,10 @@ async def wait_until_serving(
     while True:
         observation = await observe_cluster(cluster)
         status = observation.status
+        if observation.is_topology_lost:
+            with contextlib.suppress(ConflictError, RetryableError):
+                async with cluster.connect_as_operator() as router:
+                    await reconcile_topology(router)
         awaited = [
             process
             for process in status.processes

@@ -15,12 +15,14 @@ from bodega.cluster.initialize import write_node_directory
 from bodega.cluster.lost_updates import find_lost_updates
 from bodega.cluster.machines import Machine
 from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.recovery import reconcile_topology
 from bodega.cluster.revocation import write_revocations_to_nodes
 from bodega.cluster.status import poll_cluster
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.node import topology_changes
 from bodega.node.blob_copies import count_blob_copies, count_version_copies
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
+from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import (
     ConflictError,
     InputError,
@@ -199,8 +201,13 @@ def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None
 
 
 async def _fetch_topology(router: Router, timeout_seconds: float | None = None) -> Topology:
+    known_topology = router.topology
     control = await router.call_leader(WatchControlState(-1), timeout_seconds)
     if control is not None:
+        if is_topology_lost(known_topology, control.topology):
+            raise ConflictError(
+                f"the ledger lacks topology version {known_topology.version}; see `bodega status`"
+            )
         router.update_topology(control.topology)
     return router.topology
 
@@ -209,7 +216,11 @@ async def change_topology(cluster: ClusterDirectory, change: Callable[[Topology]
     cluster.check_started()
     async with cluster.connect_as_operator() as router:
         for _ in range(_MAX_CONFLICT_COUNT):
-            topology = await _fetch_topology(router, _LEDGER_TIMEOUT_SECONDS)
+            try:
+                topology = await _fetch_topology(router, _LEDGER_TIMEOUT_SECONDS)
+            except ConflictError:
+                await reconcile_topology(router)
+                topology = await _fetch_topology(router, _LEDGER_TIMEOUT_SECONDS)
             updated = replace(change(topology), version=topology.version + 1)
             with contextlib.suppress(ConflictError):
                 await router.call_leader(SetTopology(updated), _LEDGER_TIMEOUT_SECONDS)

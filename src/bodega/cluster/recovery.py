@@ -7,29 +7,44 @@ from collections.abc import Collection
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.status import poll_cluster
 from bodega.node.topology_changes import DATA_ROLES
-from bodega.protocol.errors import BodegaError, InputError
+from bodega.node.topology_restore import (
+    fetch_ledger_topology,
+    is_topology_lost,
+    list_awaited_voters,
+    supersede_lost_topology,
+)
+from bodega.protocol.errors import BodegaError, ConflictError, InputError, RetryableError
 from bodega.protocol.process_messages import ForceRecovery
-from bodega.transport.router import CALL_TIMEOUT_SECONDS
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 _RETRY_SECONDS = 0.2
+_ELECTION_TIMEOUT_SECONDS = 10.0
 
 
 async def plan_forced_recovery(
     cluster: ClusterDirectory, groups: Collection[str]
 ) -> list[tuple[str, ForceRecovery]]:
-    """Return a request for each replica of a leaderless group that waits for a dead or damaged peer."""
+    """Return a request for each replica that waits for a dead, damaged or empty peer to start serving."""
+    requests = []
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router, CALL_TIMEOUT_SECONDS)
-    if unknown_groups := [group for group in groups if group not in router.topology.replicas]:
-        raise InputError(f"the cluster has no group {unknown_groups[0]!r}")
-    requests = []
-    for group in groups or router.topology.replicas:
-        if poll.find_leader(group) is None:
-            hosts = {replica.process_name for replica in poll.get_replicas(group)}
-            for replica in poll.get_replicas(group):
-                status = replica.status
-                if peers := [p for p in status.waiting_for if status.is_unrepairable or p not in hosts]:
-                    requests.append((replica.process_name, ForceRecovery(group, peers)))
+        if unknown_groups := [group for group in groups if group not in router.topology.replicas]:
+            raise InputError(f"the cluster has no group {unknown_groups[0]!r}")
+        for group in groups or router.topology.replicas:
+            if (leader := poll.find_leader(group)) is None:
+                absent_peers = poll.list_absent_peers(group)
+                for name, status, _ in poll.get_replicas(group):
+                    if peers := [
+                        p for p in status.waiting_for if status.is_unrepairable or p in absent_peers
+                    ]:
+                        requests.append((name, ForceRecovery(group, peers)))
+            elif group == LEDGER_GROUP:
+                name, topology = leader.process_name, router.topology
+                if is_topology_lost(topology, await fetch_ledger_topology(router, name)) and (
+                    peers := await list_awaited_voters(router, name, topology)
+                ):
+                    requests.append((name, ForceRecovery(group, peers)))
     return requests
 
 
@@ -37,6 +52,20 @@ async def force_recovery(cluster: ClusterDirectory, requests: list[tuple[str, Fo
     async with cluster.connect_as_operator() as router:
         for process_name, request in requests:
             await router.call_process(process_name, request)
+        if peers := [name for _, r in requests if r.group == LEDGER_GROUP for name in r.ignored_peers]:
+            # `status` names whatever the ledger still waits for.
+            with contextlib.suppress(ConflictError, RetryableError, TimeoutError):
+                async with asyncio.timeout(_ELECTION_TIMEOUT_SECONDS):
+                    while not await reconcile_topology(router, peers):
+                        await asyncio.sleep(_RETRY_SECONDS)
+
+
+async def reconcile_topology(router: Router, ignored_voters: Collection[str] = ()) -> bool:
+    """Replace a lost topology that only cluster.toml may hold. Return whether the ledger has a leader."""
+    leader = (await poll_cluster(router)).find_leader(LEDGER_GROUP)
+    if leader is not None:
+        await supersede_lost_topology(router, leader.process_name, router.topology, ignored_voters)
+    return leader is not None
 
 
 async def ignore_stopped_witnesses(cluster: ClusterDirectory) -> None:

@@ -11,6 +11,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
 from bodega.node.status_poll import StatusPoll
+from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import ConflictError, RetryableError
 from bodega.protocol.ledger_messages import (
     GetLedgerSummary,
@@ -79,6 +80,7 @@ class Observation(NamedTuple):
     status: ClusterStatus
     poll: StatusPoll
     ledger: LedgerSummary | None
+    is_topology_lost: bool = False
 
 
 async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
@@ -128,7 +130,8 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
     if is_model_missing:
         status.is_serving = status.is_healthy = False
         status.problems.insert(0, MISSING_MODEL_PROBLEM)
-    return Observation(status, poll, summary)
+    is_lost = control is not None and is_topology_lost(router.topology, control.topology)
+    return Observation(status, poll, summary, is_lost)
 
 
 async def poll_cluster(router: Router, timeout_seconds: float = _POLL_TIMEOUT_SECONDS) -> StatusPoll:

@@ -18,10 +18,14 @@ _MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER = 30
 _MIN_PROCESS_COUNT_FOR_DISPLACING_SHARDS = 60
 
 
-def count_replicas(group: str, node_count: int) -> int:
-    if group == LEDGER_GROUP and node_count >= _LARGE_LEDGER_REPLICA_COUNT:
-        return _LARGE_LEDGER_REPLICA_COUNT
-    return min(SHARD_REPLICA_COUNT, node_count)
+def count_replicas(group: str, registries: Iterable[ProcessInfo]) -> int:
+    node_counts = Counter({process.node: process.zone for process in registries}.values())  # By zone.
+    if group == LEDGER_GROUP:
+        # Three voters in three zones survive the loss of any one, so five must too: at most two per zone.
+        zone_limit = 2 if len(node_counts) >= SHARD_REPLICA_COUNT else _LARGE_LEDGER_REPLICA_COUNT
+        if sum(min(count, zone_limit) for count in node_counts.values()) >= _LARGE_LEDGER_REPLICA_COUNT:
+            return _LARGE_LEDGER_REPLICA_COUNT
+    return min(SHARD_REPLICA_COUNT, node_counts.total())
 
 
 def place_replicas(current: dict[str, list[str]], registries: list[ProcessInfo]) -> dict[str, list[str]]:
@@ -41,7 +45,7 @@ def count_shard_processes(registries: list[ProcessInfo]) -> int:
     """Return how many of `registries` may hold shards."""
     if len(registries) < _MIN_PROCESS_COUNT_FOR_DEDICATED_LEDGER:
         return len(registries)
-    return len(registries) - count_replicas(LEDGER_GROUP, len({process.node for process in registries}))
+    return len(registries) - count_replicas(LEDGER_GROUP, registries)
 
 
 def _place_groups(current: dict[str, list[str]], registries: list[ProcessInfo]) -> dict[str, list[str]]:
@@ -80,7 +84,7 @@ class _Placement:
 
     def resize_group(self, group: str) -> None:
         names = self.replicas[group]
-        replica_count = count_replicas(group, len(self._process_counts))
+        replica_count = count_replicas(group, self._processes.values())
         while len(names) > replica_count:
             self._remove_replica(
                 group,

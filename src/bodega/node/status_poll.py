@@ -57,6 +57,12 @@ class StatusPoll:
         names = collections.Counter(replica.status.leader for replica in self.get_replicas(group))
         return next((name for name, count in names.items() if name and count > voter_count // 2), None)
 
+    def list_absent_peers(self, group: str) -> list[str]:
+        """Return the processes that a replica waits for, and that have not reported a replica of `group`."""
+        replicas = self.get_replicas(group)
+        awaited_names = {name for replica in replicas for name in replica.status.waiting_for}
+        return sorted(awaited_names - {replica.process_name for replica in replicas})
+
     def remove_status(self, name: str, error: BodegaError) -> None:
         self.errors[name] = error
         for group in self.statuses.pop(name).groups:

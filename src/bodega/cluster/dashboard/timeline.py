@@ -49,7 +49,7 @@ class Timeline:
         self._stride = 1
 
     def add_observation(self, time: float, observation: Observation) -> Progress:
-        status, poll, ledger = observation
+        status, poll, ledger, _ = observation
         groups = [group.name for group in status.groups]
         rate = self._rate_estimator.add_summary(time, ledger) if ledger else None
         sample = Sample(

@@ -28,7 +28,7 @@ _FETCH_TIMEOUT_TICKS = 4
 
 class Phase(enum.Enum):
     POLLING = enum.auto()  # The answers do not cover every quorum that this replica may have joined.
-    UNREPAIRABLE = enum.auto()  # Data that was moved aside may be the only copy of a committed entry.
+    UNREPAIRABLE = enum.auto()  # A majority is damaged or empty, and may have lost a committed entry.
     COPYING = enum.auto()  # The answers are enough, but the durable log is behind the best of them.
     CAUGHT_UP = enum.auto()  # Complete: the durable log has reached the best answer.
     PROVEN = enum.auto()  # Complete: the log reaches the mark, and enough peers confirm its lineage.
@@ -36,7 +36,7 @@ class Phase(enum.Enum):
 
 class RecoveryStatus(NamedTuple):
     phase: Phase
-    # POLLING: those that have not answered, of the peers known so far. UNREPAIRABLE: the damaged voters.
+    # POLLING: those that have not answered, of the peers known so far. UNREPAIRABLE: that majority.
     # COPYING: the peer that sends its log. Otherwise empty.
     awaited_peers: tuple[str, ...] = ()
 
@@ -56,6 +56,7 @@ class Recovery:
         self._log = state.log
         self._poll = PollRequest(state.incarnation, lineage)
         self._answers: dict[str, PollResponse] = {}
+        self._silent_ticks: dict[str, int] = {}  # Since each peer's latest answer.
         self._empty_replicas = set() if state.log.last_index else {state.name}
         # The outstanding fetch: its previous_index and the ticks until it is repeated.
         self._fetch_index: int | None = None
@@ -63,6 +64,10 @@ class Recovery:
 
     def handle_tick(self) -> None:
         self._fetch_timeout_ticks -= 1
+        for peer in list(self._answers):
+            self._silent_ticks[peer] += 1
+            if peer in self.ignored_peers and not self._is_responding(peer):
+                del self._answers[peer]
         self.send_polls()
 
     def send_polls(self) -> None:
@@ -78,6 +83,7 @@ class Recovery:
     def handle_poll_response(self, peer: str, answer: PollResponse) -> None:
         """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
         known = self._answers.get(peer)
+        self._silent_ticks[peer] = 0
         if answer.position == (0, 0):
             self._empty_replicas.add(peer)
         elif not answer.is_recovering:
@@ -182,8 +188,12 @@ class Recovery:
         return len(answers) - outdated_count > max(0, len(peers) - membership.majority_count)
 
     def _get_donor(self) -> str | None:
-        """Return the peer with the most up-to-date log, or None before the first answer."""
-        return max(self._answers, key=lambda peer: self._answers[peer].position, default=None)
+        """Return a peer with the most up-to-date log, or None before the first answer."""
+        ranks = {peer: (answer.position, self._is_responding(peer)) for peer, answer in self._answers.items()}
+        return max(ranks, key=ranks.__getitem__, default=None)
+
+    def _is_responding(self, peer: str) -> bool:
+        return self._silent_ticks[peer] < self._state.settings.election_ticks
 
     def _get_target(self) -> LogPosition:
         return max((answer.position for answer in self._answers.values()), default=(0, 0))
@@ -195,7 +205,7 @@ class Recovery:
         return self._answers[donor].membership
 
     def _list_unrepairable_voters(self, membership: Membership) -> tuple[str, ...]:
-        """Return the damaged voters if the data that they moved aside may be the only copy of an entry."""
+        """Return the damaged voters, or else the empty ones, if a majority may have lost an entry."""
         damages = {peer: answer.damage for peer, answer in self._answers.items()} | {self._name: self.damage}
         positions = {
             voter: damage.position
@@ -206,10 +216,16 @@ class Recovery:
         lost = tuple(
             voter for voter, position in positions.items() if position is None or position > best_position
         )
-        empty_count = sum(
-            damages.get(voter) is None and voter in self._empty_replicas for voter in membership.voters
+        empty = tuple(
+            voter
+            for voter in membership.voters
+            if damages.get(voter) is None
+            and voter in self._empty_replicas
+            and voter not in self.ignored_peers
         )
-        return lost if len(lost) + empty_count >= membership.majority_count else ()
+        if len(lost) + len(empty) < membership.majority_count:
+            return ()
+        return lost or (empty if best_position > (0, 0) else ())
 
 
 def build_fetch_response(state: ReplicaState, request: FetchRequest, branch: Branch) -> FetchResponse | None:

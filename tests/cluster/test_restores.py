@@ -1,0 +1,58 @@
+"""What the operator sees and does when several nodes start with old or empty disks."""
+
+import asyncio
+import shutil
+
+from bodega.cluster.launcher import start_cluster, stop_cluster
+from bodega.cluster.recovery import plan_forced_recovery
+from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until
+from tests.cluster.test_topology_changes import FAST_SETTINGS
+
+TEXTS = [f"record {number}" for number in range(200)]
+OPTIONS = {"tag_scheme": "shared-key", "shard_count": 1, "registry_process_count": 1}
+
+
+def wait_for_problem(cluster, text):
+    wait_until(lambda: any(text in problem.description for problem in get_status(cluster).problems))
+
+
+def test_restore_from_before_a_growth_needs_the_override_if_the_added_servers_are_gone(
+    start_new_cluster, tmp_path
+):
+    cluster = start_new_cluster(**OPTIONS, node_count=1, settings=FAST_SETTINGS)
+    train_texts(cluster, "first", TEXTS[:100])
+    stop_cluster(cluster)
+    shutil.copytree(cluster.nodes_path, tmp_path / "copy")
+    run_command("up", cluster.path, "--detach")
+    run_command("node", "add", cluster.path, "--count", 2)
+    stop_cluster(cluster)
+    shutil.rmtree(cluster.nodes_path)
+    shutil.copytree(tmp_path / "copy", cluster.nodes_path)
+
+    start_cluster(cluster)
+    wait_for_problem(cluster, "was restored from a copy")
+    assert "lacks topology" in run_command("node", "add", cluster.path, expected_exit_code=1).stderr
+    run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
+    wait_until(lambda: get_status(cluster).is_healthy)
+    assert cluster.read_topology().removed_nodes == ["server-2", "server-3"]
+    train_texts(cluster, "second", TEXTS)
+    check_model(cluster, TEXTS)
+
+
+def test_majority_that_starts_empty_needs_the_override(start_new_cluster):
+    cluster = start_new_cluster(**OPTIONS)
+    stop_cluster(cluster)
+    for directory in list(cluster.nodes_path.glob("server-[12]/data/*/groups/shard-0")):
+        shutil.rmtree(directory)
+    start_cluster(cluster)
+
+    def count_waiting_replicas():
+        requests = asyncio.run(plan_forced_recovery(cluster, ["shard-0"]))
+        empty_names = ["server-1-registry-1", "server-2-registry-1"]
+        return sum(name in empty_names and sorted(r.ignored_peers) == empty_names for name, r in requests)
+
+    wait_until(lambda: count_waiting_replicas() == 2)
+    wait_for_problem(cluster, "started empty")
+    run_command("node", "force-recovery", cluster.path, "--group", "shard-0", "--accept-data-loss")
+    train_texts(cluster, "first", TEXTS)
+    check_model(cluster, TEXTS)
