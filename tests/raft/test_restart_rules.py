@@ -97,6 +97,21 @@ def test_restart_without_a_proof_waits_for_the_dead_voter(fault):
         assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
 
 
+def test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move():
+    group = start_led_group(spares="d")
+    group.start_replica("d", is_reboot=True)
+    group.run_rounds("abcd", 5)
+    earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.run_rounds("abc", 5)
+    group["a"].desired_voters = tuple("abd")
+    group.run_rounds("abcd", 10)
+    group.marks["b"] = earlier_mark
+    group.start_replica("b", earlier_disk, desired_voters="abd")
+    group.exchange_messages("bd")
+    assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
+
+
 def test_mark_keeps_the_vote_that_an_old_disk_lacks():
     group = start_led_group()
     old_disk = group.disks["b"]

@@ -15,6 +15,12 @@ def lacks_committed_marker(branch: Branch, reference: Branch) -> bool:
     return bool(markers) and markers[0].index <= _get_committed_index(reference)
 
 
+def lacks_voter_change(branch: Branch, reference: Branch) -> bool:
+    committed_index = _get_committed_index(reference)
+    markers = _list_exclusive_markers(reference, branch)
+    return any(marker.changes_voters and marker.index <= committed_index for marker in markers)
+
+
 def has_diverged(branch: Branch, reference: Branch) -> bool:
     """Tell whether `branch` went on without a committed marker of `reference`, instead of only lagging."""
     return lacks_committed_marker(branch, reference) and (
@@ -35,15 +41,11 @@ def is_superseded(branch: Branch, reference: Branch) -> bool:
     """
     if not has_diverged(branch, reference):
         return False
-    committed_index = _get_committed_index(reference)
     shared_voters = set(branch.membership.voters) & set(reference.membership.voters)
     return (
         len(shared_voters) < reference.membership.majority_count
         and not any(marker.changes_voters for marker in _list_exclusive_markers(branch, reference))
-        and any(
-            marker.changes_voters and marker.index <= committed_index
-            for marker in _list_exclusive_markers(reference, branch)
-        )
+        and lacks_voter_change(branch, reference)
     )
 
 

@@ -9,7 +9,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from bodega.raft.consensus.branches import has_diverged, is_superseded, lacks_committed_marker
+from bodega.raft.consensus.branches import (
+    has_diverged,
+    is_superseded,
+    lacks_committed_marker,
+    lacks_voter_change,
+)
 from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import (
     Branch,
@@ -54,6 +59,7 @@ class Recovery:
         self._state = state
         self._name = state.name
         self._log = state.log
+        self._initial_branch = state.get_branch()
         self._poll = PollRequest(state.incarnation, lineage)
         self._answers: dict[str, PollResponse] = {}
         self._silent_ticks: dict[str, int] = {}  # Since each peer's latest answer.
@@ -88,6 +94,9 @@ class Recovery:
             self._empty_replicas.add(peer)
         elif not answer.is_recovering:
             self._empty_replicas.discard(peer)
+        if lacks_voter_change(self._initial_branch, answer.branch):
+            # A later lineage may have polled a majority of other voters, without this peer.
+            answer = replace(answer, is_lineage_confirmed=False)
         if lacks_committed_marker(answer.branch, branch := self._state.get_branch()):
             # Whatever its term, that log has no entry that this one needs.
             position = min(answer.position, self._log.position)
