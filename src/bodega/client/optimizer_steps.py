@@ -75,9 +75,9 @@ class _StepObserver:
         with self.listeners_lock:
             listeners = [listener for listener in self.listeners if not listener.is_paused]
         # With several clients in a process, a step belongs to the one whose records its context has read.
-        listeners = [
-            listener for listener in listeners if listener.context_id == _context_id.get()
-        ] or listeners
+        context_id = _context_id.get()
+        if any(listener.context_id == context_id for listener in listeners):
+            listeners = [listener for listener in listeners if listener.context_id in (context_id, None)]
         is_observed = listeners and has_learning_rate(optimizer) and not is_step_skipped(optimizer)
         if not is_observed or not (parameters := list_parameters(optimizer)):
             return [], [], None
@@ -110,6 +110,12 @@ def add_step_listener(listener: StepListener) -> None:
     if observer := _get_step_observer():
         with observer.listeners_lock:
             observer.listeners.add(listener)
+
+
+def remove_step_listener(listener: StepListener) -> None:
+    if observer := _get_step_observer():
+        with observer.listeners_lock:
+            observer.listeners.discard(listener)
 
 
 def get_context_id() -> int:
