@@ -7,7 +7,8 @@ A model testing the connectors showed it with a caught out-of-memory error, `zer
 **Fix.** `client/gradient_monitor.py` serves `iter_steps`, `train_task` and plain loops. It notes after each backward pass whether the gradients are absent, 0 or nonzero; only clearing lowers that level.
 `integrations/iteration.py` attributes backward passes to batches by autograd's node numbers. A batch that identifiably has no gradient goes to a later task; other losses are refused.
 A plain loop's test for a zero delta leaves out buffers and integers.
-A model testing the client added two ways: another client's step in the same process, which now counts only for the task that its thread has read, and an optimizer from before the hooks existed.
+
+**What remains.** If the loop copies or indexes the list of batches, and only one of them has a backward pass, that looks like one pass for all of them.
 
 **Failed attempt.** PyTorch's `_current_graph_task_execution_order` fails an internal assertion in a parameter's hook, so the graph is walked from its roots.
 

@@ -290,6 +290,16 @@ def test_step_for_another_client_does_not_count(counting_run):
             task.submit({"counts": np.ones(RECORD_COUNT, np.float32)})
 
 
+def test_task_of_a_closed_client_gets_no_steps(counting_run):
+    with counting_run.create_client() as closed_client:
+        assert next(next(closed_client.iter_tasks()).iter_batches()).rows
+    with counting_run.create_client() as client, concurrent.futures.ThreadPoolExecutor() as executor:
+        task, learner = next(client.iter_tasks()), Learner()
+        for batch in task.iter_batches():
+            learner.train_rows(executor.submit(getattr, batch, "rows").result())
+        assert task.submit({"counts": learner.model.counts.detach().numpy()}).accepted
+
+
 def test_optimizer_is_noticed_although_pytorch_is_imported_late():
     script = """
 from bodega.client.optimizer_steps import count_optimizer_steps

@@ -14,7 +14,7 @@ import msgspec
 from bodega.client.corpus import Corpus
 from bodega.client.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
-from bodega.client.optimizer_steps import count_optimizer_steps
+from bodega.client.optimizer_steps import count_optimizer_steps, remove_step_listener
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.record_filter import RecordFilter
@@ -170,6 +170,8 @@ class AsyncClient:
     async def close(self) -> None:
         """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
         self._is_opened = True
+        if self._task is not None:
+            remove_step_listener(self._task.records.steps)
         try:
             await asyncio.sleep(0)  # Lets a submission that was passed to create_task start.
         finally:
