@@ -4,7 +4,7 @@ import tls from "node:tls";
 import { decode, encode } from "@msgpack/msgpack";
 
 const HEADER_BYTES = 10;
-const PROTOCOL_VERSION = 3;
+const PROTOCOL_VERSION = 4;
 const FrameKind = { request: 0, response: 1, error: 2, addressedRequest: 4, progress: 6, health: 8 };
 // Without this option, integers above 2^53 would lose their low bits.
 const CODEC_OPTIONS = { useBigInt64: true };

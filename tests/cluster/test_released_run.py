@@ -7,7 +7,7 @@ import pytest
 from tests.cluster.released_run import continue_run
 
 
-@pytest.mark.parametrize("name", ["0.1.0-sum", "0.1.0-mean", "0.2.0-sum", "0.2.0-clipped"])
+@pytest.mark.parametrize("name", ["0.1.0-sum", "0.1.0-mean", "0.2.0-sum", "0.2.0-clipped", "0.3.0-sum"])
 def test_a_killed_run_of_an_earlier_release_continues_exactly(tmp_path, name):
     with (Path(__file__).with_name("released_runs") / f"{name}.tar.xz").open("rb") as file:
         fcntl.flock(file, fcntl.LOCK_EX)  # The run's addresses are fixed.

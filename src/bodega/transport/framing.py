@@ -18,7 +18,7 @@ from bodega.protocol.errors import BodegaError, FormatVersionError, InputError, 
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.transport.call_times import encode_times
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 HEADER = struct.Struct("<IBBI")
 CONNECTION_CALL_ID = 0  # An error with this id ends the connection and fails all of its calls.
 # A frame that takes longer than this to arrive is a slow transfer, which extends the timeouts of calls.
