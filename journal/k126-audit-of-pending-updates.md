@@ -6,4 +6,6 @@ A model testing the operator's tools damaged both copies of a pending update bef
 
 **Fix.** It reads every copy of the pending updates and of the retained versions too.
 
+A model testing the first version of this fix found that a paused store cost 0.5 s per pending update. A store that does not answer is now one finding, and is not asked again.
+
 **Test.** `test_the_bytes_of_a_pending_update_are_checked`. **Cost.** The audit downloads those copies.

@@ -6,4 +6,6 @@ A model testing the operator's tools changed one character of the first key node
 
 **Fix.** They take the first key that matches the run manifest. The export fails if none does.
 
+A model testing the first version of this fix found that a key that is not base64 still failed the commands. An unreadable file is now passed over with a warning.
+
 **Test.** `test_key_export_passes_over_a_damaged_key`. **Cost.** One evaluation of the test record.

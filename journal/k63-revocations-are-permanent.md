@@ -9,6 +9,8 @@ A model testing the operator's tools followed the operator's guide, and found fo
 | The previous run's key node | Only gateways were checked for their run, and only by members. | Members, servers and the operator check gateways and key services. `status` also names any process with fewer revocations than the ledger. |
 | A restore | A process ignored a control state with an older topology. | That is part of the handling of restores; see the journal of K15. |
 
+A model testing the first version of this fix found that `status` failed on a read-only copy of the directory, and `node add` on another node's read-only directory. Reports now write only where they can, and `node add` only to the new node.
+
 **Tests.** `tests/cluster/test_revocations.py`.
 
 **Cost.** `init --previous-run` waits 5 s for a stopped run on other machines. `status` may write `members.toml`.

@@ -180,6 +180,8 @@ def test_key_export_passes_over_a_damaged_key(create_cluster, tmp_path):
     update_node_config(cluster.get_node_directory("key-1"), damage_key)
     run_command("key", "export", cluster.path, "--output", tmp_path / "key.toml")
     assert read_config_file(tmp_path / "key.toml", TagKeyFile).tag_key == expected_key
+    (cluster.get_node_directory("key-1") / "node.toml").write_text('tag_key = "?"')
+    run_command("key", "export", cluster.path, "--output", tmp_path / "second.toml")
     update_node_config(cluster.get_node_directory("key-2"), damage_key)
     result = run_command("key", "export", cluster.path, "--output", tmp_path / "other", expected_exit_code=1)
     assert "is damaged" in result.stderr

@@ -16,6 +16,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster, wait_until_serving
 from bodega.node.layout import get_pid_path
+from bodega.node.supervisor import terminate_pids
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.tls import split_address
 from tests.cluster.commands import get_pids, get_status, run_command, start_command, train_texts, wait_until
@@ -148,7 +149,13 @@ def test_up_in_the_foreground_restarts_a_process_of_an_added_node(create_cluster
             asyncio.run(wait_until_serving(cluster))
             run_command("node", "add", cluster.path)
             killed_pid = get_pids(cluster)["server-2-store"]
-            os.kill(killed_pid, signal.SIGKILL)
+            supervisor.send_signal(signal.SIGSTOP)
+            terminate_pids([killed_pid])
+            with socket.create_server(
+                split_address(cluster.read_topology().processes["server-2-store"].address)
+            ):
+                supervisor.send_signal(signal.SIGCONT)
+                assert any("restarting it" in line for line in supervisor.stderr)
             wait_until(lambda: get_pids(cluster)["server-2-store"] not in (None, killed_pid), 30)
         finally:
             supervisor.terminate()

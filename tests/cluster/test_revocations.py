@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from unittest import mock
 
 import pytest
 
@@ -72,10 +73,22 @@ def test_a_key_node_of_the_previous_run_is_refused(cluster, create_next_run):
     assert not get_status(next_run).is_healthy
 
 
-def test_revoking_a_name_fails_if_its_member_may_be_unlisted(cluster):
-    run_command("member", "revoke", cluster.path, "library")
-    run_command("member", "revoke", cluster.path, "library")
+def test_reports_need_no_write_access_to_an_old_members_file(cluster, monkeypatch):
     backup = cluster.list_members()
+    run_command("member", "revoke", cluster.path, "library")
+    cluster.write_members(backup)
+    monkeypatch.setattr("bodega.runtime.config_file.open_output_file", mock.Mock(side_effect=PermissionError))
+    run_command("status", cluster.path)
+    assert json.loads(run_command("member", "list", cluster.path, "--json").stdout)[0]["revoked"]
+
+
+@pytest.mark.parametrize("is_backup_after_revocation", [False, True])
+def test_revoking_a_name_fails_if_its_member_may_be_unlisted(cluster, is_backup_after_revocation):
+    backup = cluster.list_members()
+    run_command("member", "revoke", cluster.path, "library")
+    run_command("member", "revoke", cluster.path, "library")
+    if is_backup_after_revocation:
+        backup = cluster.list_members()
     train_texts(cluster, "library", ["record"])
     cluster.write_members(backup)
     result = run_command("member", "revoke", cluster.path, "library", expected_exit_code=2)

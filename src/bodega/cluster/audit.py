@@ -209,13 +209,19 @@ class _Audit:
                     yield location
 
     async def _check_blobs(self, summary: LedgerSummary) -> None:
+        silent_stores = set()
         async for blob_name, digest, receipt_stores in self._iter_needed_blobs(summary):
             for store in self._router.topology.get_blob_stores(blob_name, receipt_stores):
+                if store in silent_stores:
+                    continue
                 try:
                     if await self._compute_blob_digest(store, blob_name, digest) != digest:
                         self._report.findings.append(f"{blob_name} on {store} does not match its digest")
                 except NotFoundError:
                     pass  # Counted below; if the store has just dropped it as damaged, also as a repair.
+                except OutcomeUnknownError as error:
+                    silent_stores.add(store)
+                    self._report.findings.append(f"{store} was not checked from {blob_name} on: {error}")
                 except BodegaError as error:
                     self._report.findings.append(f"{blob_name} on {store} was not checked: {error}")
         for copies in await count_blob_copies(self._router, self._router.topology):

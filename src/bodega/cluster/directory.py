@@ -210,11 +210,7 @@ class ClusterDirectory:
         """Add revocations that the servers have. A members.toml from a backup may lack some."""
         if missing_numbers := set(numbers) - set(self.list_revoked_numbers()):
             with self.lock_files():
-                members = {member.number: member for member in self.list_members()}
-                for number in sorted(missing_numbers):
-                    name = members[number].name if number in members else f"member {number}"
-                    members[number] = Member(number, name, revoked=True)
-                self.write_members(list(members.values()))
+                self.write_members(add_revocations(self.list_members(), missing_numbers))
 
     def get_member(self, name: str) -> Member:
         member = _find_member(self.list_members(), name)
@@ -235,6 +231,14 @@ class ClusterDirectory:
         credentials = plan_credentials(config.plan, member.name, tls)
         create_config_file(output_path, credentials)
         return credentials
+
+
+def add_revocations(listed_members: list[Member], numbers: Iterable[int]) -> list[Member]:
+    members = {member.number: member for member in listed_members}
+    for number in sorted(numbers):
+        name = members[number].name if number in members else f"member {number}"
+        members[number] = Member(number, name, revoked=True)
+    return list(members.values())
 
 
 def _find_member(members: list[Member], name: str) -> Member | None:

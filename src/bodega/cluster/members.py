@@ -1,15 +1,16 @@
 """Each member's totals and state, from members.toml and the ledger."""
 
+import contextlib
 import enum
 import unicodedata
 from collections.abc import Iterable
 
 import msgspec
 
-from bodega.cluster.directory import ClusterDirectory, Member
+from bodega.cluster.directory import ClusterDirectory, Member, add_revocations
 from bodega.cluster.revocation import fetch_revocations
 from bodega.protocol.contributions import MemberTotals
-from bodega.protocol.errors import RetryableError
+from bodega.protocol.errors import InputError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
 
 _LEDGER_TIMEOUT_SECONDS = 5.0
@@ -40,14 +41,17 @@ class MemberReport(msgspec.Struct):
 
 
 async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
+    revoked_numbers: list[int] = []
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            await fetch_revocations(cluster, router)
+            revoked_numbers = await fetch_revocations(router)
             summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
     except RetryableError:
         summary = None
-    return build_member_reports(cluster.list_members(), summary)
+    with contextlib.suppress(InputError):  # A report also works on a read-only copy of the directory.
+        cluster.record_revocations(revoked_numbers)
+    return build_member_reports(add_revocations(cluster.list_members(), revoked_numbers), summary)
 
 
 def build_member_reports(

@@ -187,7 +187,7 @@ def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> None:
         _archive_node_directory(cluster, machine.name)
         write_node_directory(cluster, cluster.read_config(), machine, tag_key)
     if cluster.list_revoked_numbers():
-        write_revocations_to_nodes(cluster)
+        write_revocations_to_nodes(cluster, [cluster.get_node_directory(machine.name)])
 
 
 def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None:

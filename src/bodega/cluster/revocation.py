@@ -1,6 +1,7 @@
 """Revocation. The operator's directory records it first, so that no outage can lose it."""
 
 import contextlib
+from pathlib import Path
 
 import msgspec
 
@@ -22,16 +23,17 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
     If not, it is written to every node directory that is present. That covers a cluster on this host;
     for any other, OutcomeUnknownError is raised.
     """
-    revoked_numbers = cluster.list_revoked_numbers()
+    revoked_numbers = set(cluster.list_revoked_numbers())
     cluster.mark_member_revoked(name)
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
+            revoked_numbers.update(await fetch_revocations(router))
             summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
         # A members.toml from a backup may lack members. The ledger knows the names of the connected ones.
         cluster.mark_member_revoked(name, [Member(s.member_number, s.member_name) for s in summary.sessions])
         cluster.get_member(name)  # Raises InputError for an unknown name.
-        is_repeated = cluster.list_revoked_numbers() == revoked_numbers
+        is_repeated = revoked_numbers.issuperset(cluster.list_revoked_numbers())
         await deliver_revocations(cluster)
         unlisted_numbers = summary.members.keys() - {member.number for member in cluster.list_members()}
         if is_repeated and unlisted_numbers:
@@ -55,17 +57,14 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
 async def deliver_revocations(cluster: ClusterDirectory) -> None:
     """Send the ledger every recorded revocation that it lacks, and record those that only it has."""
     async with cluster.connect_as_operator() as router:
-        known_numbers = await fetch_revocations(cluster, router)
+        cluster.record_revocations(known_numbers := await fetch_revocations(router))
         for number in sorted(set(cluster.list_revoked_numbers()) - set(known_numbers)):
             await router.call_leader(RevokeMember(number), _LEDGER_TIMEOUT_SECONDS)
 
 
-async def fetch_revocations(cluster: ClusterDirectory, router: Router) -> list[int]:
-    """Return the ledger's revocations, after adding them to members.toml."""
+async def fetch_revocations(router: Router) -> list[int]:
     control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
-    numbers = control.revoked_members if control else []
-    cluster.record_revocations(numbers)
-    return numbers
+    return control.revoked_members if control else []
 
 
 async def collect_revocations(cluster: ClusterDirectory) -> None:
@@ -77,14 +76,16 @@ async def collect_revocations(cluster: ClusterDirectory) -> None:
     with contextlib.suppress(RetryableError, AccessDeniedError):  # Another run may have its addresses.
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            await fetch_revocations(cluster, router)
+            cluster.record_revocations(await fetch_revocations(router))
 
 
-def write_revocations_to_nodes(cluster: ClusterDirectory) -> None:
+def write_revocations_to_nodes(cluster: ClusterDirectory, directories: list[Path] | None = None) -> None:
+    """`directories` are by default all node directories that are present."""
+
     def add_revocations(config: NodeConfig) -> NodeConfig:
         numbers = sorted({*config.revoked_members, *cluster.list_revoked_numbers()})
         return msgspec.structs.replace(config, revoked_members=numbers)
 
     with cluster.lock_files():
-        for directory in cluster.list_node_directories():
+        for directory in directories or cluster.list_node_directories():
             update_node_config(directory, add_revocations)

@@ -12,7 +12,7 @@ from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
 from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_restore import is_topology_lost
-from bodega.protocol.errors import ConflictError, RetryableError
+from bodega.protocol.errors import ConflictError, InputError, RetryableError
 from bodega.protocol.ledger_messages import (
     GetLedgerSummary,
     GetModelVersion,
@@ -125,7 +125,8 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
         poll = await _poll_own_processes(cluster, router)
         summary, control = await _ask_ledger(router, poll)
     is_model_missing = await _is_model_missing(router, poll, summary)
-    cluster.record_revocations(control.revoked_members if control else ())
+    with contextlib.suppress(InputError):  # The directory may be a read-only copy.
+        cluster.record_revocations(control.revoked_members if control else ())
     status = _build_status(cluster, router.topology, poll, summary, control)
     if is_model_missing:
         status.is_serving = status.is_healthy = False

@@ -85,7 +85,10 @@ def find_tag_key(cluster: ClusterDirectory) -> TagKeyFile:
     for process in plan.topology.processes.values():
         config_path = layout.get_config_path(cluster.get_node_directory(process.node))
         if process.role == ProcessRole.KEY_SERVICE and config_path.exists():
-            keys.append(read_config_file(config_path, NodeConfig).tag_key)
+            try:
+                keys.append(read_config_file(config_path, NodeConfig).tag_key)
+            except InputError as error:
+                logger.warning("%s", error)  # Another node may have the key.
     if not any(keys):
         raise NotFoundError(f"no node directory in {cluster.path} holds the tag key")
     for key in filter(None, keys):

@@ -199,14 +199,14 @@ class Supervisor:
         for directory in node_directories:
             self._add_node(directory.resolve())
 
-    def _add_node(self, directory: Path) -> None:
+    def _add_node(self, directory: Path, start_count: int = 0) -> None:
         config = read_process_config(directory)
         lock_pid_file(layout.get_pid_path(directory, _SUPERVISOR_NAME))
         # A replaced node has its predecessor's path.
         known_processes = [child.process for child in self._children]
         for info in config.topology.processes.values():
             if info.node == config.name and LocalProcess(directory, info.name) not in known_processes:
-                self._children.append(_Child(LocalProcess(directory, info.name)))
+                self._children.append(_Child(LocalProcess(directory, info.name), start_count=start_count))
 
     def _adopt_started_nodes(self) -> None:
         for directory in map(Path.resolve, self._list_candidates()):
@@ -215,7 +215,7 @@ class Supervisor:
                 if LocalProcess(directory, _SUPERVISOR_NAME).read_pid() is None and any(
                     process.read_pid() for process in list_started_processes(directory)
                 ):
-                    self._add_node(directory)
+                    self._add_node(directory, start_count=1)  # Its bad input must not stop the other nodes.
 
     async def run(self) -> None:
         """Stop every process before returning. Raise InputError if a first start fails on bad input."""
