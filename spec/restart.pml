@@ -10,6 +10,9 @@
  * machines, each with its own disk and mark. A move counts as lost data. Polls are answered at once, which
  * is the assumption that no poll or answer from a machine arrives after the polls of its replacement.
  *
+ * The voters are fixed. Disks from before a change of voters, and so the markers of branches.py and the
+ * witnesses, are not modelled; tests/raft/fork_simulator.py and simulator.py exercise those.
+ *
  * Safety: once replica 0 has counted a quorum, no majority of operational replicas lacks the fact. Such
  * a majority could elect a leader without the entry, or a second leader in the same term.
  *
@@ -152,6 +155,14 @@ inline move_replica() {
     }
 }
 
+#define CAN_ASK(peer) (peer < N && peer != me && !HAS(recovering, me) && !HAS(recovering, peer))
+
+/* A LineageRequest and its answer. */
+inline learn_lineage(peer) {
+    own.current = own.current | BIT(peer);
+    own.other = own.other & ~BIT(peer)
+}
+
 inline check_mark() {
     confirmed[me] = 0;
     for (i : 0 .. 2 * N - 1) { machines[i].nonces = machines[i].nonces & ~BIT(me) }
@@ -223,6 +234,11 @@ end:
     }
 #ifdef MARKS
     :: d_step { HAS(proofs, me) && IS_CONFIRMED -> finish_recovery() }
+    :: d_step { CAN_ASK(0) -> learn_lineage(0) }
+    :: d_step { CAN_ASK(1) -> learn_lineage(1) }
+    :: d_step { CAN_ASK(2) -> learn_lineage(2) }
+    :: d_step { CAN_ASK(3) -> learn_lineage(3) }
+    :: d_step { CAN_ASK(4) -> learn_lineage(4) }
 #endif
 #ifdef LATE_MARK
     :: d_step { !HAS(recovering, me) -> own.is_fact_marked = HAS(holders, me) }

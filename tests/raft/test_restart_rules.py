@@ -71,6 +71,21 @@ def test_restart_during_recovery_keeps_the_proof():
     assert group["b"].recovery is None
 
 
+def test_rebooted_peer_learns_the_lineage_of_a_replica_that_answered_while_recovering():
+    group = start_led_group()
+    group.start_replica("a")
+    group.start_replica("b", is_reboot=True)
+    group.exchange_messages("ab")
+    group.start_replica("c")
+    group.run_rounds("bc", 1)
+    group.run_rounds("abc", 3)
+    group.flush_core("b")  # The driver also flushes an idle replica.
+    group.exchange_messages()
+    group.start_replica("a")
+    group.exchange_messages("ab")
+    assert group["a"].recovery is None
+
+
 def test_rebooted_peer_learns_the_lineage_again():
     group = start_led_group()
     group.start_replica("a", is_reboot=True)

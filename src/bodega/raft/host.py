@@ -280,7 +280,7 @@ class ReplicaHost:
             raise NotFoundError(f"{self._name} runs no replica of {group=}")
         if replica.core.recovery is not None:
             logger.warning("group %s: recovering without %s by operator override", group, list(ignored_peers))
-            replica.core.recovery.ignored_peers = tuple(ignored_peers)
+            replica.core.recovery.ignored_peers += tuple(ignored_peers)
 
     def receive_payload(self, payload: bytes) -> None:
         """Raises FormatVersionError or InputError, with no effect, if `payload` cannot be read."""

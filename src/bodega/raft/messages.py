@@ -146,6 +146,12 @@ class PollRequest(Message, tag=6):
     lineage: int | None  # Of the sender's high-water mark, if its log reaches that mark.
 
 
+class LineageRequest(Message, tag=16):
+    """Asks for a PollResponse without announcing a restart."""
+
+    nonce: int
+
+
 class PollResponse(TermMessage, tag=7):
     nonce: int
     position: LogPosition
@@ -223,6 +229,7 @@ AnyMessage: TypeAlias = (
     | AppendResponse
     | TimeoutNow
     | PollRequest
+    | LineageRequest
     | PollResponse
     | FetchRequest
     | FetchResponse

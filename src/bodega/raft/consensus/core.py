@@ -30,6 +30,7 @@ from bodega.raft.messages import (
     FetchRequest,
     FetchResponse,
     Heartbeat,
+    LineageRequest,
     LogBase,
     PollRequest,
     PollResponse,
@@ -85,6 +86,7 @@ class RaftCore(ReplicaState):
 
         self._mark = mark
         self._has_mark_changed = False
+        self._peers_with_known_lineage: set[str] = set()
         self._random = random
         self._voted_for: str | None = None
         # The undecided campaign for `term`. It outlasts its timeout, since a vote waits for the voter's sync.
@@ -176,6 +178,8 @@ class RaftCore(ReplicaState):
 
     def handle_tick(self, tick_count: int) -> bool:
         """Return whether the driver may have work. The groups of a process share `tick_count`."""
+        if tick_count % self.settings.election_ticks == 0:
+            self._request_lineages()
         if self._write_ticks is not None:
             self._write_ticks += 1
         self.log.evict_loaded_range()
@@ -245,6 +249,8 @@ class RaftCore(ReplicaState):
                 self._start_campaign(is_pre_vote=False)
             case PollRequest():
                 self._handle_poll(peer, message)
+            case LineageRequest() if self.recovery is None:
+                self._answer_poll(peer, message.nonce, is_confirmed=False)
             case PollResponse() if message.nonce == self.incarnation:
                 self._handle_poll_response(peer, message)
             case FetchRequest():
@@ -492,9 +498,25 @@ class RaftCore(ReplicaState):
                 self._elapsed_ticks = max(self._elapsed_ticks, self.settings.election_ticks - 1)
         is_confirmed = self._mark.observe_poll(peer, request)
         self._has_mark_changed = True
+        if not is_confirmed and request.lineage is not None:  # Other peers may confirm it.
+            self._peers_with_known_lineage.discard(peer)
+        else:
+            self._peers_with_known_lineage.add(peer)
+        self._answer_poll(peer, request.nonce, is_confirmed)
+
+    def _request_lineages(self) -> None:
+        """Ask each voter whose next restart this replica could not confirm."""
+        voters = self.log.membership.voters
+        if self.recovery is None and self.name in voters:
+            for voter in voters:
+                if voter != self.name and voter not in self._peers_with_known_lineage:
+                    self.send_message(voter, LineageRequest(self.incarnation))
+
+    def _answer_poll(self, peer: str, nonce: int, is_confirmed: bool) -> None:
+        recovery = self.recovery
         response = PollResponse(
             self.term,
-            request.nonce,
+            nonce,
             self.log.position,
             self.log.membership,
             self._mark.lineage if recovery is None else None,
@@ -506,6 +528,7 @@ class RaftCore(ReplicaState):
     def _handle_poll_response(self, peer: str, response: PollResponse) -> None:
         if response.lineage is not None:  # After a reboot, this replica has no other record of it.
             self._mark.peer_lineages[peer] = (response.lineage,)
+            self._peers_with_known_lineage.add(peer)
             self._has_mark_changed = True
         if self.recovery is not None:
             self.recovery.handle_poll_response(peer, response)
