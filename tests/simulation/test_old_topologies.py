@@ -8,10 +8,14 @@ from msgspec.structs import replace
 
 from bodega.cluster.forks import describe_forks
 from bodega.cluster.status import poll_cluster
+from bodega.node.control import CONTROL_FORMAT_VERSION, SavedControlState
+from bodega.node.layout import get_control_path
 from bodega.node.topology_restore import list_awaited_voters, supersede_lost_topology
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.topology import LEDGER_GROUP, Topology
+from bodega.runtime.checked_file import write_checked_file
+from bodega.runtime.disk import Disk
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from tests.simulation.scripting import ScriptedMember, get_host, wait_for_leaders
 from tests.simulation.test_restore import copy_servers, create_scenario_runner
@@ -209,5 +213,35 @@ def test_lost_topology_stays_while_its_voters_are_silent_unless_they_are_ignored
         assert await supersede_lost_topology(router, leader, lost, voters) == []
         await wait_for_placement(cluster, [1, 2, 3])
         assert aggregator.server.context.router.topology.version > lost.version
+
+    run_with_cluster(scenario)
+
+
+def test_old_image_rejoins_although_every_process_that_it_knows_is_gone(run_with_cluster):
+    async def scenario(cluster):
+        await copy_and_move(cluster, [1, 2, 3], [1, 4, 5])
+        topology = cluster.router.topology
+        old_topology = Topology(
+            topology.version - 1,
+            {name: p for name, p in topology.processes.items() if p.node in cluster.nodes[:3]},
+            {
+                group: [get_registry(cluster, number).name for number in (1, 2, 3)]
+                for group in topology.replicas
+            },
+        )
+        for server in cluster.get_node_servers("server-2") + cluster.get_node_servers("server-3"):
+            server.kill(loses_power=True)
+        for server in cluster.get_node_servers("server-1"):
+            restore_files(server, "data")
+            path = get_control_path(server.directory, server.name)
+            write_checked_file(
+                Disk(),
+                path,
+                SavedControlState(old_topology, [], cluster.credentials.manifest.run_id),
+                CONTROL_FORMAT_VERSION,
+            )
+            server.start()
+        await asyncio.sleep(0.1)
+        await wait_for_placement(cluster, [1, 4, 5])
 
     run_with_cluster(scenario)

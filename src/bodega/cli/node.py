@@ -72,7 +72,8 @@ def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout
 def replace_node(cluster: ClusterDirectory, node: str, timeout_seconds: float) -> None:
     """Give a destroyed node an empty directory, with the same name and address.
 
-    It copies its data from its peers. For another address, use `node add`, then `node remove`.
+    It copies its data from its peers, which loses nothing if they have kept their disks.
+    For another address, use `node add`, then `node remove`.
     """
     asyncio.run(_start_nodes(cluster, asyncio.run(nodes.replace_node(cluster, node)), timeout_seconds))
 

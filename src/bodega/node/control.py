@@ -18,14 +18,14 @@ _POLL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
 
 
-class _SavedControlState(ControlState, frozen=True):
+class SavedControlState(ControlState, frozen=True):
     run_id: str = ""  # Empty unless the node's configuration has `requires_run_marker`.
 
 
 def load_control_state(path: Path, configured_topology: Topology, run_id: str = "") -> ControlState:
     """The saved topology counts only if it is from `run_id`. Revocations count in every run."""
     try:
-        saved = read_checked_file(path, _SavedControlState, CONTROL_FORMAT_VERSION)
+        saved = read_checked_file(path, SavedControlState, CONTROL_FORMAT_VERSION)
     except (FileNotFoundError, CorruptionError):
         return ControlState(configured_topology)
     is_current = saved.run_id == run_id and saved.topology.version >= configured_topology.version
@@ -44,7 +44,7 @@ async def follow_control_state(
             if state is not None:
                 apply_state(state)
                 revoked_members.update(state.revoked_members)
-                saved = _SavedControlState(router.topology, sorted(revoked_members), run_id)
+                saved = SavedControlState(router.topology, sorted(revoked_members), run_id)
                 await asyncio.to_thread(
                     write_checked_file, router.runtime.disk, path, saved, CONTROL_FORMAT_VERSION
                 )

@@ -1,0 +1,17 @@
+# K15: a cold copy never served after replicas had moved
+
+**Found by** models testing the core and the operator's tools. After a healing or a `node add`, a restore of every `data/` left groups without a leader.
+
+**Cause.** `run/*.control` and `cluster.toml` kept the later topology. Registries did not open the restored replicas that it had moved
+away, and no process accepted the ledger's lower version.
+
+**Fix.** A registry runs every replica on its disk, and deletes one only on the word of the group's leader (`node/surplus_replicas.py`).
+The restored ledger commits its topology again until its version is above the lost one (`node/topology_restore.py`), unless the lost topology's voters
+may still have the later history. `status` names that wait, and `force-recovery` ends it.
+
+Resetting each process to the lower version was considered. Any process, member or file that missed the reset would spread the
+lost topology again. The first version also brought back the copy's addresses, where no process listened any more; the test of stored data showed that.
+
+**Tests.** `test_every_process_follows_a_ledger_that_was_restored_on_all_servers` in `tests/simulation/test_old_topologies.py`, and `tests/cluster/test_restores.py`.
+
+**Cost.** One log entry per lost version. A moved replica is deleted after one more round trip, and a removed node, which may ask for nothing, keeps its last replicas on its disk.

@@ -1,0 +1,25 @@
+# K2: one old image overwrote two intact disks
+
+**Found by** a model testing the core. A run grew from one server to three. After a power loss, the first server started from an
+image of before the growth. 1,000 done tags became 0 on every replica, and `status` and `audit` passed.
+
+**Cause.** The image named that server as the sole voter, in its log and its topology, so it elected itself. Its new term
+outranked the intact logs, and the other two replaced their committed entries.
+
+**Fix.** The membership holds a random marker for each change of voters, and for the first term after a restart
+(`raft/consensus/branches.py`). Voters change only once the previous marker is committed, so a log proves that even after a reboot.
+A replica takes nothing from a log that lacks a committed marker, and keeps its files in place. The replica on the old
+branch stops serving, and renames its directory once the later branch has recovered. [K3](k3-old-disks-form-second-cluster.md) makes such a fork rare.
+
+Counting the changes of voters was considered. A count cannot tell a fork from a follower that lags, and equal terms and indexes
+pass Raft's log matching. Letting the branch with more changes always win was rejected too: one forgotten machine could undo an intended restore.
+
+**Limits.** A growth from one voter to two is not protected, as one disk of two is no minority. Changes that 0.3.0 made have no markers.
+If the voters changed on both branches, the operator chooses.
+
+**Tests.** `tests/raft/fork_simulator.py`, and `test_fork_of_isolated_old_images_is_reported_and_moved_aside` in
+`tests/simulation/test_old_topologies.py`.
+
+**Cost.** The Raft payload has version 4. Each marker adds about 15 bytes to the membership for the rest of the run; append requests carry it only until the follower has acknowledged.
+A deposed leader whose first entry never committed, and whose voters were then mostly replaced, also moves its data aside.
+That happened 3 times in 700 seeds of the Raft simulator; it costs a copy and a report.

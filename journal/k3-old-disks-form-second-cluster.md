@@ -1,0 +1,24 @@
+# K3: old images formed a second cluster
+
+**Found by** a model testing the core. Servers restored from images of before a growth elected their own leaders. Done records read
+as unclaimed and were accepted again.
+
+**Cause.** Recovery trusted the voters in the old log and the old topology, and nothing brought those servers a newer one.
+
+**Fix.** A starting registry asks other nodes for their topology before a replica without a mark recovers
+(`node/topology_discovery.py`), and the replica waits while a majority of the desired voters is silent. A sole voter needs one answer.
+
+**What cannot be fixed.** Old voters that reach no process with a later topology have the same disks and get the same messages as
+after a power loss at the time of the image. There they must resume, so here they serve too, and what they confirm is lost. At
+the first contact the markers of [K2](k2-old-sole-voter-overwrites-majority.md) end that, and `status` and `audit` report it (`cluster/forks.py`).
+
+**A related hole.** Seed 1198 of the Raft simulator lost a committed entry: a replica returned to an earlier machine, and a peer that had
+become a voter after the move confirmed its old lineage. A peer with a later change of voters now confirms nothing. By reading, a former voter
+that missed both the move and its own removal still could.
+
+**Tests.** `tests/simulation/test_old_topologies.py`, and
+`test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move` in `tests/raft/test_restart_rules.py`.
+
+**Cost.** Three new waits, all only without a mark, and all ended by `force-recovery`: up to 2 s if a witness does not answer; a single
+server waits for one other node; and a replica waits while a majority of its desired voters is down. The first version made
+the audit of a stopped single server time out, because it starts no other node. The audit now waives the witnesses.
