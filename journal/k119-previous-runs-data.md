@@ -13,4 +13,5 @@ Key services are left out, because their usage is meant to carry over.
 
 **Test.** `tests/node/test_run_marker.py`.
 
-**Cost.** A new field in `cluster.toml` and `node.toml`. A directory that has lost only that file is refused until the operator creates it or moves the directory away.
+**Cost.** A new field in `cluster.toml` and `node.toml`. A model reviewing the fix showed that losing that one file stopped the next start. So there are two now,
+and a running process restores them every second. A directory that loses both while stopped is refused until the operator creates one or moves it away.

@@ -11,6 +11,7 @@ may still have the later history. `status` names that wait, and `force-recovery`
 
 Resetting each process to the lower version was considered. Any process, member or file that missed the reset would spread the
 lost topology again. The first version also brought back the copy's addresses, where no process listened any more; the test of stored data showed that.
+And it undid the replacement of key nodes and aggregators, which a model reviewing the fix found. Only nodes with data go back now.
 
 **Tests.** `test_every_process_follows_a_ledger_that_was_restored_on_all_servers` in `tests/simulation/test_old_topologies.py`, and `tests/cluster/test_restores.py`.
 

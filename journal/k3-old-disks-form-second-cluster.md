@@ -6,7 +6,7 @@ as unclaimed and were accepted again.
 **Cause.** Recovery trusted the voters in the old log and the old topology, and nothing brought those servers a newer one.
 
 **Fix.** A starting registry asks other nodes for their topology before a replica without a mark recovers
-(`node/topology_discovery.py`), and the replica waits while a majority of the desired voters is silent. A sole voter needs one answer.
+(`node/topology_discovery.py`), and the replica waits while a majority of the desired voters is silent. A sole voter waits about 30 s for one answer.
 
 **What cannot be fixed.** Old voters that reach no process with a later topology have the same disks and get the same messages as
 after a power loss at the time of the image. There they must resume, so here they serve too, and what they confirm is lost. At
@@ -20,5 +20,6 @@ that missed both the move and its own removal still could.
 `test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move` in `tests/raft/test_restart_rules.py`.
 
 **Cost.** Three new waits, all only without a mark, and all ended by `force-recovery`: up to 2 s if a witness does not answer; a single
-server waits for one other node; and a replica waits while a majority of its desired voters is down. The first version made
+server waits about 30 s if no other node answers; and a replica waits while a majority of its desired voters is down. The first version made
 the audit of a stopped single server time out, because it starts no other node. The audit now waives the witnesses.
+That wait also had no limit at first, and a model reviewing the fix showed a single server waiting for a dead aggregator.

@@ -7,6 +7,7 @@ import pytest
 from bodega.cluster.machines import Machine, assign_consecutive_ports, create_local_machines
 from bodega.cluster.planning import plan_topology
 from bodega.node import topology_changes as changes
+from bodega.node.topology_restore import merge_lost_topology
 from bodega.protocol.errors import InputError
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 
@@ -207,3 +208,17 @@ def test_ledger_of_six_machines_shares_processes_only_if_the_shards_need_them(sh
     shard_processes = {name for voters in shard_voters for name in voters}
     assert shard_processes.isdisjoint(topology.replicas[LEDGER_GROUP]) == is_dedicated
     assert len({voters[0] for voters in shard_voters}) == len(shard_voters) == (shard_count or 31)
+
+
+def test_restore_undoes_the_addition_of_a_server_but_not_the_replacement_of_an_aggregator():
+    restored = create_topology(3)
+    successor = Machine("successor", "successor.test", roles=(ProcessRole.AGGREGATOR,))
+    grown = add_active_servers(restored, describe_server("added"), successor)
+    merged = merge_lost_topology(restored, finish_all_moves(changes.retire_nodes(grown, ["aggregator"])))
+    assert {process.node for process in merged.processes.values()} == {
+        "server-1",
+        "server-2",
+        "server-3",
+        "successor",
+    }
+    assert (merged.replicas, merged.removed_nodes) == (restored.replicas, ["added", "aggregator"])

@@ -17,7 +17,7 @@ from bodega.protocol.topology import LEDGER_GROUP, Topology
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
-from tests.simulation.scripting import ScriptedMember, get_host, wait_for_leaders
+from tests.simulation.scripting import ScriptedMember, get_host
 from tests.simulation.test_restore import copy_servers, create_scenario_runner
 
 
@@ -121,7 +121,7 @@ def test_old_images_of_all_former_voters_rejoin_without_a_fork(run_with_cluster,
     run_with_cluster(scenario)
 
 
-def test_sole_voter_waits_for_one_other_node_after_a_power_loss(run_with_cluster):
+def test_sole_voter_waits_a_limited_time_for_another_node_after_a_power_loss(run_with_cluster):
     async def scenario(cluster):
         await move_groups(cluster, [1])
         for server in cluster.servers.values():
@@ -131,11 +131,14 @@ def test_sole_voter_waits_for_one_other_node_after_a_power_loss(run_with_cluster
         assert not has_leading_replica(get_registry(cluster, 1))
         (aggregator,) = cluster.get_node_servers("aggregator-1")
         aggregator.start()
-        await wait_for_leaders(cluster)
+        await cluster.wait_until(lambda: cluster.find_leader(LEDGER_GROUP), 10)
         aggregator.kill()
         get_registry(cluster, 1).kill()  # It keeps its mark.
         get_registry(cluster, 1).start()
-        await wait_for_leaders(cluster)
+        await cluster.wait_until(lambda: cluster.find_leader(LEDGER_GROUP), 5)
+        get_registry(cluster, 1).kill(loses_power=True)
+        get_registry(cluster, 1).start()
+        await cluster.wait_until(lambda: cluster.find_leader(LEDGER_GROUP), 40)
 
     run_with_cluster(scenario)
 

@@ -158,3 +158,17 @@ def test_process_that_runs_through_a_restore_gets_and_keeps_every_revocation(run
         assert all(server.server.rpc_server.revoked_members == {7, 8} for server in cluster.servers.values())
 
     run_with_cluster(scenario)
+
+
+def test_process_starts_after_losing_its_run_markers_while_running_or_one_while_stopped(run_with_cluster):
+    async def scenario(cluster):
+        server = cluster.servers["server-1-store"]
+        for path in list(server.data_directory.glob("run-id-*")):
+            path.unlink()
+        await asyncio.sleep(2)
+        server.kill(loses_power=True)
+        min(server.data_directory.glob("run-id-*")).unlink()
+        server.start()
+        await cluster.wait_until(lambda: server.server and server.server.rpc_server.listening.is_set(), 10)
+
+    run_with_cluster(scenario)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, cast
 from bodega.node.control import follow_control_state, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
-from bodega.node.run_marker import claim_data_directory
+from bodega.node.run_marker import claim_data_directory, maintain_run_marker
 from bodega.node.self_check import SelfCheck
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
@@ -90,6 +90,9 @@ class ServerProcess:
                 )
                 tasks.create_task(self._self_check.run())
                 tasks.create_task(self._publish_reports())
+                if self.info.role in (ProcessRole.REGISTRY, ProcessRole.STORE):
+                    directory, run_id = self.context.data_directory, self.context.config.manifest.run_id
+                    tasks.create_task(maintain_run_marker(router.runtime.disk, directory, run_id))
                 if self.info.role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):
                     tasks.create_task(follow_gateway_reports(router, self.info))
         finally:

@@ -19,6 +19,7 @@ _TIMEOUT_SECONDS = 2.0
 _MIN_INTERVAL_SECONDS = 0.25
 _MAX_INTERVAL_SECONDS = 4.0
 _WITNESS_COUNT_PER_ROLE = 4
+_SOLE_VOTER_WAIT_SECONDS = 30.0  # For nodes that start later. The run must resume even if none does.
 
 
 class TopologyDiscovery:
@@ -36,10 +37,13 @@ class TopologyDiscovery:
         """Ask once at the start, and then while a replica waits for another process than its leader."""
         has_answer, interval_seconds = False, _MIN_INTERVAL_SECONDS
         awaited_names: list[str] = []
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + _SOLE_VOTER_WAIT_SECONDS
         while True:
             has_answer |= await self._exchange_topologies(awaited_names)
             self._configure_groups()
-            self._host.set_awaited_witnesses([] if has_answer else self._list_required_witnesses())
+            has_waited = has_answer or loop.time() >= deadline
+            self._host.set_awaited_witnesses([] if has_waited else self._list_required_witnesses())
             await asyncio.sleep(interval_seconds)
             interval_seconds = min(2 * interval_seconds, _MAX_INTERVAL_SECONDS)
             while not (awaited_names := self._list_awaited_processes()):

@@ -12,6 +12,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from bodega.node.status_poll import StatusPoll
+from bodega.node.topology_changes import DATA_ROLES
 from bodega.node.topology_discovery import adopt_newest_topology, offer_topology
 from bodega.protocol.errors import BodegaError, NotLeaderError
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
@@ -55,8 +56,8 @@ async def _compare_topologies(router: Router, leader: str) -> None:
     }
     for name in holders.values():
         topology = await router.call_process(name, GetTopology())
-        if name in gateways:  # Its word changes no address.
-            others = {n: p for n, p in topology.processes.items() if p.role != ProcessRole.GATEWAY}
+        if name in gateways:  # Its word adds no process, and changes no address.
+            others = {n: p for n, p in topology.processes.items() if p.role in DATA_ROLES}
             topology = replace(topology, processes=others | router.topology.processes)
         if awaited_voters := await supersede_lost_topology(router, leader, topology):
             logger.warning("the ledger lacks the topology of %s, and waits for %s", name, awaited_voters)
@@ -119,12 +120,26 @@ async def supersede_lost_topology(
 
 
 def merge_lost_topology(restored: Topology, lost: Topology) -> Topology:
-    """A restore of the data undoes no change to a node's addresses. Nodes that were added since have left."""
-    nodes = {process.node for process in restored.processes.values()}
-    processes = restored.processes | {
-        name: process
-        for name, process in lost.processes.items()
-        if name in restored.processes or (process.node in nodes and process.role == ProcessRole.GATEWAY)
+    """Take the nodes that hold data from `restored`, and the other nodes and all addresses from `lost`."""
+    restored_nodes, lost_nodes = _list_data_nodes(restored), _list_data_nodes(lost)
+    processes = {
+        name: process for name, process in restored.processes.items() if process.node in restored_nodes
     }
-    known_nodes = {*restored.removed_nodes, *lost.removed_nodes, *(p.node for p in lost.processes.values())}
-    return replace(restored, processes=processes, removed_nodes=sorted(known_nodes - nodes))
+    for name, process in lost.processes.items():
+        if process.node in restored_nodes:
+            is_kept = name in processes or process.role == ProcessRole.GATEWAY
+        else:
+            is_kept = process.node not in lost_nodes
+        if is_kept:
+            processes[name] = process
+    known_nodes = {*restored.removed_nodes, *lost.removed_nodes, *lost_nodes}
+    return replace(
+        restored,
+        processes=processes,
+        retiring_processes=[name for name in restored.retiring_processes if name in processes],
+        removed_nodes=sorted(known_nodes - {process.node for process in processes.values()}),
+    )
+
+
+def _list_data_nodes(topology: Topology) -> set[str]:
+    return {process.node for process in topology.processes.values() if process.role in DATA_ROLES}
