@@ -27,6 +27,7 @@ from bodega.protocol.process_messages import (
     GroupStatus,
     StateDigest,
 )
+from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.request import GroupRequest, Request
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
@@ -84,6 +85,7 @@ class RegistryService:
             WatchGroups: functools.partial(watch_groups, self.host, self._context.groups_changed),
             ClaimTags: self._claim_tags,
             ReadEvents: self._read_events,
+            RelayLedgerRequest: self._relay_request,
             GetStateDigest: self._compute_state_digest,
             ForceRecovery: self._force_recovery,
         }
@@ -175,6 +177,12 @@ class RegistryService:
             return await self._call_group(peer, request)
         request.may_relay = False
         return await self._context.router.call_process(leader, request, _RELAY_TIMEOUT_SECONDS)
+
+    async def _relay_request(self, peer: Peer, request: RelayLedgerRequest) -> bytes:
+        leader = self.host.get_leader(LEDGER_GROUP)
+        if leader is None or leader not in request.failed_replicas:
+            raise NotLeaderError("the ledger's leader is not one of failed_replicas", leader=leader)
+        return msgspec.msgpack.encode(await self._context.router.call_process(leader, request.request))
 
     async def _claim_tags(self, peer: Peer, request: ClaimTags) -> Any:
         await self._feed.wait_for_batch(get_call_times().needed_time)

@@ -1,9 +1,17 @@
 """How stores and aggregators call the ledger, and read its list of accepted updates."""
 
-from bodega.protocol.errors import InvariantError
+import asyncio
+import contextlib
+from typing import Any
+
+import msgspec
+
+from bodega.protocol.errors import InvariantError, RetryableError
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, ListUpdates
-from bodega.protocol.request import GroupRequest, ResponseT
+from bodega.protocol.relay_messages import RelayableRequest, RelayLedgerRequest
+from bodega.protocol.request import GroupRequest, ResponseT, get_response_type
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
 from bodega.transport.router import Router
 
@@ -14,7 +22,33 @@ async def call_ledger(
     router: Router, request: GroupRequest[ResponseT], timeout_seconds: float | None = None
 ) -> ResponseT:
     """Ask the other replicas early, because the loss of a zone can silence the leader and the next one."""
-    return await router.call_leader(request, timeout_seconds, CHECK_INTERVAL_SECONDS)
+    direct_call = router.call_leader(request, timeout_seconds, CHECK_INTERVAL_SECONDS)
+    if not isinstance(request, RelayableRequest):
+        return await direct_call
+    calls: list[asyncio.Task[ResponseT]] = [
+        asyncio.create_task(direct_call),
+        asyncio.create_task(_call_through_follower(router, request)),
+    ]
+    try:
+        await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        return next(call for call in calls if call.done()).result()
+    finally:
+        cancel_futures(calls)
+
+
+async def _call_through_follower(router: Router, request: RelayableRequest) -> Any:
+    """Wait until a follower reaches a leader that this process does not."""
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        replicas = router.topology.get_group_hosts(request.group)
+        failed_replicas = list(filter(router.health.has_failed, replicas))
+        if 0 < len(failed_replicas) < len(replicas):
+            follower = router.runtime.random.choice(
+                [name for name in replicas if name not in failed_replicas]
+            )
+            with contextlib.suppress(RetryableError):
+                response = await router.call_process(follower, RelayLedgerRequest(request, failed_replicas))
+                return msgspec.msgpack.decode(response, type=get_response_type(type(request)))
 
 
 async def list_updates(

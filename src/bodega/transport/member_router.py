@@ -15,6 +15,7 @@ from bodega.protocol.errors import (
     RetryableError,
     UnreachableError,
 )
+from bodega.protocol.ledger_messages import LedgerRequest
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
@@ -96,7 +97,7 @@ class MemberRouter(Router):
             link = gateways.get_link(link_index) if link_index else gateways.choose_untried_link(tried_links)
             link_index, was_current = 0, link is gateways.current
             try:
-                return [await self._start_gateway_call(link, request, remaining_slack_seconds)]
+                response = await self._start_gateway_call(link, request, remaining_slack_seconds)
             except RetryableError as error:
                 self.last_error = error
                 if isinstance(request, ShardRequest) and not has_failed:
@@ -106,6 +107,14 @@ class MemberRouter(Router):
                 if isinstance(error, UnreachableError) or not (was_current or error.retry_after_seconds):
                     tried_links.append(link)
                 raise
+            # Transfers use only the current gateway, and only stores on the ledger's side take uploads.
+            if (
+                isinstance(request, LedgerRequest)
+                and gateways.current in tried_links
+                and gateways.current.report.defects
+            ):
+                gateways.select_link(link)
+            return [response]
 
         with failure_scope:
             responses = await retry_call(self.runtime.random, make_attempt)

@@ -1,0 +1,27 @@
+"""The request with which a process that is cut off from the ledger's leader asks it through a follower."""
+
+from typing import TypeAlias
+
+from bodega.protocol import ledger_messages as messages
+from bodega.protocol.request import NODES, Request
+
+# Not GetBlobRetention: a store that is cut off from the leader should refuse uploads.
+RelayableRequest: TypeAlias = (
+    messages.GetModelVersion
+    | messages.GetAggregationState
+    | messages.ListUpdates
+    | messages.PublishModelVersion
+    | messages.ReportAggregationProgress
+)
+
+
+class RelayLedgerRequest(Request[bytes]):
+    """Return the leader's response in MessagePack. Refused unless the leader is one of `failed_replicas`."""
+
+    roles = NODES
+    request: RelayableRequest
+    failed_replicas: list[str]
+
+    @property
+    def wait_seconds(self) -> float:
+        return getattr(self.request, "wait_seconds", 0.0)
