@@ -8,6 +8,8 @@
 | In a split of two servers from three, members on a minority gateway renewed their leases and never uploaded. | Every gateway reported `no_route`, so nobody moved, and transfers use only the current gateway. | A member moves to the gateway that answers a ledger request which its own could not route. |
 | One cut link between the aggregator and the leader stopped the model. | Only the shards' feed was relayed. | A follower relays the aggregator's requests when its leader is among the replicas that the aggregator finds failed. |
 
+A store's first report to a new leader also voided a `CheckBlob` in flight, which cost the uploader a needless `conflict`. The leader now asks once more.
+
 **Tests.** `tests/simulation/test_partial_partitions.py` and `tests/ledger/test_incarnations.py`.
 
 **Cost.** A new request between servers, `RelayLedgerRequest`. A relayed call waits 0.25 s first. While a replica of the ledger is down, each waiting

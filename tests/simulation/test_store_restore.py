@@ -12,7 +12,7 @@ from tests.simulation.test_restore import copy_servers
 
 
 @pytest.mark.parametrize("is_listing_updates", [False, True])
-@simulate(node_count=1)
+@simulate(node_count=3)
 async def test_store_keeps_the_updates_that_are_accepted_after_a_restore(harness, is_listing_updates):
     cluster = harness.cluster
     [aggregator] = cluster.get_node_servers("aggregator-1")

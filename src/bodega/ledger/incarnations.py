@@ -51,6 +51,14 @@ class StoreIncarnations:
 
     async def find_copies(self, key: BlobKey, copies: Copies) -> Copies:
         """Ask the stores of `copies` whose incarnation is not known to be current. Return the copies now."""
+        change_counts = [self._change_counts[store] for store in copies]
+        copies = await self._check_copies(key, copies)
+        # A report voids the answer in flight, and each store's first report to a new leader is a change.
+        if change_counts != [self._change_counts[store] for store in copies]:
+            copies = await self._check_copies(key, copies)
+        return copies
+
+    async def _check_copies(self, key: BlobKey, copies: Copies) -> Copies:
         calls = {
             store: self._start_check(store, key)
             for store, incarnation in copies.items()
