@@ -225,10 +225,14 @@ class TaskState:
             records.append_entries(claimer.take_entries(chunk_stop - records.taken_count))
             if records.taken_count >= batch_stop:
                 return
-            await engine.wait_until(
-                lambda: hot_queue or has_ended() or not engine.has_pending_records(),
-                engine.settings.linger_seconds,
-            )
+            claimer.is_batch_incomplete = True
+            try:
+                await engine.wait_until(
+                    lambda: hot_queue or has_ended() or not engine.has_pending_records(),
+                    engine.settings.linger_seconds,
+                )
+            finally:
+                claimer.is_batch_incomplete = False
             self._is_exhausted = not hot_queue and not claimer.session.has_ended
 
     async def _read_records(self, session: Session, batch_size: int) -> None:

@@ -61,6 +61,7 @@ class Claimer:
         shard_count = backlog.shard_count
 
         self.max_update_records = 0  # Nothing is claimed while this is 0.
+        self.is_batch_incomplete = False  # The trainer has taken records, but waits for more.
         self.hot_queue = RecordQueue(backlog.store)
         self.held_record_count = 0  # In the hot queue, in a task or in a submission.
         self.declined_record_count = 0  # They stay claimed until the session ends (P5).
@@ -256,6 +257,8 @@ class Claimer:
         return int(indexes[indexes.searchsorted(self._order_index) % len(indexes)]) if len(indexes) else None
 
     def _compute_slack_seconds(self) -> float:
+        if self.is_batch_incomplete:
+            return 0.0
         supply_seconds = self._consumption.estimate_supply_seconds(len(self.hot_queue))
         return min(_MAX_SLACK_SECONDS, _SLACK_SUPPLY_FRACTION * self._win_ratio * supply_seconds)
 
