@@ -7,7 +7,7 @@
 **Cause.** Each update chose its own buffers.
 
 **Fix.** `init` marks the buffers in the schema of a `mean` run, and the stores refuse an update with any other set. The client always sends that set. It refuses an undeclared buffer
-only if it has changed, so a model from elsewhere with constant buffers keeps working.
+only if it has changed or [was rounded](k139-rounded-buffer.md), so a model from elsewhere with constant buffers keeps working.
 
 Letting the first update fix the set would have let one broken member lock out all others.
 

@@ -1,5 +1,6 @@
 """Buffers and integers of a `mean` run, from `submit` to the export."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,6 +12,7 @@ from bodega.node.process_config import read_process_config
 from bodega.protocol.blob_sizes import compute_max_update_bytes
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.manifest import Encoding
 from bodega.protocol.tensors import (
     decode_tensors,
     encode_tensors,
@@ -84,3 +86,14 @@ def test_client_takes_an_undeclared_buffer_only_if_it_is_constant(config):
 def test_store_refuses_other_buffers_than_those_of_the_initial_model(config, buffer_names):
     with pytest.raises(InputError, match="buffer of the run's initial model"):
         validate_update(config.model_schema, encode_update(ZEROS, b"", buffer_names))
+
+
+def test_undeclared_buffer_is_not_replaced_with_its_rounded_download(config):
+    table = np.arange(8192, dtype=np.float32)
+    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"table": table})))
+    change = WeightChange({"table": 0 * table}, ["table"], False)
+    manifest = msgspec.structs.replace(config.manifest, download_encoding=Encoding.BF16)
+    with pytest.raises(InputError, match="does not declare"):
+        encode_change(change, model, manifest)
+    earlier_manifest = msgspec.structs.replace(manifest, has_fixed_buffers=False)
+    assert not read_buffer_names(encode_change(change, model, earlier_manifest))

@@ -30,3 +30,4 @@ def test_member_alone_gets_its_bf16_variance_and_its_repeated_steps(start_new_cl
             assert submit_weights(task, model).accepted
         exported = safetensors.torch.load_file(client.download_model(model_path).path)
     torch.testing.assert_close(exported, dict(model.state_dict()), rtol=0, atol=0)
+    assert exported["running_var"].min() > 0

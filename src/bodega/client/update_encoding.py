@@ -10,7 +10,7 @@ import numpy.typing as npt
 
 from bodega.client.model_copy import MAX_COPIED_BYTES, Model
 from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import encode_delta
+from bodega.protocol.encodings import encode_delta, find_rounded_names
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, list_buffer_names
@@ -95,10 +95,16 @@ def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManife
     if isinstance(names, str) or not isinstance(names, Collection) or set(names) - model.schema.keys():
         raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
     float_names = {name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
-    if not manifest.has_fixed_buffers:
-        return float_names.intersection(names)
+    rounded_names, base = find_rounded_names(model.schema, manifest), view_tensors(model.data)
+    if not manifest.has_fixed_buffers:  # A rounded download must not replace a constant.
+        return {
+            name
+            for name in float_names.intersection(names)
+            if name not in rounded_names or change.delta[name].any()
+        }
     for name in sorted(float_names.intersection(names).difference(run_names)):
-        if change.delta[name].any():  # A constant one may travel as a delta of zero.
+        # A constant one may travel as a delta of zero, unless the trainer has got rounded values.
+        if change.delta[name].any() or (name in rounded_names and base[name].any()):
             raise InputError(
                 f"tensor {name!r} is submitted as a buffer, but the run's initial model does not declare "
                 f"it under {BUFFER_NAMES_KEY}; the operator must list every buffer there before `init`"
