@@ -37,6 +37,7 @@ from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.settings import ShardSettings
+from bodega.store.space_limits import compute_upload_reserve_bytes
 from bodega.transport.call_times import get_call_times
 from bodega.transport.credits import CallQueue
 from bodega.transport.server import Handlers, NotificationHandlers
@@ -64,6 +65,7 @@ class RegistryService:
                 name, DeliverRaftPayload(payload)
             ),
             min_free_disk_bytes=context.config.get_settings("shard", ShardSettings).min_free_disk_bytes,
+            reserved_disk_bytes=compute_upload_reserve_bytes(context.config),
         )
         self.host.has_backlog = self._claim_queues.has_backlog
         self._feed = FeedSubscription(
