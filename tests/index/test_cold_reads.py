@@ -152,3 +152,14 @@ def test_sampler_tests_every_extent_after_a_sampled_miss():
     assert sampler.find_uncached(np.vstack([resident, absent[:64]])).tolist() == list(range(1000, 1064))
     assert sampler.find_uncached(np.vstack([resident, absent[:1]])).tolist() == [1000]
     assert len(sampler.find_uncached(absent)) == 1000
+
+
+def test_single_uncached_extent_is_found_after_any_number_of_hits():
+    """A read of it through the mapping would raise SIGBUS on a bad sector."""
+    memory = np.frombuffer(mmap.mmap(-1, 4096 * mmap.PAGESIZE), np.uint8)
+    memory[0] = 1
+    resident, absent = [memory.ctypes.data, 100], [memory.ctypes.data + memory.size - mmap.PAGESIZE, 100]
+    sampler = ResidencySampler()
+    for hit_count in range(3):
+        assert len(sampler.find_uncached(np.array([resident] * 10_001))) == 0
+        assert sampler.find_uncached(np.array([resident] * hit_count + [absent])).tolist() == [hit_count]

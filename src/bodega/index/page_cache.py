@@ -1,9 +1,7 @@
-"""Keeps reads of mapped files from blocking the event loop on the disk.
+"""Keeps reads of mapped files off the disk.
 
-A system call per read would cost more than the lookup itself. So while reads hit the page cache,
-only a sample is tested with mincore(2); after one miss, every read is, until misses stop. The
-expected number of major faults on the loop before that switch is `_SAMPLE_STRIDE`, whatever the
-miss rate. If the whole sample of a batch misses, the rest counts as uncached without a test.
+A major page fault blocks the event loop, and on a bad sector it kills the process with SIGBUS. So each read
+is first tested with mincore(2). If a whole sample of a batch misses, the rest counts as uncached untested.
 """
 
 import mmap
@@ -18,7 +16,6 @@ from bodega.index.kernel import compile_kernel
 ExtentArray = npt.NDArray[np.int64]
 
 _SAMPLE_STRIDE = 64
-_HITS_BEFORE_SAMPLING = 8192
 _MIN_COLD_SAMPLE_COUNT = 4
 _PAGE_BYTES = mmap.PAGESIZE
 
@@ -26,11 +23,11 @@ _mincore = types.ExternalFunction("mincore", types.int32(types.int64, types.int6
 
 
 @compile_kernel
-def _find_uncached(extents: ExtentArray, first_row: int, stride: int, rows: npt.NDArray[np.int64]) -> int:
+def _find_uncached(extents: ExtentArray, stride: int, rows: npt.NDArray[np.int64]) -> int:
     """List the uncached ones of every `stride`-th extent in `rows`, and return their count."""
     residency = np.empty(2, np.uint8)
     uncached_count = 0
-    for row in range(first_row, len(extents), stride):
+    for row in range(0, len(extents), stride):
         start = extents[row, 0] & -_PAGE_BYTES
         size = extents[row, 0] + extents[row, 1] + 8 - start  # Kernels read whole words.
         residency[0] = 0
@@ -43,25 +40,13 @@ def _find_uncached(extents: ExtentArray, first_row: int, stride: int, rows: npt.
 
 
 class ResidencySampler:
-    def __init__(self) -> None:
-        self._required_hit_count = _HITS_BEFORE_SAMPLING  # Nothing is known after a restart.
-        self._next_sample = 0
-
     def find_uncached(self, extents: ExtentArray) -> npt.NDArray[np.int64]:
         """Return the rows of the uncached extents."""
         rows = np.empty(len(extents), np.int64)
-        first_row = self._next_sample
-        self._next_sample = (first_row - len(extents)) % _SAMPLE_STRIDE
-        sample_count = len(range(first_row, len(extents), _SAMPLE_STRIDE))
-        miss_count = _find_uncached(extents, first_row, _SAMPLE_STRIDE, rows)
-        if miss_count == 0 and self._required_hit_count <= 0:
-            return rows[:0]
-        if miss_count == sample_count >= _MIN_COLD_SAMPLE_COUNT:
-            rows = np.arange(len(extents))
-        else:
-            rows = rows[: _find_uncached(extents, 0, 1, rows)]
-        if len(rows):
-            self._required_hit_count = _HITS_BEFORE_SAMPLING
-        else:
-            self._required_hit_count -= len(extents)
-        return rows
+        sample_count = len(range(0, len(extents), _SAMPLE_STRIDE))
+        if (
+            sample_count >= _MIN_COLD_SAMPLE_COUNT
+            and _find_uncached(extents, _SAMPLE_STRIDE, rows) == sample_count
+        ):
+            return np.arange(len(extents))
+        return rows[: _find_uncached(extents, 1, rows)]

@@ -1,7 +1,9 @@
 """A registry process: hosts its replicas of the ledger and the shards, and routes requests to them."""
 
 import asyncio
+import contextlib
 import functools
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, cast
 
@@ -31,6 +33,7 @@ from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.request import GroupRequest, Request
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
+from bodega.raft.errors import is_damage_error
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
@@ -161,14 +164,29 @@ class RegistryService:
             raise NotLeaderError(f"{self._context.process_name} has no running replica of {group}")
         return cast(GroupService, state_machine)
 
+    @contextlib.contextmanager
+    def _report_damage(self, group: str, service: GroupService) -> Iterator[None]:
+        """Start the replica's repair if the body finds damaged data, and raise CorruptionError."""
+        try:
+            yield
+        except (CorruptionError, OSError) as error:
+            if self.host.get_state_machine(group) is not cast(StateMachine, service):
+                raise OutcomeUnknownError(f"this replica of {group} has closed its state: {error}") from None
+            # A missing file only restarts the replica, which then checks its files.
+            if not is_damage_error(error) and not isinstance(error, FileNotFoundError):
+                raise
+            self.host.report_corruption(group, error)
+            raise CorruptionError(str(error)) from error
+
     async def _call_group(self, peer: Peer, request: GroupRequest[Any]) -> Any:
         group = request.group
         try:
-            return await self._get_group_service(group).handle_request(peer, request)
+            service = self._get_group_service(group)
+            with self._report_damage(group, service):
+                return await service.handle_request(peer, request)
         except NotLeaderError as error:
             raise NotLeaderError(str(error), leader=self.host.get_leader(group)) from None
-        except CorruptionError as error:
-            self.host.report_corruption(group, error)
+        except CorruptionError:
             raise OutcomeUnknownError(
                 f"this replica of {group} found damaged data and is repairing"
             ) from None
@@ -199,15 +217,8 @@ class RegistryService:
     async def _compute_state_digest(self, peer: Peer, request: GetStateDigest) -> StateDigest:
         await self.host.wait_for_exact_index(request.group, request.at_index, request.wait_seconds)
         service = self._get_group_service(request.group)
-        try:
+        with self._report_damage(request.group, service):
             return StateDigest(*await service.compute_state_digest())
-        except FileNotFoundError:
-            if self.host.get_state_machine(request.group) is cast(StateMachine, service):
-                raise
-            raise OutcomeUnknownError(f"a snapshot replaced {request.group} during its digest") from None
-        except CorruptionError as error:
-            self.host.report_corruption(request.group, error)
-            raise
 
     async def _force_recovery(self, peer: Peer, request: ForceRecovery) -> None:
         self.host.force_recovery(request.group, request.ignored_peers)
