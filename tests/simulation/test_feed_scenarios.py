@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group
-from tests.simulation.scripting import ScriptedMember, isolate_node
+from tests.simulation.scripting import SHARD_GROUP, ScriptedMember, create_texts, isolate_node, start_client
 from tests.simulation.test_consensus_scenarios import check_scenario
 
 SHARD_COUNT = 3
@@ -59,3 +59,18 @@ def test_events_keep_arriving_when_the_ledgers_leadership_returns(has_dead_conne
         assert 0 < delay_seconds < 1
 
     check_scenario(run_faults, shard_count=SHARD_COUNT)
+
+
+def test_shard_leader_without_a_route_to_the_ledger_reads_events_through_a_voter():
+    async def run_faults(cluster):
+        await asyncio.sleep(5)
+        texts, leader = create_texts("record", 20), cluster.find_leader(SHARD_GROUP)
+        await (await ScriptedMember(cluster).open_session()).claim_texts(texts)
+        topology = cluster.router.topology
+        for node in (topology.processes[name].node for name in topology.replicas[LEDGER_GROUP]):
+            cluster.network.blocked_links |= {(node, leader.peer.name), (leader.peer.name, node)}
+        waiter = start_client(cluster, texts)
+        await cluster.wait_until(lambda: waiter.has_settled, cluster.shape.lease_seconds + 10)
+        assert cluster.find_leader(SHARD_GROUP) is leader
+
+    check_scenario(run_faults, node_count=8)

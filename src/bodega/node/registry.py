@@ -39,6 +39,7 @@ from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
 from bodega.shard import service as shard_service
 from bodega.shard.feed_subscription import FeedSubscription
+from bodega.shard.ledger_route import call_ledger
 from bodega.shard.settings import ShardSettings
 from bodega.store.space_limits import compute_upload_reserve_bytes
 from bodega.transport.call_times import get_call_times
@@ -192,11 +193,13 @@ class RegistryService:
             ) from None
 
     async def _read_events(self, peer: Peer, request: ReadEvents) -> Any:
-        leader = self.host.get_leader(LEDGER_GROUP)
-        if not request.may_relay or leader is None or leader == self._context.process_name:
-            return await self._call_group(peer, request)
-        request.may_relay = False
-        return await self._context.router.call_process(leader, request, _RELAY_TIMEOUT_SECONDS)
+        router, leader = self._context.router, self.host.get_leader(LEDGER_GROUP)
+        may_relay, request.may_relay = request.may_relay, False
+        if may_relay and self._context.process_name not in router.topology.get_group_hosts(LEDGER_GROUP):
+            return await call_ledger(router, request)
+        if may_relay and leader is not None and leader != self._context.process_name:
+            return await router.call_process(leader, request, _RELAY_TIMEOUT_SECONDS)
+        return await self._call_group(peer, request)
 
     async def _relay_request(self, peer: Peer, request: RelayLedgerRequest) -> bytes:
         leader = self.host.get_leader(LEDGER_GROUP)

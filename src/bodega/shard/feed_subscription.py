@@ -14,11 +14,12 @@ import math
 from collections.abc import Callable, Iterator
 
 from bodega.protocol.errors import BodegaError, decode_error
-from bodega.protocol.ledger_messages import EventBatch, FeedReply, ReadEvents
+from bodega.protocol.ledger_messages import EventBatch, ReadEvents
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.batch_interval import LONG_BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.feed import ShardFeed
+from bodega.shard.ledger_route import LedgerRoute
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
@@ -29,8 +30,6 @@ _MAX_CLAIM_DELAY_SECONDS = 2 * _BATCH_OFFSET_SECONDS  # If the ledger is late, o
 _MIN_CLAIM_SLACK_SECONDS = 0.5
 _MIN_READ_INTERVAL_SECONDS = 0.05
 _MAX_READS_PER_SECOND = 1000.0  # Of all processes together, which share the ledger's one core.
-_HEDGE_DELAY_SECONDS = 0.25  # Registries are few, so they can look for a new leader sooner than members do.
-_TIMEOUT_SECONDS = 1.5  # After the poll's own wait.
 
 
 class FeedSubscription:
@@ -41,6 +40,7 @@ class FeedSubscription:
         self._feeds_changed = ChangeSignal()
         self._is_read_urgent = False
         self._poll_scope: asyncio.Timeout | None = None  # Of the outstanding poll, if that waits.
+        self._route = LedgerRoute(context.router, context.process_name)
         self._is_stale = False
         self._batch_due: asyncio.Event | None = None  # While claims wait for it.
         self._long_batch_end_time = -math.inf  # Until then, claims are expected at each long batch interval.
@@ -106,11 +106,8 @@ class FeedSubscription:
         router = self._context.router
         may_relay = any(map(router.health.is_suspect, router.topology.replicas[LEDGER_GROUP]))
         try:
-            reply: FeedReply = await router.call_leader(
-                ReadEvents(list(cursors.values()), wait_seconds, may_relay or self._is_stale),
-                wait_seconds + _TIMEOUT_SECONDS,
-                _HEDGE_DELAY_SECONDS,
-            )
+            request = ReadEvents(list(cursors.values()), wait_seconds, may_relay or self._is_stale)
+            reply = await self._route.read_events(request, self._feeds)
         except BodegaError as error:
             if not self._is_stale:
                 logger.warning("the ledger feed is stale: %s", error)
