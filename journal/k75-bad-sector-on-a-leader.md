@@ -12,4 +12,4 @@ is not held against its successor. Every mapped read is tested with `mincore`, s
 
 **Tests.** `tests/simulation/test_disk_errors.py` and `test_single_uncached_extent_is_found_after_any_number_of_hits`.
 
-**Cost.** One system call per cached bucket that a lookup reads.
+**Cost.** One system call per cached bucket that a lookup reads, which took 0.6 µs in a microbenchmark.

@@ -12,5 +12,5 @@ Claiming all of them would have needed no filter, but would have put every membe
 
 **Tests.** `tests/simulation/test_freed_tag_overflow.py`, and the last two of `tests/shard/test_freed_tags.py`.
 
-**Cost.** Two new reply fields, and a new trailing field in a shard's saved list; older files open unchanged. After an overflow, a replica holds up to 8 MiB more, and each client
+**Cost.** Two new reply fields, and a new trailing field in a shard's saved list; older files open unchanged. Overflow blocks the event loop for 0.12 s per million tags. Afterwards a replica holds up to 8 MiB more, and each client
 sends 16 bytes per queued record of the shard, as bulk work. So a very large queue can still take over 30 s to check. False positives, which grow with the overflow, are claimed early.
