@@ -6,7 +6,8 @@
 
 **Cause.** The output path was checked only for being a regular file.
 
-**Fix.** An export replaces only an empty file, or one with a plausible safetensors header length. Refusing every existing file, as the other commands do, would break periodic exports.
+**Fix.** An export replaces only an empty file, or one with a valid safetensors header. Checking only the header's length let a file of I64 tokens pass.
+ Refusing every existing file, as the other commands do, would break periodic exports.
 
 **Test.** `test_finished_member_downloads_the_final_model` in `tests/client/test_model_download.py`.
 

@@ -9,9 +9,11 @@ The client refuses if similar tensors have at least 16, and more than half, of t
 
 A first version summed the variances over all tensors, so a few large values decided. It refused any delta in which BatchNorm's variances grew by 70%.
 
-After one step from zero, the next honest delta resembles the weights too. So the check applies only to a task on version 0, or to arrays that `load_model` returned.
-Copies of the weights on a later version are left to the outlier limits. `sum` runs are not checked.
+After one step from zero, the next honest delta resembles the weights too. So on a later version the delta must also contain the initial model: its distance from the weights must be
+under half of that model's norm. I first checked instead whether the arrays were those from `load_model`, which refused a subtraction in place and missed a copy.
+
+**What remains.** After version 0, a model that started near zero is not checked, and neither is a run of an earlier release. `sum` runs are never checked.
 
 **Tests.** `tests/client/test_weights_as_delta.py`.
 
-**Cost.** A trainer that subtracts in place, on a model that started near zero, may be refused and must pass new arrays.
+**Cost.** A sample of each tensor is compared in every `submit`.

@@ -7,6 +7,7 @@
 **Cause.** The relative limit needs three other members, because one tiny trial run would otherwise set it.
 
 **Fix.** Until then, the largest accepted update stands for the median. A maximum cannot be lowered by a trial run, and if there were only trial runs, the limit is still half of the initial model's norm.
+With only that floor, one trial locked out the honest members of a model with a small initialization. So until two other members have a sample, a root mean square of 3 always passes.
 The run's first update is compared with the initial model. The operator's guide has the table.
 
 **What remains.** Nothing shows the honest size of a run's first update, so it may have 30 times the initial model's norm, or a root mean square of 3 if that is more. A trainer that diverges

@@ -21,7 +21,8 @@ def test_finished_member_downloads_the_final_model(cluster, create_member, tmp_p
     output_path = tmp_path / "output" / "model.safetensors"
     with pytest.raises(bodega.InputError, match="existing directory"):
         bodega.download_model(credentials, output_path)
-    for other_path in (credentials, data):
+    np.arange(101, 1000).tofile(tokens_path := tmp_path / "tokens.bin")
+    for other_path in (credentials, data, tokens_path):
         content = other_path.read_bytes()
         with pytest.raises(bodega.InputError, match="not overwritten"):
             bodega.download_model(credentials, other_path)

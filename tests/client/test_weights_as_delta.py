@@ -5,13 +5,12 @@ import types
 import numpy as np
 import pytest
 
-from bodega.client.fake_trainer import FAKE_TENSOR_NAME
+import bodega
 from bodega.client.model_copy import Model
 from bodega.client.update_encoding import check_not_weights
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation
 from bodega.protocol.tensors import encode_tensors
-from tests.client.simulated import create_texts, simulate
+from tests.ledger.released_ledgers import MANIFEST
 
 MATRIX = 0.02 * np.random.default_rng(0).standard_normal((64, 64))
 VARIANCES = np.random.default_rng(1).lognormal(2, 1, 64)
@@ -24,26 +23,31 @@ def create_model(weights):
 
 def test_a_few_values_that_resemble_the_weights_by_chance_pass():
     model = create_model({"weight": np.zeros_like(MATRIX), "bias": np.array([0.1, -0.2])})
-    check_not_weights({"weight": MATRIX / 100, "bias": np.array([0.15, -0.15])}, model)
+    check_not_weights({"weight": MATRIX / 100, "bias": np.array([0.15, -0.15])}, model, MANIFEST)
 
 
 def test_one_tensor_with_large_values_does_not_decide():
     model = create_model({"weight": MATRIX, "running_var": VARIANCES})
-    check_not_weights({"weight": MATRIX.T / 100, "running_var": 0.7 * VARIANCES}, model)
+    check_not_weights({"weight": MATRIX.T / 100, "running_var": 0.7 * VARIANCES}, model, MANIFEST)
     with pytest.raises(InputError, match="weights themselves"):
-        check_not_weights({"weight": 1.01 * MATRIX, "running_var": 1.7 * VARIANCES}, model)
+        check_not_weights({"weight": 1.01 * MATRIX, "running_var": 1.7 * VARIANCES}, model, MANIFEST)
 
 
-@simulate(aggregation=Aggregation.MEAN, node_count=1)
-async def test_loaded_arrays_are_refused_and_an_equal_delta_is_accepted(harness):
-    async with harness.create_client(create_texts(8)) as client:
-        async for task in client.iter_tasks(4):
-            weights = await task.load_model()
-            await harness.train_task(task)
-            step = np.linspace(0, 1, weights[FAKE_TENSOR_NAME].size)
-            weights[FAKE_TENSOR_NAME] += step / 100
-            if task.model_version:  # Version 0 is all zeros.
+@pytest.mark.parametrize("initial_scale", [1, 0.001])
+def test_weights_are_refused_on_a_later_version_and_a_repeated_step_is_not(
+    start_new_cluster, tmp_path, initial_scale
+):
+    (model_path := tmp_path / "model.safetensors").write_bytes(encode_tensors({"w": initial_scale * MATRIX}))
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", model_path=model_path)
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    with bodega.Client(credentials, bodega.Texts(["a", "b"]), tmp_path / "state") as client:
+        for task in client.iter_tasks(1):
+            weights = task.load_model()
+            for _ in task.iter_batches():
+                weights["w"] += MATRIX.T / 20
+            if initial_scale == 1:
                 with pytest.raises(InputError, match="weights themselves"):
-                    await task.submit(weights)
-            assert (await task.submit({FAKE_TENSOR_NAME: step})).accepted
+                    task.submit({"w": weights["w"].copy()})
+            weights["w"] -= task.load_model()["w"]
+            assert task.submit(weights).accepted
     assert task.model_version == 1

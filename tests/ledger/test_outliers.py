@@ -57,17 +57,15 @@ def test_largest_accepted_update_sets_the_limit_until_there_is_a_median(ledger, 
 
 
 @pytest.mark.parametrize(
-    ("model_norm", "first_limit", "limit_after_trial"), [(0.0, 300, 30), (0.2, 30, 0.1), (100.0, 3000, 50)]
+    ("model_norm", "expected_limits"), [(0.0, [300, 30, 30]), (0.2, [30, 30, 0.1]), (100.0, [3000, 50, 50])]
 )
-def test_initial_model_limits_the_first_update_and_outweighs_a_trial(
-    model_norm, first_limit, limit_after_trial
-):
+def test_initial_model_limits_the_first_update_and_outweighs_trials(model_norm, expected_limits):
     detector = OutlierDetector(OutlierState(), 100, model_norm)
-    for expected_limit in (first_limit, limit_after_trial):
-        assert detector.find_outlier(1, NormSample(9999.0, 0, 1), 0.0).max_norm == pytest.approx(
-            expected_limit
-        )
-        detector.record_acceptance(NormSample(1e-9, 0, 1))
+    for member, expected_limit in enumerate(expected_limits):
+        outlier = detector.find_outlier(member, NormSample(9999.0, 0, 1), 0.0)
+        assert outlier.max_norm == pytest.approx(expected_limit)
+        detector.add_sample(member, trial := NormSample(1e-9, 0, 1), 0.0)
+        detector.record_acceptance(trial)
 
 
 def test_small_updates_never_reduce_another_members_weight(ledger):

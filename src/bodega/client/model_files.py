@@ -15,7 +15,7 @@ from bodega.protocol.model_metadata import (
     decode_adapter_layout,
     encode_adapter_layout,
 )
-from bodega.protocol.tensors import Tensors, read_header_length, view_file
+from bodega.protocol.tensors import Tensors, read_schema, view_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.temporary_files import open_output_file
 
@@ -49,9 +49,9 @@ def choose_output_file(path: Path, metadata: Mapping[str, str]) -> Path:
     path = _resolve_adapter_path(path) if ADAPTER_CONFIG_KEY in metadata else path.resolve()
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
         raise InputError(f"--output {path} must name a regular file in an existing directory")
-    if path.exists() and (byte_count := path.stat().st_size):
+    if path.exists() and path.stat().st_size:
         try:
-            read_header_length(map_file(path), byte_count)
+            read_schema(map_file(path))
         except (OSError, InputError) as error:
             raise InputError(
                 f"--output {path} exists and is not a readable safetensors file; it was not overwritten"

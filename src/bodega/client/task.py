@@ -3,7 +3,6 @@
 import asyncio
 import concurrent.futures
 import os
-import weakref
 from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable, Mapping
 from typing import Any, NoReturn, TypeVar
 
@@ -50,7 +49,6 @@ def check_positive_integer(name: str, value: int) -> None:
 class _BaseTask:
     def __init__(self, state: TaskState) -> None:
         self._state = state
-        self._loaded_arrays: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # By id.
 
     def __reduce__(self) -> NoReturn:
         raise create_process_error()
@@ -116,11 +114,6 @@ class _BaseTask:
         """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
         self._state.is_stopped = True
 
-    async def _load_arrays(self) -> Tensors:
-        arrays = await self._state.load_model()
-        self._loaded_arrays.update((id(array), array) for array in arrays.values())
-        return arrays
-
     def _check_not_weights(self, delta: Delta) -> None:
         state = self._state
         if (
@@ -129,15 +122,8 @@ class _BaseTask:
             or not isinstance(delta, Mapping)
         ):
             return
-        # In a later version of a model that started near zero, a true delta may resemble the weights too.
-        if (
-            self.record_count
-            and state.model
-            and (
-                state.model.version == 0 or any(id(array) in self._loaded_arrays for array in delta.values())
-            )
-        ):
-            check_not_weights(delta, state.model)
+        if self.record_count and state.model:
+            check_not_weights(delta, state.model, state.manifest)
 
     def _check_unambiguous(self, delta: Delta, buffer_names: Collection[str] | None) -> None:
         """Statistics and counters change in a forward pass, so only the other tensors show a step."""
@@ -165,7 +151,7 @@ class Task(_BaseTask):
 
     def load_model(self) -> Tensors:
         """Return new writable arrays of the version that was the newest at about this task's first call."""
-        return self._call_on_loop(self._load_arrays())
+        return self._call_on_loop(self._state.load_model())
 
     def wait_for_lease(self) -> bool:
         """Return whether the lease is valid, waiting while that is unknown. `stop` does not end the wait."""
@@ -238,7 +224,7 @@ class AsyncTask(_BaseTask):
 
     async def load_model(self) -> Tensors:
         """See `Task.load_model`."""
-        return await self._load_arrays()
+        return await self._state.load_model()
 
     async def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True

@@ -40,7 +40,7 @@ class WeightChange(NamedTuple):
     buffer_values: Delta | None = None  # Sent instead of base + delta. Other tensors in it are ignored.
 
 
-def check_not_weights(delta: Delta, model: Model) -> None:
+def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
     """Raise InputError if most of a sample of `delta` is much nearer to the weights than to a constant."""
     similar_count = total_count = 0
     for name, tensor in view_tensors(model.data).items():
@@ -57,11 +57,25 @@ def check_not_weights(delta: Delta, model: Model) -> None:
             with np.errstate(all="ignore"):  # Validation names a tensor that is not finite.
                 total_count += (value_count := int(np.count_nonzero(initial != np.median(initial))))
                 similar_count += value_count if np.var(submitted - initial) < np.var(initial) / 4 else 0
-    if similar_count >= _MIN_SIMILAR_VALUE_COUNT and similar_count > total_count / 2:
+    if (
+        similar_count >= _MIN_SIMILAR_VALUE_COUNT
+        and similar_count > total_count / 2
+        and (model.version == 0 or _contains_initial_model(delta, model, manifest))
+    ):
         raise InputError(
-            "the delta holds the weights themselves, which would be added to the model; pass new arrays "
-            "with each tensor's trained value minus its initial value"
+            "the delta holds the weights themselves, which would be added to the model; pass "
+            "each tensor's trained value minus its initial value"
         )
+
+
+def _contains_initial_model(delta: Delta, model: Model, manifest: RunManifest) -> bool:
+    """A true delta may repeat all earlier ones, but then differs from the weights by the initial model."""
+    validate_update(model.schema, view_file(delta))
+    buffer_names, square_sum = list_buffer_names(model.schema, manifest.model_metadata), 0.0
+    for name, weights in view_tensors(model.data).items():
+        if model.schema[name].dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
+            square_sum += float(np.linalg.norm(delta[name].astype(np.float32) - weights)) ** 2
+    return square_sum < (manifest.initial_model_norm / 2) ** 2
 
 
 def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> BlobData:

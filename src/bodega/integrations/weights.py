@@ -96,7 +96,6 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
         buffer_names = {name for name, tensor in tensors.items() if is_buffer(tensor)}
         _check_steps(task, model, any(delta[name].any() for name in delta.keys() - buffer_names))
         values = {name: convert_to_array(tensors[name]) for name in buffer_names}
-        delta = {name: array.view() for name, array in delta.items()}  # `submit` distrusts the loaded arrays.
         if wait:
             return task.submit(delta, buffer_names=buffer_names, buffer_values=values)
         future = task.submit_in_background(delta, buffer_names=buffer_names, buffer_values=values)

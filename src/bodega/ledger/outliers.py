@@ -54,7 +54,7 @@ class OutlierDetector:
         max_scaling = _MAX_WORK_SCALING if self.rule_version >= 4 else math.inf
         median = self._deltas.compute_median(member_number, sample, max_scaling)
         if median == math.inf and self.rule_version >= 4:
-            median = self._estimate_median(sample)
+            median = self._estimate_median(member_number, sample)
         buffer_median = self._buffers.compute_median(member_number, _create_buffer_sample(buffer_norm))
         for is_buffer, norm, max_norm, kind in (
             (False, sample.norm, limits.max_ratio * median, LimitKind.RATIO),
@@ -86,13 +86,15 @@ class OutlierDetector:
             ratios[member_number] = max(ratio, ratios.get(member_number, 0.0))
         return ratios
 
-    def _estimate_median(self, sample: NormSample) -> float:
+    def _estimate_median(self, member_number: int, sample: NormSample) -> float:
         """Return the norm that stands for the median while too few members have a sample."""
         min_norm = _MIN_REFERENCE_RMS * self._norm_per_rms
         if (largest := self._state.largest_accepted) is None:
             return max(self._model_norm or self._norm_per_rms, min_norm)
         [scaled_norm] = _scale_norms(np.array([msgspec.structs.astuple(largest)], np.float64).T, sample)
-        return max(float(scaled_norm), _MIN_MODEL_FRACTION * self._model_norm or min_norm)
+        if self._model_norm and len(self._state.delta_samples.keys() - {member_number}) > 1:
+            min_norm = 0.0  # One member's updates may all be trials.
+        return max(float(scaled_norm), _MIN_MODEL_FRACTION * self._model_norm, min_norm)
 
 
 class _SampleTable:
