@@ -11,6 +11,12 @@ same to a file that it could not read.
 only once the ledger has seen the store's new incarnation, and each of its blobs is either durable in another local file or no longer needed.
 A file that start-up could not read to its end may hold any blob, so it stays until each needed blob is here or on a quorum of other stores.
 
+A model reviewing the first fix found two faults:
+
+- Corrupt files kept their space until all were replaced, which could block their own repair. Start-up now records the key of a large blob with an intact
+  header. One with a readable but corrupt header goes once another store has each needed blob. A repair that waits for space counts as missing.
+- `skip-lost-updates` took an update in unreadable files for lost. A store with such a file now counts as silent, and `status` names it.
+
 The other places that delete or truncate:
 
 | Place | Finding |
@@ -22,6 +28,7 @@ The other places that delete or truncate:
 | The collector's rules | See K5 and K8. |
 
 **Tests.** `tests/store/test_read_errors.py`: a download, the scrub and start-up each meet the error on all stores.
+For the two faults, `test_corrupt_files_make_room_for_their_repair` and `test_update_in_unreadable_files_is_not_reported_as_certainly_lost`.
 
 **Cost.** A damaged file keeps its space while its blob has no other copy, and rereading it takes up to a tenth of the disk's time.
 A download during the error still fails.

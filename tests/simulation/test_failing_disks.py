@@ -1,4 +1,4 @@
-"""A process reports a disk whose syncs fail or hang."""
+"""Disks that fail, hang or run short, as the ledger and the operator see them."""
 
 import asyncio
 import errno
@@ -6,8 +6,49 @@ from unittest import mock
 
 import pytest
 
+from bodega.cluster.lost_updates import find_lost_updates
+from bodega.protocol.ledger_messages import GetModelVersion, ListModelVersions, ListUpdates
 from bodega.protocol.process_messages import GetProcessStatus
 from tests.simulation.test_store_scenarios import SHAPE, check_scenario
+from tests.store.test_read_errors import fail_file_calls
+
+
+def test_update_in_unreadable_files_is_not_reported_as_certainly_lost():
+    async def scenario(cluster, member):
+        [aggregator] = cluster.get_node_servers("aggregator-1")
+        aggregator.kill()
+        await member.train_texts(["text"])
+        [update] = await cluster.router.call_leader(ListUpdates(0))
+        stores = [cluster.servers[f"{node}-store"] for node in cluster.nodes]
+        await asyncio.sleep(15)
+        with fail_file_calls(
+            [path for store in stores for path in store.data_directory.glob("blobs/*")], errno.EIO
+        ):
+            await asyncio.sleep(35)  # Each scrub meets the error.
+            assert await find_lost_updates(cluster.router) == ([update], [store.name for store in stores])
+        await asyncio.sleep(3)
+        assert await find_lost_updates(cluster.router) == ([], [])
+        aggregator.start()
+
+    check_scenario(scenario, SHAPE)
+
+
+def test_retention_stops_growing_while_a_store_is_low_on_space():
+    async def scenario(cluster, member):
+        async def count_retained_versions(numbers):
+            await asyncio.sleep(3)  # The stores measure and report their space.
+            for number in numbers:
+                await member.train_texts([f"text {number}"])
+                await cluster.router.call_leader(GetModelVersion(number, 10.0))
+            return len(await cluster.router.call_leader(ListModelVersions(0, is_retained=True)))
+
+        assert await count_retained_versions(range(1, 6)) == 6
+        disk = cluster.servers[f"{cluster.nodes[0]}-store"].disk
+        with mock.patch.object(disk, "get_free_bytes", return_value=2**30 + 2**27):
+            assert await count_retained_versions(range(6, 9)) == 6
+        assert await count_retained_versions([9]) == 7
+
+    check_scenario(scenario, SHAPE)
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import LARGE_ELEMENT_COUNT, create_chunk, run_scenario
 from tests.store.test_retention import upload_model
 from tests.store.test_store import restart_with_faulty_disk
+from tests.waiting import wait_until
 
 BLOB_BYTES = 8 * LARGE_ELEMENT_COUNT
 
@@ -83,6 +84,23 @@ def test_full_disk_deletes_only_third_copies_that_the_receipt_stores_confirm(tmp
         assert await cluster.find_stores(location.key) == sorted(location.receipt_stores)
 
     run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("damage_offset", [0, BLOB_BYTES // 2])
+def test_corrupt_files_make_room_for_their_repair(tmp_path, damage_offset):
+    async def scenario(cluster):
+        models = [await upload_model(cluster, version) for version in range(8)]
+        cluster.ledger.versions = cluster.ledger.retained_models = models
+        await cluster.stop_process("store-0")
+        for path in cluster.list_files("store-0"):
+            with path.open("r+b") as file:
+                file.seek(damage_offset)
+                file.write(bytes(16))
+        await cluster.start_store("store-0", SharedDisk(tmp_path, 20 * BLOB_BYTES))
+        await wait_until(lambda: cluster.get_metric("store-0", "has_caught_up"))
+        assert cluster.get_metric("store-0", "blob_count") == len(models)
+
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, store_count=2)
 
 
 def test_rejected_upload_returns_its_reservation(tmp_path):

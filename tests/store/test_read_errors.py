@@ -83,6 +83,7 @@ def test_store_with_a_corrupt_copy_has_not_caught_up_until_it_is_replaced(tmp_pa
             assert cluster.get_metric("store-0", "blob_count") == 0
             assert not cluster.get_metric("store-0", "has_caught_up")
             assert path.exists()
+            await wait_until(lambda: not cluster.get_metric("store-0", "unreadable_file_count"))
             for store in cluster.stores[1:]:
                 cluster.running[store].set()
             await wait_until(lambda: cluster.get_metric("store-0", "has_caught_up"))

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from bodega.node.blob_copies import iter_accepted_updates
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.ledger_messages import AcceptedUpdate, DiscardUpdate, GetLedgerSummary, GetModelVersion
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.blobs import locate_blobs
@@ -11,7 +12,7 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 class LostUpdates(NamedTuple):
     updates: list[AcceptedUpdate]  # Not aggregated, not discarded, and on no store that answered.
-    silent_stores: list[str]  # Except those of nodes that the operator is removing.
+    silent_stores: list[str]  # Or unable to read a file. Except those that the operator is removing.
 
 
 async def find_lost_updates(router: Router) -> LostUpdates:
@@ -24,7 +25,13 @@ async def find_lost_updates(router: Router) -> LostUpdates:
         if not update.is_lost
     }
     stores = router.topology.get_process_names(ProcessRole.STORE)
+    poll = StatusPoll()  # First, because a file that becomes readable is then in the index.
+    await poll.ask_processes(router, stores, CALL_TIMEOUT_SECONDS)
     stores_by_key, silent_stores = await locate_blobs(router, stores, list(updates))
+    failing_stores = [
+        name for name, status in poll.statuses.items() if status.metrics["unreadable_file_count"]
+    ]
+    silent_stores = sorted({*silent_stores, *failing_stores, *poll.errors})
     # The stores delete what has been aggregated meanwhile.
     if model := await router.call_leader(GetModelVersion(), CALL_TIMEOUT_SECONDS):
         aggregated_number = model.last_update_number

@@ -281,6 +281,7 @@ class LedgerLeader:
         self, peer: Peer, request: messages.GetBlobRetention
     ) -> messages.BlobRetention:
         await self._check_marks([request.mark])
+        self._submissions.is_store_low_on_space[request.store] = request.is_low_on_space
         challenge = self._submissions.incarnations.record_report(
             request.store, request.incarnation, request.challenge
         )

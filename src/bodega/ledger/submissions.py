@@ -22,6 +22,7 @@ from bodega.transport.service import ServiceContext
 class Submissions:
     def __init__(self, context: ServiceContext, state: LedgerState, leadership: Leadership) -> None:
         self.incarnations = StoreIncarnations(context.router, context.runtime.random)
+        self.is_store_low_on_space: dict[str, bool] = {}
         self._config = context.config
         self._state = state
         self._leadership = leadership
@@ -81,8 +82,14 @@ class Submissions:
         for key, copies in blobs:  # Again, as a store may have restarted while a later blob was checked.
             if not self._has_quorum(copies):
                 return _create_quorum_error(key)
+        max_retained_bytes = MAX_RETAINED_BYTES
+        if any(map(self.is_store_low_on_space.get, self._get_topology().active_stores)):
+            version_bytes = sum(part.byte_count for part in request.model.slices)
+            max_retained_bytes = min(
+                max_retained_bytes, max(1, len(self._state.live.retained_models) * version_bytes)
+            )
         return await self._leadership.propose_command(
-            commands.encode_command(commands.PublishCommand(request.model, MAX_RETAINED_BYTES))
+            commands.encode_command(commands.PublishCommand(request.model, max_retained_bytes))
         )
 
     def _has_quorum(self, copies: Copies) -> bool:

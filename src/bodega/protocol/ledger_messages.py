@@ -381,6 +381,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     # From the previous answer. The mark is checked first, as by VerifyHistory.
     mark: HistoryMark = START_MARK
     challenge: bytes = b""
+    is_low_on_space: bool = False  # Then the number of retained versions does not grow.
 
 
 class GetSessionOwner(LedgerRequest[int]):

@@ -56,6 +56,7 @@ class StoredBlob(msgspec.Struct, gc=False, eq=False):
 class FileScan(NamedTuple):
     blobs: list[StoredBlob]
     is_complete: bool  # Otherwise the file may hold further blobs.
+    damaged_blobs: Sequence[StoredBlob] = ()
 
 
 _encode_metadata = msgspec.msgpack.Encoder().encode
@@ -100,6 +101,17 @@ def scan_records(path: Path, report_damage: Callable[[Path], None] = lambda path
 
 def is_blob_intact(blob: StoredBlob) -> bool:
     return all(read_chunk(blob, offset) for offset in range(0, blob.info.byte_count, MAX_BLOB_CHUNK_BYTES))
+
+
+def has_read_error(path: Path) -> bool:
+    """Tell whether the disk withholds part of the file, whose content may then be intact."""
+    try:
+        with path.open("rb", buffering=0) as file:
+            while file.read(MAX_BLOB_CHUNK_BYTES):
+                pass
+    except OSError as error:
+        return error.errno != errno.ENOENT
+    return False
 
 
 def read_chunk(blob: StoredBlob, offset: int) -> bytes | None:

@@ -41,6 +41,7 @@ class SuspectFile:
     blobs: list[StoredBlob]  # The copies that were dropped from the index.
     possible_keys: list[BlobKey] | None  # Of the records that start-up could not read. None for any key.
     next_read_time: float = 0.0
+    is_unreadable: bool = True  # Until a read shows that it is absent, or that its content is wrong.
 
 
 class BlobStorage:
@@ -83,10 +84,10 @@ class BlobStorage:
             except OSError as error:
                 logger.error("cannot load %s; retrying: %s", self._directory, error)
                 await asyncio.sleep(_LOAD_RETRY_SECONDS)
-        for path, (blobs, is_complete) in files.items():
+        for path, (blobs, is_complete, damaged_blobs) in files.items():
             self.index.add_file(path)
-            if not is_complete:
-                self.suspect_files[path] = SuspectFile([], None)
+            if damaged_blobs or not is_complete:
+                self.suspect_files[path] = SuspectFile(list(damaged_blobs), [] if is_complete else None)
             for blob in blobs:
                 self.index.add_blob(blob)
         self._measure_free_space()
@@ -448,7 +449,7 @@ class BlobStorage:
         scan = blob_format.scan_records(path, report_damage)
         if path.suffix == BLOB_SUFFIX and not all(map(blob_format.is_blob_intact, scan.blobs)):
             report_damage(path)
-            return FileScan([], False)
+            return FileScan([], True, scan.blobs)
         return scan
 
 

@@ -46,6 +46,7 @@ class Collector:
         storage: BlobStorage,
         settings: StoreSettings,
         required_free_bytes: int,
+        retention_free_bytes: int,
     ) -> None:
         """Below `required_free_bytes`, unretained old models are deleted even if they are in use."""
         self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
@@ -59,6 +60,7 @@ class Collector:
         self._index = storage.index
         self._settings = settings
         self._required_free_bytes = required_free_bytes
+        self._retention_free_bytes = retention_free_bytes
         self._contact_deadline = math.inf  # Of the request to the ledger that is in flight.
         self._reset_ledger_state()
 
@@ -146,6 +148,7 @@ class Collector:
                 max(self.retained_models, default=-1),
                 self._mark,
                 self._challenge,
+                self._storage.free_byte_count < self._retention_free_bytes,
             ),
         )
         self._contact_deadline = math.inf

@@ -50,6 +50,7 @@ class Repairer:
         self._collector = collector
         self._is_missing = collector.is_missing
         self._repaired_incarnation = b""
+        self._deferred_blob_count = 0  # Of retained versions, for lack of space.
         self._settings = settings
         self._limits = limits
         self._update_byte_count = update_byte_count
@@ -76,9 +77,10 @@ class Repairer:
             incarnation = collector.incarnation if collector.is_incarnation_reported else b""
             due_count = len(locations) + _MAX_RETAINED_BLOBS_PER_PASS
             locations += self._iter_missing_retained_blobs()
-            self.missing_blob_count = len(locations)
+            self.missing_blob_count = len(locations) + self._deferred_blob_count
             await self._repair_blobs(locations[:due_count])
             self.missing_blob_count = sum(self._is_missing(location.key) for location in locations)
+            self.missing_blob_count += self._deferred_blob_count
             if not self.missing_blob_count:
                 self._repaired_incarnation = incarnation
 
@@ -122,6 +124,7 @@ class Repairer:
         min_time = asyncio.get_running_loop().time() - _LOST_VERSION_RETRY_SECONDS
         known_assignments, self._retained_assignments = self._retained_assignments, {}
         lost_versions, self.lost_versions = self.lost_versions, {}
+        self._deferred_blob_count = 0
         spare_byte_count = self._storage.free_byte_count - self._limits.repair_bytes
         for version, model in reversed(collector.retained_models.items()):
             if collector.model is None or version >= collector.model.version:
@@ -140,7 +143,10 @@ class Repairer:
                     spare_byte_count -= len(locations) * max(
                         (part.byte_count for part in model.slices), default=0
                     )
-                    yield from locations if spare_byte_count > 0 else ()
+                    if spare_byte_count > 0:
+                        yield from locations
+                    else:
+                        self._deferred_blob_count += len(locations)
 
     async def _repair_blobs(self, locations: list[BlobLocation]) -> None:
         size = self._batch_size

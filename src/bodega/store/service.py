@@ -52,7 +52,12 @@ class StoreService:
         )
         self._index = storage.index
         self._collector = collector = Collector(
-            self._name, context.router, storage, settings, limits.update_bytes + update_byte_count
+            self._name,
+            context.router,
+            storage,
+            settings,
+            limits.update_bytes + update_byte_count,
+            limits.retention_bytes,
         )
         self._admission = Admission(context, storage, collector, settings, update_byte_count, limits)
         self._replicator = Replicator(self._name, context.router, storage, settings)
@@ -89,6 +94,7 @@ class StoreService:
             "pending_update_count": len(self._collector.pending_updates),
             "missing_blob_count": self._repairer.missing_blob_count,
             "suspect_file_count": len(self._storage.suspect_files),
+            "unreadable_file_count": sum(file.is_unreadable for file in self._storage.suspect_files.values()),
             "lost_version_count": len(self._repairer.lost_versions),
             "receipts_total": self._receiver.receipt_count,
             "refused_uploads_total": self._receiver.refusal_count,

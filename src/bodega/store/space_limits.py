@@ -19,6 +19,7 @@ class SpaceLimits(NamedTuple):
     repair_bytes: int  # For any other lost copy, and for the next chunk of a blob that was admitted.
     update_bytes: int
     third_copy_bytes: int
+    retention_bytes: int  # Below this, the ledger stops raising the number of retained versions.
 
 
 def compute_space_limits(
@@ -27,7 +28,13 @@ def compute_space_limits(
     repair_bytes = settings.min_free_bytes // 2 + _QUORUM_COPY_COUNT * version_byte_count
     update_bytes = max(settings.min_free_bytes + version_byte_count, repair_bytes + update_byte_count)
     third_copy_bytes = update_bytes + _QUORUM_COPY_COUNT * update_byte_count
-    return SpaceLimits(settings.min_free_bytes // 4, repair_bytes, update_bytes, third_copy_bytes)
+    # Further versions may be retained before the ledger has the report.
+    retention_bytes = (
+        third_copy_bytes + settings.min_free_bytes // 4 + _QUORUM_COPY_COUNT * version_byte_count
+    )
+    return SpaceLimits(
+        settings.min_free_bytes // 4, repair_bytes, update_bytes, third_copy_bytes, retention_bytes
+    )
 
 
 def compute_upload_reserve_bytes(config: NodeConfig) -> int:

@@ -9,8 +9,10 @@ import logging
 from pathlib import Path
 
 from bodega.protocol.store_messages import BlobKey
+from bodega.store.blob_format import has_read_error
 from bodega.store.blob_storage import BlobStorage, SuspectFile
 from bodega.store.collector import Collector
+from bodega.store.partial_upload import BLOB_SUFFIX
 from bodega.store.repair import Repairer
 from bodega.transport.blobs import locate_blobs
 from bodega.transport.router import Router
@@ -49,15 +51,24 @@ class SuspectFileResolver:
         if not suspect.possible_keys and not suspect.blobs:
             del self._storage.suspect_files[path]
         elif (start_time := loop.time()) >= suspect.next_read_time:
+            suspect.is_unreadable = await asyncio.to_thread(has_read_error, path)
             for blob in await self._storage.read_suspect_file(path):
                 if collector.is_missing(blob.info.key):
                     logger.warning("the copy of %s in %s is readable again", blob.info.name, path)
                     self._storage.index.add_blob(blob)
-            if suspect.possible_keys and self._repairer.has_caught_up:
-                suspect.possible_keys = await self._find_keys_without_quorum(suspect.possible_keys)
+            if suspect.possible_keys:
+                suspect.possible_keys = await self._filter_endangered_keys(path, suspect.possible_keys)
             suspect.next_read_time = start_time + (loop.time() - start_time) / _READ_TIME_FRACTION
 
-    async def _find_keys_without_quorum(self, keys: list[BlobKey]) -> list[BlobKey]:
+    async def _filter_endangered_keys(self, path: Path, keys: list[BlobKey]) -> list[BlobKey]:
         topology = self._router.topology
+        # A large file with a corrupt header is of no use, and the repairs may need its space.
+        is_corrupt = path.suffix == BLOB_SUFFIX and not (
+            self._storage.suspect_files[path].is_unreadable or await asyncio.to_thread(has_read_error, path)
+        )
+        if not is_corrupt and not self._repairer.has_caught_up:
+            return keys
         stores_by_key, _ = await locate_blobs(self._router, topology.active_stores, keys)
+        if is_corrupt:
+            return [key for key in keys if not stores_by_key[key]]
         return [key for key in keys if not topology.is_blob_quorum(stores_by_key[key])]
