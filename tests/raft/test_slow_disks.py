@@ -101,3 +101,17 @@ async def test_leader_frees_the_log_of_a_lagging_follower_when_its_own_disk_fill
         assert cluster.get_status("a").role == "leader"
         cluster.disks["c"].write_error = None
         await cluster.check_convergence()
+
+
+def test_restarted_replica_is_catching_up_until_it_has_saved_what_it_missed():
+    group = start_led_group()
+    group.propose_command("a")
+    group.run_rounds("ab", 40)
+    group.start_replica("c")
+    group.stalled_disks.add("c")
+    group.run_rounds("abc", 3)
+    assert (group["c"].recovery, group["c"].is_catching_up) == (None, True)
+    assert group["a"].leader.list_lagging_peers() == ("c",)
+    group.resume_disk("c")
+    group.run_rounds("abc", 1)
+    assert (group["c"].is_catching_up, group["a"].leader.list_lagging_peers()) == (False, ())

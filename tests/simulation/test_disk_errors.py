@@ -1,16 +1,19 @@
 """Read errors in request handlers, and disks that fail as a whole."""
 
 import asyncio
+import contextlib
 import errno
 from unittest import mock
 
 import pytest
 
+from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.shard_messages import LookUpTags
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.processes import compute_simulated_tags
-from tests.simulation.scripting import SHARD_GROUP, ScriptedMember, get_host
+from tests.simulation.scripting import SHARD_GROUP, ScriptedMember, get_host, get_replicas, start_load
 from tests.simulation.test_consensus_scenarios import check_scenario
 
 
@@ -36,5 +39,47 @@ def test_unreadable_sector_in_an_audit_starts_a_repair():
         with pytest.raises(CorruptionError, match="injected"):
             await cluster.router.call_process(server.name, GetStateDigest(SHARD_GROUP))
         await cluster.wait_until(lambda: host.get_status()[SHARD_GROUP].damage_count == 1, 5)
+
+    check_scenario(run_faults)
+
+
+@pytest.mark.parametrize(("error_number", "is_replaced"), [(errno.EROFS, True), (errno.ENOSPC, False)])
+def test_spare_replaces_a_responding_server_whose_disk_has_failed(error_number, is_replaced):
+    async def run_faults(cluster):
+        await asyncio.sleep(2)
+        registry = cluster.find_leader(SHARD_GROUP)
+        router, names = registry.server.context.router, {registry.name, f"{registry.peer.name}-store"}
+        with contextlib.ExitStack() as patches:
+            for server in cluster.get_node_servers(registry.peer.name):
+                error = OSError(error_number, "injected")
+                patches.enter_context(
+                    mock.patch.object(server.disk, "measure_sync_seconds", side_effect=error)
+                )
+            await asyncio.sleep(25)
+            assert set(router.topology.inactive_processes) == (names if is_replaced else set())
+            assert (registry.name not in router.topology.get_group_hosts(SHARD_GROUP)) == is_replaced
+        await cluster.wait_until(lambda: not router.topology.inactive_processes, 15)
+
+    check_scenario(run_faults, node_count=4, settings={"healing": {"failure_timeout_seconds": 5.0}})
+
+
+def test_replica_is_reported_while_it_catches_up():
+    async def run_faults(cluster):
+        start_load(cluster, seconds=12)
+        await asyncio.sleep(4)
+        follower = get_replicas(cluster, LEDGER_GROUP)[2]
+
+        async def is_lagging():
+            poll = StatusPoll()
+            await poll.ask_processes(cluster.router, cluster.router.topology.replicas[LEDGER_GROUP], 1.0)
+            assert poll.is_caught_up(LEDGER_GROUP, follower.name)
+            return poll.is_lagging(LEDGER_GROUP, follower.name)
+
+        assert not await is_lagging()
+        follower.endpoint.loop.thread_stall_end = cluster.scheduler.now + 6
+        await asyncio.sleep(5)
+        assert await is_lagging()
+        await asyncio.sleep(3)
+        assert not await is_lagging()
 
     check_scenario(run_faults)

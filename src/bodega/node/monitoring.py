@@ -28,6 +28,8 @@ def serve_monitoring(server: ServerProcess) -> contextlib.AbstractAsyncContextMa
         for group, status in server.get_status().groups.items():
             if status.replica["role"] not in ("leader", "follower") or status.replica["leader"] is None:
                 problems.append(f"{group}: role {status.replica['role']}, leader {status.replica['leader']}")
+            elif status.replica["is_catching_up"]:
+                problems.append(f"{group}: catching up")
         return web.Response(text="\n".join(problems or ["ok"]) + "\n", status=503 if problems else 200)
 
     async def report_metrics(request: web.Request) -> web.Response:

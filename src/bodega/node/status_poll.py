@@ -77,6 +77,19 @@ class StatusPoll:
             for replica in self.get_replicas(group)
         )
 
+    def is_lagging(self, group: str, process_name: str) -> bool:
+        """Tell whether commits would wait for this replica to catch up if another voter stopped."""
+        leader = self.find_leader(group)
+        return (leader is not None and process_name in leader.status.lagging_peers) or any(
+            replica.process_name == process_name and replica.status.is_catching_up
+            for replica in self.get_replicas(group)
+        )
+
+    def has_working_disk(self, process_name: str) -> bool:
+        """Return False too if the process did not answer."""
+        status = self.statuses.get(process_name)
+        return status is not None and not status.metrics.get("is_disk_failing")
+
     def get_current_metric(self, group: str, name: str) -> int | None:
         """Return a value of the group's replicated state, or None unless a replica has replayed its log."""
         replicas = [r for r in self.get_replicas(group) if r.status.has_replayed_log and name in r.metrics]

@@ -22,7 +22,8 @@ logger = logging.getLogger(__name__)
 
 
 class TopologyControllerSettings(msgspec.Struct, frozen=True):
-    # A registry or store that is silent this long loses its data to a spare. Longer than a reboot.
+    # A registry or store that is silent, or has a failed disk, this long loses its data to a spare.
+    # Longer than a reboot.
     failure_timeout_seconds: float = 300.0
     # An inactive process gets data after responding this long, so nodes started together share one plan.
     activation_delay_seconds: float = 3.0
@@ -95,7 +96,7 @@ class TopologyController:
         responding, dead = [], []
         is_activation_due = False
         for name in names:
-            is_responding = name in poll.statuses
+            is_responding = poll.has_working_disk(name)
             was_responding, start_time = previous.get(name, (None, now))
             if was_responding != is_responding:
                 start_time = now

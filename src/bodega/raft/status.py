@@ -21,6 +21,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     applied_index: int = 0
     last_index: int = 0
     has_replayed_log: bool = False  # Until then, its state may be far older than when it last ran.
+    is_catching_up: bool = False  # It lacks entries that were committed while it was down.
+    lagging_peers: tuple[str, ...] = ()  # Of a leader: they lack entries that it committed 3 s ago.
     # The peers whose poll answers or log a recovering replica still needs.
     waiting_for: tuple[str, ...] = ()
     is_unrepairable: bool = False  # Then `waiting_for` names the damaged voters, which are too many.

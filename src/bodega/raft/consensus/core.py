@@ -92,6 +92,7 @@ class RaftCore(ReplicaState):
         # The undecided campaign for `term`. It outlasts its timeout, since a vote waits for the voter's sync.
         self._election: Campaign | None = None
         self._written_term = term
+        self._first_leader_commit_index: int | None = None  # The first that it has heard since its start.
         self._elapsed_ticks = 0  # Since the leader was heard, a vote was granted or a campaign began.
         self._timeout_ticks = settings.election_ticks
         self._acknowledgement: Acknowledgement | None = None
@@ -116,6 +117,11 @@ class RaftCore(ReplicaState):
     @property
     def branch(self) -> Branch:
         return self.get_branch(is_recovering=self.recovery is not None)
+
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether the log lacks entries that were committed before this replica first heard a leader."""
+        return self.log.durable_index < (self._first_leader_commit_index or 0)
 
     def _can_campaign(self) -> bool:
         return self.is_state_machine_open and not self.is_retiring and not self.is_disk_stalled
@@ -417,6 +423,8 @@ class RaftCore(ReplicaState):
             return
         if self.leader is not None:
             raise InvariantError(f"{self.name} and {peer} both lead term {self.term}")
+        if self._first_leader_commit_index is None:
+            self._first_leader_commit_index = request.commit_index
         if self.leader_name != peer:
             self.leader_name, self.campaign, self._election = peer, None, None
             self._reset_timeout()

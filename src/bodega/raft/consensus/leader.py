@@ -23,6 +23,7 @@ from bodega.raft.messages import (
 
 # A follower is caught up if it holds what was committed this many ticks ago.
 _CATCH_UP_TICKS = 4
+_MAX_LAG_TICKS = 30  # The same for the operator, with room for a deferred batch and a slow sync.
 # A backlog postpones the return to the preferred leader, but not for ever: the imbalance may be its cause.
 _BACKLOG_WAIT_FACTOR = 5
 _MAX_DEFERRED_BYTES = 512 * 1024
@@ -76,6 +77,7 @@ class Leader:
         self._is_timeout_sent = False
         self._follower_write_ticks = 0  # Of the outstanding write's age, until a follower's disk was ahead.
         self._recent_commit_indexes = deque([self.first_index], maxlen=_CATCH_UP_TICKS)
+        self._commit_index_history = deque([0], maxlen=_MAX_LAG_TICKS)
         self._update_followers()
         self._append_internal_entry(state.log.membership if state.has_seen_restart else None)
         state.has_seen_restart = False
@@ -224,6 +226,7 @@ class Leader:
                 is_ready = progress.readiness >= Readiness.COLD and self._is_caught_up(progress)
             progress.ready_ticks = progress.ready_ticks + 1 if is_ready else 0
         self._recent_commit_indexes.append(max(self._state.commit_index, self.first_index))
+        self._commit_index_history.append(self._state.commit_index)
         if not is_reconciled or not settings.max_deferral_ticks:
             self.deferred_peers = []
         elif tick_count % settings.max_deferral_ticks == 0:
@@ -322,6 +325,10 @@ class Leader:
 
     def has_active_majority(self, membership: Membership) -> bool:
         return sum(map(self._is_active, membership.voters)) >= membership.majority_count
+
+    def list_lagging_peers(self) -> tuple[str, ...]:
+        min_index = self._commit_index_history[0]
+        return tuple(peer for peer, progress in self.followers.items() if progress.match_index < min_index)
 
     def has_successor(self) -> bool:
         return any(

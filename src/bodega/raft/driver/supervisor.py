@@ -152,6 +152,8 @@ class ReplicaSupervisor:
             applied_index=core.applied_index,
             last_index=log.last_index,
             has_replayed_log=role not in ("recovering", "learner") and self.replica.has_replayed_log,
+            is_catching_up=core.is_catching_up,
+            lagging_peers=() if core.leader is None else core.leader.list_lagging_peers(),
             waiting_for=awaited_peers,
             is_unrepairable=phase is Phase.UNREPAIRABLE,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
