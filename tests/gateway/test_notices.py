@@ -223,3 +223,14 @@ def test_watcher_that_has_missed_its_turn_does_not_wait_behind_all_others(cause)
         await cancel_tasks([freeing, *polls])
 
     run_with_gateway(run_scenario)
+
+
+def test_a_shard_may_be_listed_twice():
+    async def run_scenario(gateway):
+        request = WatchRecords(1, encode_claims([7]) + encode_claims([8]), False, b"", 25.0)
+        poll = asyncio.create_task(gateway.notices.watch_records(Peer(Role.MEMBER, "", 1), request))
+        await asyncio.sleep(0.001)
+        gateway.report_ended_claims(expired_ids=[7])
+        assert (await poll).ended_claim_ids == {0: [7]}
+
+    run_with_gateway(run_scenario)

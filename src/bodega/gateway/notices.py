@@ -320,7 +320,10 @@ class Notices:
 
 
 def _decode_claim_ids(claims: ClaimIds) -> dict[int, set[int]]:
-    return {shard: set(np.frombuffer(data, "<u8").tolist()) for shard, data in claims}
+    claim_ids: dict[int, set[int]] = {}
+    for shard, data in claims:
+        claim_ids.setdefault(shard, set()).update(np.frombuffer(data, "<u8").tolist())
+    return claim_ids
 
 
 def _report_expiry(watcher: _Watcher) -> None:
