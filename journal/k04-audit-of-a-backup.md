@@ -7,4 +7,6 @@ A model testing the operator's tools audited a cold copy while a member waited f
 **Fix.** It starts only registries and stores, which refuse members. It holds the gateways' ports itself, since a gateway of the original directory would forward to the copy's registries.
 It no longer starts aggregators, delivers revocations or adds gateways, and it stops its processes after SIGINT or SIGTERM too.
 
+A model testing the first version killed the audit with SIGKILL. Its registries lived on, the ports were free, and repeated attempts of `up` passed them an update. The registries and stores now inherit the sockets.
+
 **Test.** `test_the_audit_of_a_stopped_cluster_serves_no_member`. **Cost.** None known. The registries still elect leaders and repair damage, so the copy's files change, but no update is added.

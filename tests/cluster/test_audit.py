@@ -18,6 +18,7 @@ from bodega.protocol.ledger_messages import ModelVersion
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.shard import storage
+from bodega.transport.tls import split_address
 from tests.cluster.commands import check_model, get_pids, run_command, train_texts, wait_until
 
 TEXTS = [f"record {number}" for number in range(3000)]
@@ -120,6 +121,9 @@ def test_the_audit_of_a_stopped_cluster_serves_no_member(start_new_cluster, tmp_
             await launch_cluster(backup)
         running_names = {name for name, pid in get_pids(backup).items() if pid}
         assert running_names == {"server-1-registry-1", "server-1-store"}
+        store = psutil.Process(get_pids(backup)["server-1-store"])  # It would outlive a killed audit.
+        gateway_address = split_address(backup.read_topology().processes["server-1-gateway"].address)
+        assert gateway_address in [connection.laddr for connection in store.net_connections()]
         gateway = psutil.Process(start_process(cluster, "server-1-gateway"))
         assert gateway.wait(60) == 2
         await run_checks(*arguments, **options)

@@ -27,12 +27,15 @@ _START_TIMEOUT_SECONDS = 60.0
 async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
     """Yield the findings of the start."""
     with hold_start_lock(cluster, is_exclusive=True), contextlib.ExitStack() as cleanup:
-        for process in cluster.list_local_processes():
-            # A gateway that is started from another copy of the directory would forward to this one.
-            if process.role == ProcessRole.GATEWAY:
-                cleanup.enter_context(_reserve_address(process.address))
+        # A gateway that is started from another copy of the directory would forward to this one. The
+        # processes inherit these sockets, so the ports stay taken even if the audit is killed.
+        reservations = [
+            cleanup.enter_context(_reserve_address(process.address)).fileno()
+            for process in cluster.list_local_processes()
+            if process.role == ProcessRole.GATEWAY
+        ]
         cleanup.callback(stop_cluster, cluster)
-        yield await _start_for_audit(cluster)
+        yield await _start_for_audit(cluster, reservations)
 
 
 def _reserve_address(address: str) -> socket.socket:
@@ -45,7 +48,7 @@ def _reserve_address(address: str) -> socket.socket:
         ) from error
 
 
-async def _start_for_audit(cluster: ClusterDirectory) -> list[str]:
+async def _start_for_audit(cluster: ClusterDirectory, reservations: list[int]) -> list[str]:
     async def wait_for_groups(process_names: list[str]) -> None:
         await wait_until_serving(
             cluster,
@@ -59,7 +62,12 @@ async def _start_for_audit(cluster: ClusterDirectory) -> list[str]:
     processes = [process for process in cluster.list_local_processes() if process.role in DATA_ROLES]
     override = asyncio.create_task(ignore_stopped_witnesses(cluster))
     try:
-        await launch_processes(cluster, processes, wait_for_groups)
+        await launch_processes(
+            cluster,
+            processes,
+            wait_for_groups,
+            lambda process: process.spawn(inherited_descriptors=reservations),
+        )
     except OutcomeUnknownError as error:
         findings.append(str(error))
     finally:

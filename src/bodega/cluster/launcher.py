@@ -86,14 +86,14 @@ async def launch_processes(
     cluster: ClusterDirectory,
     processes: Iterable[ProcessInfo],
     wait_until_ready: Callable[[list[str]], Awaitable[None]],
-    cpus: Collection[int] | None = None,
+    spawn_process: Callable[[supervisor.LocalProcess], int],
 ) -> dict[str, int]:
     """Start those of `processes` that are not running, and call `wait_until_ready` with their names.
 
     If one exits, stop the others started. Return the started pids by process name.
     """
     local_processes = {process.name: cluster.get_local_process(process) for process in processes}
-    pids = {name: local.spawn(cpus=cpus) for name, local in local_processes.items() if not local.read_pid()}
+    pids = {name: spawn_process(local) for name, local in local_processes.items() if not local.read_pid()}
     readiness = asyncio.ensure_future(wait_until_ready(list(pids)))
     try:
         while not readiness.done():
@@ -126,7 +126,7 @@ async def launch_cluster(
             cluster,
             [process for process in cluster.list_local_processes() if nodes is None or process.node in nodes],
             lambda names: wait_until_serving(cluster, timeout_seconds, names),
-            cpus,
+            lambda process: process.spawn(cpus=cpus),
         )
     if cluster.list_revoked_numbers():
         await deliver_revocations(cluster)

@@ -67,7 +67,12 @@ class LocalProcess:
     def read_pid(self) -> int | None:
         return read_running_pid(layout.get_pid_path(self.node_directory, self.name))
 
-    def spawn(self, environment: Mapping[str, str] | None = None, cpus: Collection[int] | None = None) -> int:
+    def spawn(
+        self,
+        environment: Mapping[str, str] | None = None,
+        cpus: Collection[int] | None = None,
+        inherited_descriptors: Collection[int] = (),
+    ) -> int:
         """Start it in its own session, with `environment` added to this process's; return its pid."""
         self.log_path.parent.mkdir(mode=0o700, exist_ok=True)
         self.rotate_log()
@@ -79,6 +84,7 @@ class LocalProcess:
                 stdout=log_file,
                 stderr=log_file,
                 start_new_session=True,
+                pass_fds=inherited_descriptors,
             )
         # Detaches the handle. `subprocess` would otherwise reap the child before `poll_exit_code` does.
         pid, process.returncode = process.pid, 0
