@@ -11,6 +11,9 @@ outranked the intact logs, and the other two replaced their committed entries.
 A replica takes nothing from a log that lacks a committed marker, and keeps its files in place. The replica on the old
 branch stops serving, and renames its directory once the later branch has recovered. [K3](k3-old-disks-form-second-cluster.md) makes such a fork rare.
 
+An intact store that reached the old branch first took it for a restore, and deleted pending updates. A ledger now answers no store that has a later topology.
+So after a restore, stores wait until the [lost topology](k15-restore-after-a-move-never-serves.md) is replaced.
+
 Counting the changes of voters was considered. A count cannot tell a fork from a follower that lags, and equal terms and indexes
 pass Raft's log matching. Letting the branch with more changes always win was rejected too: one forgotten machine could undo an intended restore.
 

@@ -88,7 +88,10 @@ def test_no_zone_of_three_or_more_holds_the_majority_of_a_group(zones):
 
     servers = [describe_server(f"server-{number}", zone) for number, zone in enumerate(zones)]
     aggregator = Machine("aggregator", "a.test", roles=(ProcessRole.AGGREGATOR,))
-    check_zones(plan_topology([*servers, aggregator]))
+    check_zones(topology := plan_topology([*servers, aggregator]))
+    if len(topology.replicas[LEDGER_GROUP]) == 3:
+        topology.replicas[LEDGER_GROUP] = [f"{server.name}-registry-1" for server in servers[:5]]
+        check_zones(changes.update_activity(topology, [], []))
     topology = plan_topology([*servers[:3], aggregator])
     for server in servers[3:]:
         check_zones(topology := finish_all_moves(add_active_servers(topology, server)))

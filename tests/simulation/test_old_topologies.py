@@ -11,7 +11,7 @@ from bodega.cluster.status import poll_cluster
 from bodega.node.control import CONTROL_FORMAT_VERSION, SavedControlState
 from bodega.node.layout import get_control_path
 from bodega.node.topology_restore import list_awaited_voters, supersede_lost_topology
-from bodega.protocol.ledger_messages import SetTopology, WatchControlState
+from bodega.protocol.ledger_messages import GetModelVersion, SetTopology, WatchControlState
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP, Topology
 from bodega.runtime.checked_file import write_checked_file
@@ -246,5 +246,30 @@ def test_old_image_rejoins_although_every_process_that_it_knows_is_gone(run_with
             server.start()
         await asyncio.sleep(0.1)
         await wait_for_placement(cluster, [1, 4, 5])
+
+    run_with_cluster(scenario)
+
+
+def test_intact_stores_delete_nothing_on_the_word_of_a_forked_ledger(run_with_cluster):
+    async def scenario(cluster):
+        await move_groups(cluster, [1])
+        member = await ScriptedMember(cluster).open_session()
+        async with member.keep_renewing():
+            copy_servers(cluster)
+            await move_groups(cluster, [1, 2, 3])
+            cluster.get_node_servers("aggregator-1")[0].kill()
+            await member.train_texts(["pending"])
+        for server in cluster.servers.values():
+            server.kill(loses_power=True)
+        for server in cluster.get_node_servers("server-1"):
+            restore_files(server, "data", "run")
+            server.start()
+        await asyncio.sleep(80)  # The session expires on the old branch.
+        for node in cluster.nodes:
+            cluster.servers[f"{node}-store"].start()
+        await asyncio.sleep(20)
+        cluster.clear_faults()
+        await wait_for_placement(cluster, [1, 2, 3])
+        assert (await cluster.router.call_leader(GetModelVersion(1, 30.0))).last_update_number == 1
 
     run_with_cluster(scenario)

@@ -280,6 +280,8 @@ class LedgerLeader:
     async def get_blob_retention(
         self, peer: Peer, request: messages.GetBlobRetention
     ) -> messages.BlobRetention:
+        if self._live.get_topology(self._config.topology).version < request.topology_version:
+            raise RequestRefusedError(f"this ledger lacks topology version {request.topology_version}")
         await self._check_marks([request.mark])
         self._submissions.is_store_low_on_space[request.store] = request.is_low_on_space
         challenge = self._submissions.incarnations.record_report(

@@ -9,9 +9,9 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from bodega.node.placement import SHARD_REPLICA_COUNT, place_replicas
+from bodega.node.placement import SHARD_REPLICA_COUNT, count_replicas, place_replicas
 from bodega.protocol.errors import InputError
-from bodega.protocol.topology import BLOB_REPLICA_COUNT, ProcessInfo, ProcessRole, Topology
+from bodega.protocol.topology import BLOB_REPLICA_COUNT, LEDGER_GROUP, ProcessInfo, ProcessRole, Topology
 
 # The number of nodes with each role below which removing one lowers redundancy or ends the service.
 _REQUIRED_NODE_COUNTS = {
@@ -89,7 +89,10 @@ def update_activity(topology: Topology, responding: Collection[str], dead: Colle
                 healed.requires_two_zones or not topology.requires_two_zones
             ):
                 updated = healed
-    return topology if updated == topology else _place_data(updated)
+    # An earlier release may have placed the ledger's majority in one zone.
+    voter_count = count_replicas(LEDGER_GROUP, list_active_processes(updated, ProcessRole.REGISTRY))
+    is_placed = updated == topology and len(topology.replicas[LEDGER_GROUP]) <= voter_count
+    return topology if is_placed else _place_data(updated)
 
 
 def finish_moves(topology: Topology, moved_groups: Collection[str], are_blobs_copied: bool) -> Topology:

@@ -382,6 +382,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     mark: HistoryMark = START_MARK
     challenge: bytes = b""
     is_low_on_space: bool = False  # Then the number of retained versions does not grow.
+    topology_version: Count = 0  # The store's. A ledger with a lower one may be from an old disk.
 
 
 class GetSessionOwner(LedgerRequest[int]):

@@ -149,6 +149,7 @@ class Collector:
                 self._mark,
                 self._challenge,
                 self._storage.free_byte_count < self._retention_free_bytes,
+                topology_version=self._router.topology.version,
             ),
         )
         self._contact_deadline = math.inf
