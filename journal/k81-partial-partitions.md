@@ -10,6 +10,10 @@
 
 A store's first report to a new leader also voided a `CheckBlob` in flight, which cost the uploader a needless `conflict`. The leader now asks once more.
 
+A store also refused uploads after 1 s without an answer from the ledger, which an election or a slow disk exceeds. After the loss of a zone that sent uploads
+from live stores to dead ones. Two fault tests failed for that in 5 of 80 seeds, and in none with 3 s. The longer timeout is cheap now that the leader knows
+each store's incarnation beforehand.
+
 **Tests.** `tests/simulation/test_partial_partitions.py` and `tests/ledger/test_incarnations.py`.
 
 **Cost.** A new request between servers, `RelayLedgerRequest`. A relayed call waits 0.25 s first. While a replica of the ledger is down, each waiting

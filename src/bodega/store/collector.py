@@ -35,7 +35,7 @@ _LATE_UPLOAD_TIMEOUT_SECONDS = 10.0
 _MAX_LATE_KEY_COUNT = 65_536
 _PASSES_PER_OWNER_CHECK = 10  # Of the sessions that have no blob here.
 _MIN_INTERVAL_SECONDS = 0.01
-_CONTACT_TIMEOUT_SECONDS = 1.0
+_CONTACT_TIMEOUT_SECONDS = 3.0  # Longer than an election, in which a refusal sends uploads to dead stores.
 
 
 class Collector:
