@@ -1,0 +1,55 @@
+"""Runs the scripts in this directory, each of which shows an open bug on real processes.
+
+They take minutes, so only `make test-known-bugs` collects this file.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+# The bug, its script, and whether the script shows it in every run.
+CASES = [
+    ("K84", "blocking_step_delays_takeover", True),
+    ("K84", "takeover_is_late_beside_python_trainer", False),
+    ("K85", "mass_reconnection_loses_leases", False),
+    ("K88", "snapshots_never_finish_on_a_slow_link", True),
+    ("K98", "balancer_pins_members_to_cut_off_gateway", True),
+    ("K99", "downloads_collapse_on_gateway_link", True),
+    ("K100", "idle_connections_cost_the_lease", True),
+    ("K111", "slow_connect_aborts_every_bulk_connection", True),
+    ("K112", "exhausted_quota_strands_tagged_records", True),
+    ("K112", "slow_download_restarts_after_ledger_election", True),
+    ("K125", "audit_passes_with_every_log_corrupted", True),
+    ("K142", "group_sigterm_hangs_pool", True),
+]
+
+
+class PromiseViolationError(Exception):
+    """The script ran to its own check, which failed."""
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.skipif(
+    os.geteuid() != 0 or not all(map(shutil.which, ("unshare", "ip", "tc", "nft"))),
+    reason="the cases need root, iproute2 and nftables for their namespaces",
+)
+@pytest.mark.parametrize(
+    "script_name",
+    [
+        pytest.param(
+            name, marks=pytest.mark.xfail(strict=is_strict, raises=PromiseViolationError, reason=bug_id)
+        )
+        for bug_id, name, is_strict in CASES
+    ],
+)
+def test_promise_holds(script_name):
+    script_path = Path(__file__).with_name(f"{script_name}.py")
+    result = subprocess.run([sys.executable, script_path], capture_output=True, text=True)
+    if violation := re.search("^BUG: (.*)", result.stdout, re.MULTILINE):
+        raise PromiseViolationError(violation[1])
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -1,0 +1,90 @@
+"""Open bugs that need no namespaces. docs/known-bugs.md lists them all."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from bodega import InputError
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.source import iter_texts
+from bodega.cluster.dashboard.training_rate import RateEstimator
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.launcher import stop_cluster
+from bodega.cluster.revocation import collect_revocations, revoke_member
+from bodega.protocol.shard_messages import ClaimTags
+from bodega.protocol.tags import decode_tags
+from bodega.simulation.deterministic.processes import compute_simulated_tags
+from tests.client.simulated import create_texts, simulate
+from tests.cluster.test_training_rate import summarize_run
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@expect_failure("K72: without shuffling, claims reveal the source's order")
+@simulate()
+async def test_claims_hide_the_order_of_the_source(harness):
+    texts = create_texts(200)
+    source_indexes = {tag.tobytes(): index for index, tag in enumerate(compute_simulated_tags(texts))}
+    async with harness.create_client(texts, shuffle=False) as client:
+        await harness.train_all(client)
+    claim = max(harness.list_requests(client, ClaimTags), key=lambda request: len(request.tags))
+    indexes = [source_indexes[tag.tobytes()] for tag in decode_tags(claim.tags)]
+    assert indexes != sorted(indexes)
+
+
+@expect_failure("K110: the dashboard counts a member that has not submitted yet as idle")
+def test_rate_is_right_or_unknown_before_every_member_has_submitted():
+    estimator = RateEstimator()
+    for time in range(0, 60, 2):
+        rate = estimator.add_summary(time, summarize_run([(250, 16, 0), *3 * [(50, 82, 0)]], time))
+    assert rate is None or rate.records_per_second == pytest.approx(400, rel=0.2)
+
+
+@expect_failure("K136: a float16 column has another identity than its JSON form")
+def test_float16_field_keeps_its_identity_or_is_refused(tmp_path):
+    options, path = SourceOptions(text_field=["text", "score"]), tmp_path / "records.parquet"
+    pq.write_table(pa.table({"text": ["record"], "score": np.array([3.8], np.float16)}), path)
+    expected = list(iter_texts([{"text": "record", "score": 3.8}], options))
+    with contextlib.suppress(InputError):
+        assert list(iter_texts([path], options)) == expected
+
+
+@expect_failure("K50: an unquoted file that is also valid quoted CSV is read as quoted")
+def test_unquoted_rows_of_one_column_are_not_merged(tmp_path):
+    texts = ['"It begins here', 'and ends here"']
+    (tmp_path / "records.csv").write_text("\n".join(["text", *texts, ""]))
+    with contextlib.suppress(InputError):
+        assert list(iter_texts([tmp_path / "records.csv"])) == texts
+
+
+@expect_failure("K63: nothing that init can read has a revocation that an old members.toml lacks")
+def test_next_run_keeps_a_revocation_without_the_nodes_files(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    cluster.add_member("library", tmp_path / "library.toml")
+    backup = cluster.list_members()
+    asyncio.run(revoke_member(cluster, "library"))
+    stop_cluster(cluster)
+    cluster.write_members(backup)
+    cluster.nodes_path.rename(tmp_path / "other-machines")
+    asyncio.run(collect_revocations(cluster))
+    next_run = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=cluster.path))
+    assert next_run.list_revoked_numbers()
+
+
+@expect_failure("K143: each distinct row of a declined text takes a task")
+@simulate()
+async def test_rows_of_a_declined_text_share_a_task(harness):
+    task_count, declined_indexes = 0, []
+    async with harness.create_client(50 * ["boilerplate"]) as client:
+        async for task in client.iter_tasks():
+            task_count += 1
+            async for batch in task.iter_batches():
+                declined_indexes += batch.record_indexes
+                batch.mark_declined()
+    assert task_count <= 2
