@@ -11,6 +11,7 @@ The new test showed another fault: with followers' writes at 0.5 s, a handover u
 
 **Tests.** `tests/raft/test_slow_disks.py`, and the overload scenario of `tests/simulation/test_gray_failures.py`. That had been eased to 0.15 s per sync after it failed.
 It has 0.26 s again, with seeds 0 to 9, of which eight failed before the fix.
+Two runs of the original case then had 0 and 2 elections; the second shared its cores with other tests.
 
 **Cost.** If a log write hangs while the probe's syncs succeed, a leader on a loaded disk hands over later: after 3 s instead of 1 s where writes take 0.5 s.
 On slow disks a failed handover refuses proposals for up to 3 s instead of 1 s.

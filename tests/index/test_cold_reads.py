@@ -2,7 +2,10 @@
 
 import asyncio
 import mmap
+import multiprocessing
 import os
+import resource
+import signal
 
 import numpy as np
 import pytest
@@ -163,3 +166,31 @@ def test_single_uncached_extent_is_found_after_any_number_of_hits():
     for hit_count in range(3):
         assert len(sampler.find_uncached(np.array([resident] * 10_001))) == 0
         assert sampler.find_uncached(np.array([resident] * hit_count + [absent])).tolist() == [hit_count]
+
+
+def look_up_with_eviction_after_residency_test(directory):
+    async def run_scenario():
+        index, manifest = await write_index(directory, IndexKind.DONE, IndexSettings())
+
+        def evict_after_test(extents):
+            os.truncate(directory / manifest.file_names[0], HEADER_BYTES)  # Makes the page faults fail.
+            return np.zeros(0, np.int64)
+
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setattr(ResidencySampler, "find_uncached", staticmethod(evict_after_test))
+            with pytest.raises(CorruptionError):
+                await index.lookup_values(TAGS)
+
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K75: a late eviction can still cause SIGBUS")
+def test_unreadable_page_that_is_evicted_after_its_residency_test_raises_an_error(tmp_path):
+    context = multiprocessing.get_context("spawn")
+    process = context.Process(target=look_up_with_eviction_after_residency_test, args=(tmp_path,))
+    process.start()
+    process.join()
+    if process.exitcode not in (0, -signal.SIGBUS):
+        pytest.fail(f"the lookup ended with exitcode={process.exitcode}")
+    assert process.exitcode == 0

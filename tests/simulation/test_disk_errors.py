@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import shutil
 from unittest import mock
 
 import pytest
@@ -12,8 +13,17 @@ from bodega.protocol.errors import CorruptionError
 from bodega.protocol.process_messages import GetStateDigest
 from bodega.protocol.shard_messages import LookUpTags
 from bodega.protocol.topology import LEDGER_GROUP
+from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.processes import compute_simulated_tags
-from tests.simulation.scripting import SHARD_GROUP, ScriptedMember, get_host, get_replicas, start_load
+from bodega.simulation.deterministic.runner import run_scenario
+from tests.simulation.scripting import (
+    SHARD_GROUP,
+    ScriptedMember,
+    get_host,
+    get_replicas,
+    start_load,
+    start_servers,
+)
 from tests.simulation.test_consensus_scenarios import check_scenario
 
 
@@ -28,6 +38,20 @@ def test_unreadable_sector_in_a_lookup_starts_a_repair():
         assert host.get_status()[SHARD_GROUP].damage_count == 1
 
     check_scenario(run_faults)
+
+
+def test_leader_whose_state_directory_is_deleted_stops_failing_requests():
+    async def run_faults(cluster):
+        await start_servers(cluster)
+        await asyncio.sleep(2)
+        server = cluster.find_leader(SHARD_GROUP)
+        server.disk.get_free_bytes = lambda directory: directory.stat() and 2**40
+        shutil.rmtree(server.data_directory / "groups" / SHARD_GROUP / "state")
+        member = await ScriptedMember(cluster).open_session()
+        await asyncio.wait_for(member.register_texts(["record"]), 10)
+
+    failures = run_scenario(run_faults, 0, ClusterShape(shard_count=1)).failures  # Includes logged errors.
+    assert ["replica stopped: FileNotFoundError" in failure for failure in failures] == [True]
 
 
 def test_unreadable_sector_in_an_audit_starts_a_repair():
