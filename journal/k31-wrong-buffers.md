@@ -10,4 +10,12 @@
 
 A trainer that gives only a delta, as with `bodega train --trainer`, still gets base + delta.
 
-**Cost.** Two more arrays per buffer in the state of a version that ends within a round. Buffers lag by up to a round instead of half of one; [K42](k42-one-long-task.md) has the effect on the loss.
+**Cost.** Two more arrays per buffer in the state of a version that ends within a round. Buffers lag by up to a round instead of half of one.
+
+**Effect on the loss.** Seed 1 of the quality table, with this fix and rule version 4 of the ledger. Only the BatchNorm rows changed; the others that I compared agree to four decimals.
+
+| BatchNorm regression | Before | Now |
+|---|---|---|
+| 32 members | 0.4622 | 0.4624 |
+| 256 members, 4 rounds; 8 rounds | 1.034; 0.768 | 0.946; 0.746 |
+| 256 members, simultaneous start | 1.093 | 0.989 |

@@ -31,7 +31,7 @@ limit can therefore be wide, 30 times the median instead of 4, and nothing needs
 The old median was over the 31 most recent members. The new one is over all, so the samples are mirrored in a NumPy array: 49 µs per update with 4,000 members.
 
 **Left open.** Until four members have submitted, an update between the honest size and the absolute limit is accepted. `status` names that
-member later, and the operator can export an earlier version.
+member later, and the operator can export an earlier version. [K43](k43-outliers-among-few-members.md) has since narrowed this.
 
 ## Upgrade
 
