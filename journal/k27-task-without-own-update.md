@@ -12,3 +12,9 @@ The leader derives them from the history, so they outlive an election and need n
 **Test.** `test_new_client_waits_for_the_last_update_of_its_member_after_an_election` in `tests/client/test_aggregation_waits.py`.
 
 **Cost.** A new client may wait for one version, and a task that waits makes one more round trip. Clients of one member wait for each other's large updates. One new request field.
+
+## A restart after a kill
+
+A model that tested this fix killed the lone member during a task. Its next 20 updates got 0.5, because the dead session's task counted until its lease ended.
+`ReportTask` now has a `slot_id`, a hash of the boot id and the inode of the state directory's lock. A session's first report ends the tasks of the member's earlier sessions with that id.
+Their claims stay until their leases end. A restart on another machine, or with another state directory, is not recognized. The test is `tests/client/test_restart_share.py`.

@@ -206,6 +206,23 @@ def test_first_task_with_half_of_the_tokens_gets_half_of_the_weight(ledger):
     assert ledger.list_weights()[-1].share == pytest.approx(0.5)
 
 
+@pytest.mark.parametrize(("member", "slot_id", "expected_share"), [(1, 7, 1), (1, 8, 0.5), (2, 7, 0.5)])
+def test_task_ends_only_with_a_later_session_of_its_member_and_slot(ledger, member, slot_id, expected_share):
+    ledger.apply_command(commands.TaskCommand(1, 1, "killed", 100, 1, 7))
+    ledger.advance_time(0, [commands.Opening(member, "")])
+    ledger.apply_command(
+        commands.TaskCommand(session_id := ledger.live.position, member, "new", 100, 1, slot_id)
+    )
+    assert ledger.submit_update(member, session_id=session_id).share == expected_share
+
+
+def test_delayed_report_of_a_killed_client_does_not_end_the_task_of_its_successor(ledger):
+    ledger.advance_time(0, [commands.Opening(1, "")])
+    for session_id in (ledger.live.position, 1):
+        ledger.apply_command(commands.TaskCommand(session_id, 1, "task", 100, 1, 7))
+    assert ledger.live.position in ledger.live.weighting.tasks
+
+
 def test_slow_members_get_a_part_of_the_weight_like_their_part_of_the_records(ledger):
     """Half of the members need three times as long for a task."""
     versions = dict.fromkeys(range(1, 17), 0)

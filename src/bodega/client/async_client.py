@@ -21,6 +21,7 @@ from bodega.client.record_filter import RecordFilter
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
+from bodega.client.state_directory import compute_slot_id
 from bodega.client.statistics import Statistics
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.task import AsyncTask, check_positive_integer
@@ -90,6 +91,7 @@ class AsyncClient:
                 member.state_directory,
                 use_renewal_process=True,
                 record_filter=record_filter,
+                slot_id=compute_slot_id(member.state_directory),
             )
 
         self._create_engine: Callable[[contextlib.AsyncExitStack], Awaitable[Engine]] = create_engine

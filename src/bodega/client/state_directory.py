@@ -16,6 +16,7 @@ logger = logging.getLogger(__name__)
 
 TAG_CACHE_NAME = "tag-cache"
 
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _SLOT_PREFIX = "concurrent-"
 _LOCK_FILE_NAME = "client.lock"  # Holds a digest of the source that the slot was last used for.
 
@@ -46,6 +47,12 @@ def lock_state_directory(root: Path, source: object) -> Iterator[Path]:
                 "%s serves another client, so this one shares its tags and keeps its state in %s", root, slot
             )
         yield slot
+
+
+def compute_slot_id(slot: Path) -> int:
+    """Return a number that only the successive holders of one lock share, even if the slot is copied."""
+    status, boot_id = (slot / _LOCK_FILE_NAME).stat(), _BOOT_ID_PATH.read_text()
+    return int.from_bytes(hashlib.sha256(f"{boot_id} {status.st_dev} {status.st_ino}".encode()).digest()[:6])
 
 
 def _compute_source_digest(source: object) -> bytes:

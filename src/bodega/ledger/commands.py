@@ -73,6 +73,7 @@ class TaskCommand(msgspec.Struct, array_like=True, tag=6):
     update_id: str
     record_count: int
     task_number: int = 0
+    slot_id: int = 0
 
 
 class DiscardCommand(msgspec.Struct, array_like=True, tag=12):

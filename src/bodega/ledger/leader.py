@@ -169,7 +169,12 @@ class LedgerLeader:
         record_count = min(request.record_count, MAX_UPDATE_RECORDS)
         await self._commit_command(
             commands.TaskCommand(
-                request.session_id, peer.member_number, request.update_id, record_count, request.task_number
+                request.session_id,
+                peer.member_number,
+                request.update_id,
+                record_count,
+                request.task_number,
+                request.slot_id,
             )
         )
 

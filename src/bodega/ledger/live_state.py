@@ -27,6 +27,7 @@ class Session(msgspec.Struct, array_like=True, gc=False):
     # The largest (length, id) of its accepted updates; None if an earlier release opened it. Ids usually
     # count upward, so a new one needs no lookup in the history.
     update_id_bound: tuple[int, str] | None = None
+    slot_id: int = 0  # See ReportTask.
 
 
 class Feed(msgspec.Struct, array_like=True):

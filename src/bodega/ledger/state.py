@@ -271,6 +271,9 @@ class LedgerState:
             return None
         if session.member_number != member_number:
             return _create_ownership_error(session_id)
+        if command.slot_id and not session.slot_id:
+            session.slot_id = command.slot_id
+            self._end_superseded_tasks(session_id, session)
         is_outdated = 0 < command.task_number <= session.last_task_number  # Format 2 has no numbers.
         session.last_task_number = max(session.last_task_number, command.task_number)
         if not command.record_count:
@@ -278,6 +281,14 @@ class LedgerState:
         elif not is_outdated and not self.find_verdict(session_id, member_number, update_id):
             self.live.weighting.start_task(session_id, update_id, member_number, command.record_count)
         return None
+
+    def _end_superseded_tasks(self, session_id: int, session: Session) -> None:
+        """The claims of those sessions last until their leases end."""
+        if self.member_session_counts[session.member_number] > 1:
+            slot = session.member_number, session.slot_id
+            for other_id, other in self.live.sessions.items():
+                if other_id < session_id and (other.member_number, other.slot_id) == slot:
+                    self.live.weighting.end_session(other_id)
 
     def _expire_session(self, session_id: int, is_lost: bool = False) -> None:
         live = self.live

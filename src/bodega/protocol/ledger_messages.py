@@ -113,6 +113,8 @@ class ReportTask(LedgerRequest[None]):
     update_id: UpdateId
     record_count: Count
     task_number: Annotated[int, msgspec.Meta(ge=1, lt=2**53)]
+    # Unless it is 0, the tasks of the member's earlier sessions with this value end: their client has died.
+    slot_id: Count = 0
 
 
 class ShardClaims(msgspec.Struct):

@@ -58,6 +58,7 @@ class Engine:
         state_directory: Path | None,
         use_renewal_process: bool,
         record_filter: RecordFilter | None = None,
+        slot_id: int = 0,
     ) -> None:
         self.corpus = corpus
         self.manifest = credentials.manifest
@@ -66,6 +67,7 @@ class Engine:
         self.history = HistoryVerifier(router)
         self._router = router
         self._record_filter = record_filter
+        self._slot_id = slot_id
         self._outage_monitor = OutageMonitor(router, tagger, self._describe_outage)
         # The tagger checks every batch against this tag, and the ledger checks it against the run's. So a
         # client whose tags are all cached needs no key service.
@@ -183,7 +185,7 @@ class Engine:
         async def send_report() -> None:
             with contextlib.suppress(BodegaError):  # The session's other calls get the same refusal.
                 await self._router.call_leader(
-                    ReportTask(session.session_id, update_id, record_count, task_number)
+                    ReportTask(session.session_id, update_id, record_count, task_number, self._slot_id)
                 )
 
         if self.manifest.aggregation == Aggregation.MEAN and not session.has_ended:
