@@ -12,7 +12,7 @@ A trainer that gives only a delta, as with `bodega train --trainer`, still gets 
 
 **Cost.** Two more arrays per buffer in the state of a version that ends within a round. Buffers lag by up to a round instead of half of one.
 
-**Effect on the loss.** Seed 1 of the quality table, with this fix and rule version 4 of the ledger. Only the BatchNorm rows changed; the others that I compared agree to four decimals.
+**Effect on the loss.** Seed 1 of the quality table, with this fix and rule version 4 of the ledger. Only the BatchNorm rows changed; the other 18 agree to four decimals.
 
 | BatchNorm regression | Before | Now |
 |---|---|---|

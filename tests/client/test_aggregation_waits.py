@@ -121,3 +121,15 @@ async def test_export_counts_skipped_updates_apart(harness, tmp_path):
     models = [await export_model(router, tmp_path / "model", {}, version) for version in (None, 0)]
     assert [model.update_count for model in models] == [2, 0]
     assert [model.skipped_update_count for model in models] == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A task without load_model counts as stale")
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_member_alone_that_keeps_its_own_weights_gets_full_shares(harness):
+    weights = None
+    async with harness.create_client(create_texts(12)) as client:
+        async for task in client.iter_tasks(4):
+            weights = weights or await task.load_model()
+            await harness.train_task(task)
+            await task.submit({name: np.ones_like(values) for name, values in weights.items()})
+    assert [weight.share for weight in await list_weights(harness)] == [1, 1, 1]

@@ -97,3 +97,13 @@ def test_undeclared_buffer_is_not_replaced_with_its_rounded_download(config):
         encode_change(change, model, manifest)
     earlier_manifest = msgspec.structs.replace(manifest, has_fixed_buffers=False)
     assert not read_buffer_names(encode_change(change, model, earlier_manifest))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K37: runs of earlier releases have no fixed buffers"
+)
+def test_weight_is_no_buffer_in_a_run_of_an_earlier_release(config):
+    manifest = msgspec.structs.replace(config.manifest, has_fixed_buffers=False)
+    assert "weight" not in read_buffer_names(
+        encode_change(WeightChange(ZEROS, ["weight"], False), MODEL, manifest)
+    )

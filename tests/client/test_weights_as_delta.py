@@ -1,5 +1,6 @@
 """The check that refuses weights in place of a delta must pass every plausible delta."""
 
+import contextlib
 import types
 
 import numpy as np
@@ -51,3 +52,15 @@ def test_weights_are_refused_on_a_later_version_and_a_repeated_step_is_not(
             weights["w"] -= task.load_model()["w"]
             assert task.submit(weights).accepted
     assert task.model_version == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K115: from zeros, a delta may equal the weights"
+)
+def test_weights_of_a_model_that_started_at_zero_are_refused():
+    model, is_refused = create_model({"weight": MATRIX}), True
+    model.version = 1
+    with contextlib.suppress(InputError):
+        check_not_weights({"weight": 1.01 * MATRIX}, model, MANIFEST)
+        is_refused = False
+    assert is_refused

@@ -148,3 +148,10 @@ def test_refusals_are_bounded_without_forgetting_one_of_an_open_session(ledger):
     assert len(ledger.live.refusals[1]) == MAX_REFUSAL_COUNT + 1
     ledger.apply_command(commands.NormLimitsCommand({LimitKind.RMS: math.inf}))
     assert ledger.apply_command(first_command).rejection == Rejection.OUTLIER
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K43: nothing shows an honest first update's size"
+)
+def test_first_update_with_a_root_mean_square_of_20_is_refused(ledger):
+    assert not ledger.submit_update(1, norm=200.0).accepted

@@ -281,3 +281,10 @@ def test_replicas_agree_wherever_format_1_saved_its_state(tmp_path, saved_entry_
             new.apply_command(commands.decode_command(entry))
         assert msgspec.structs.astuple(new.live.members[1]) == (12, 2, 0, 0, 0, 0, 0)
         assert (new.list_weights(), new.live.lost_leases) == ([None, None], [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K38: a plausible token count cannot be verified"
+)
+def test_fiftyfold_token_count_leaves_the_others_half_of_their_shares(ledger):
+    assert run_rounds(ledger, EQUAL_SIZES | {6: (300, 1_500_000)})[1] >= 1 / 12
