@@ -15,6 +15,7 @@ class LeaderTable:
     def __init__(self, get_voters: Callable[[str], list[str]]) -> None:
         self.on_change: Callable[[str], None] = lambda group: None
         self.hidden_leaders: dict[str, str] = {}  # By group: a leader that only its followers still hear.
+        self.is_node_removed = False  # Then every registry and store refuses this gateway.
         self.changed = ChangeSignal()
         self._get_voters = get_voters
         self._loop = asyncio.get_running_loop()
@@ -38,6 +39,8 @@ class LeaderTable:
         """Tell whether the group's leader, or any that could be elected, is beyond this gateway's reach."""
         if group in self._leaders:
             return False
+        if self.is_node_removed:
+            return True
         voters = self._get_voters(group)
         return group in self.hidden_leaders or 2 * len(self._failed_processes & set(voters)) > len(voters)
 
@@ -52,7 +55,7 @@ class LeaderTable:
         return self._loop.time() - self._loss_times.get(group, self._start_time)
 
     def is_isolated(self) -> bool:
-        return (
+        return self.is_node_removed or (
             not self._leaders and bool(self._loss_times) and all(map(self.is_unreachable, self._loss_times))
         )
 

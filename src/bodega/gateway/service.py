@@ -7,7 +7,7 @@ from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.gateway.routes import RouteReporter
 from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
-from bodega.protocol.errors import BodegaError
+from bodega.protocol.errors import BodegaError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
@@ -32,6 +32,7 @@ class GatewayService:
     def __init__(self, context: ServiceContext) -> None:
         self._router = context.router
         self._manifest = context.config.manifest
+        self._node_name = context.config.name
         self._registry_count = 0
         self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
@@ -64,7 +65,8 @@ class GatewayService:
             tasks.create_task(RouteReporter(router, self._leaders).run())
             while True:
                 topology = router.topology
-                names = topology.get_process_names(ProcessRole.REGISTRY)
+                self._leaders.is_node_removed = is_removed = self._node_name in topology.removed_nodes
+                names = [] if is_removed else topology.get_process_names(ProcessRole.REGISTRY)
                 self._registry_count = len(names)
                 await cancel_tasks([polls.pop(name) for name in list(polls) if name not in names])
                 for name in names:
@@ -102,6 +104,8 @@ class GatewayService:
         return compute_batch_delay(unix_time - _BATCH_OFFSET_SECONDS, interval_seconds)
 
     async def _describe_run(self, peer: Peer, request: DescribeRun) -> RunDescription:
+        if self._leaders.get_leader(LEDGER_GROUP) is None:  # The next run may have replaced this one.
+            raise UnreachableError(f"this gateway reaches no ledger leader of run {self._manifest.run_id}")
         return RunDescription(self._manifest, self._router.topology)
 
     async def _enroll_member(self, peer: Peer, request: EnrollMember) -> str:
