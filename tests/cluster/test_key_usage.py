@@ -1,12 +1,17 @@
 """What the key service's operator sees of the quota, and its handover to the next run."""
 
+import asyncio
 import json
+import os
+import shutil
+from unittest import mock
 
 import msgspec
 import pytest
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.key_usage import read_key_node_config
+from bodega.cluster.key_usage import import_usage, read_key_node_config
+from bodega.cluster.nodes import replace_node
 from bodega.node import layout
 from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import write_config_file
@@ -70,3 +75,44 @@ def test_key_node_on_another_machine_starts_only_with_the_previous_counts(tmp_pa
     for _ in range(2):
         run_command("key", "import-usage", old_node, node)
         assert create_key_service(node).get_metrics()["quota_used_evaluations"] == 123
+
+
+def set_total_limit(node_directory, limit):
+    settings = {"key_service": {"max_total_evaluations": limit}}
+    config = msgspec.structs.replace(read_key_node_config(node_directory), settings=settings)
+    write_config_file(layout.get_config_path(node_directory), config)
+
+
+def test_next_run_keeps_each_nodes_limit_instead_of_the_planned_one(create_cluster, tmp_path):
+    cluster = create_cluster(settings={"key_service": {"max_total_evaluations": 5000}})
+    limits = {"key-1": 2000, "key-2": 9000}
+    for name, limit in limits.items():
+        set_total_limit(cluster.get_node_directory(name), limit)
+    run_command("init", tmp_path / "next", "--previous-run", cluster.path)
+    for name, limit in limits.items():
+        assert get_usage(tmp_path / "next" / "nodes" / name)["max_total_evaluations"] == limit
+
+
+def test_replaced_key_node_keeps_its_usage_or_refuses_to_start(create_cluster):
+    cluster = create_cluster()
+    node = cluster.get_node_directory("key-1")
+    set_total_limit(node, 3000)
+    write_node_usage(node, {7: MemberUsage("archive", 123)})
+    asyncio.run(replace_node(cluster, "key-1"))
+    assert create_key_service(node).get_metrics()["quota_used_evaluations"] == 123
+    assert get_usage(node)["max_total_evaluations"] == 3000
+    shutil.rmtree(node)
+    asyncio.run(replace_node(cluster, "key-1"))
+    with pytest.raises(InputError, match="bodega key import-usage"):
+        create_key_service(node)
+
+
+def test_import_as_root_keeps_the_nodes_owner(create_cluster):
+    old_node, node = map(create_cluster().get_node_directory, ["key-1", "key-2"])
+    if os.geteuid() == 0:
+        os.chown(node, 1234, 1234)
+    with mock.patch("os.geteuid", return_value=0), mock.patch("os.chown", wraps=os.chown) as chown:
+        import_usage([old_node], [node])
+    (path,) = node.rglob(QUOTA_FILE_NAME)
+    assert {call.args[0] for call in chown.call_args_list} == {path, *path.parents[:2]}
+    assert path.stat().st_uid == node.stat().st_uid

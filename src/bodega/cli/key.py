@@ -103,6 +103,10 @@ def print_usage(node_directory: Path, as_json: bool) -> None:
 @click.argument("old_node_directory", metavar="OLD_NODE_DIR", type=PATH)
 @_node_argument
 def import_usage(old_node_directory: Path, node_directory: Path) -> None:
-    """Carry a key service node's quota counts and limits over to the node of the next run."""
+    """Carry a key service node's quota counts and limits over to its replacement or to the next run."""
+    previous_limits = key_usage.read_limits(node_directory)
     key_usage.import_usage([old_node_directory], [node_directory])
+    for name, value in key_usage.read_limits(node_directory).items():
+        if previous_limits.get(name, value) != value:
+            print_progress(f"Changed {name} from {previous_limits[name]} to the old node's {value}.")
     print_progress(f"Imported the counts; `bodega key usage {node_directory}` shows them.")

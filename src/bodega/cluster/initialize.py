@@ -280,7 +280,7 @@ def _write_cluster(
         _bootstrap_replicas(cluster, config.plan.topology, config.plan.manifest.run_id)
         cluster.write_members(previous_run.list_members() if previous_run else [])
         if previous_run is not None:
-            inherit_usage(previous_run, cluster, config.plan.topology)
+            inherit_usage(previous_run, cluster, config.plan)
         write_config_file(cluster.config_path, config)  # Last: it marks the directory as complete.
         Disk().sync_directory(cluster.path.parent)
     except BaseException:

@@ -1,14 +1,18 @@
 """The key service's quota counts outside its processes: their report, and their handover to the next run."""
 
+import contextlib
+import os
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning import ClusterPlan
 from bodega.node import layout
 from bodega.node.supervisor import LocalProcess
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
@@ -34,8 +38,12 @@ def read_node_usage(node_directories: list[Path]) -> dict[int, MemberUsage]:
     return total
 
 
-def import_usage(source_directories: list[Path], target_directories: list[Path]) -> None:
-    """Divide the counts of stopped key nodes among others, which also get the limits that they do not set.
+def import_usage(
+    source_directories: list[Path],
+    target_directories: list[Path],
+    limit_names: Collection[str] = _LIMIT_SETTINGS,
+) -> None:
+    """Divide the counts of stopped key nodes among others, which also get their limits in `limit_names`.
 
     No count decreases, so the import can be repeated.
     """
@@ -56,28 +64,51 @@ def import_usage(source_directories: list[Path], target_directories: list[Path])
                 shares[number] = MemberUsage(name, share)
         for directory in (path.parent.parent, path.parent):
             directory.mkdir(mode=0o700, exist_ok=True)
+            _inherit_owner(directory)
             disk.sync_directory(directory.parent)
         write_usage(disk, path, shares)
-    source_settings = read_key_node_config(source_directories[0]).settings.get("key_service", {})
-    limits = {name: value for name, value in source_settings.items() if name in _LIMIT_SETTINGS}
+        _inherit_owner(path)
+    source_limits = {read_key_node_config(path).name: read_limits(path) for path in source_directories}
     for directory in target_directories:
         config = read_key_node_config(directory)
+        limits = {  # That of the source with the same name, or else the lowest.
+            name: source_limits.get(config.name, {}).get(name, min(values))
+            for name in limit_names
+            if (values := [source[name] for source in source_limits.values() if name in source])
+        }
         if limits:
-            settings = config.settings | {"key_service": limits | config.settings.get("key_service", {})}
+            settings = config.settings | {"key_service": config.settings.get("key_service", {}) | limits}
             write_config_file(
                 layout.get_config_path(directory), msgspec.structs.replace(config, settings=settings)
             )
         (directory / IMPORT_MARKER_FILE_NAME).unlink(missing_ok=True)
 
 
-def inherit_usage(previous_run: ClusterDirectory, cluster: ClusterDirectory, topology: Topology) -> None:
+def read_limits(node_directory: Path) -> dict[str, int]:
+    settings = read_key_node_config(node_directory).settings.get("key_service", {})
+    return {name: settings[name] for name in _LIMIT_SETTINGS if name in settings}
+
+
+def inherit_replaced_usage(old_directory: Path | None, node_directory: Path) -> None:
+    """Import a replaced key node's counts. Unless `old_directory` has them, the new node waits for them."""
+    Disk().replace_file(node_directory / IMPORT_MARKER_FILE_NAME, b"")
+    with contextlib.suppress(InputError, CorruptionError):
+        if old_directory and all(path.parent.exists() for path in _list_quota_paths([old_directory])):
+            import_usage([old_directory], [node_directory])
+
+
+def inherit_usage(previous_run: ClusterDirectory, cluster: ClusterDirectory, plan: ClusterPlan) -> None:
     """Import the previous run's counts. If they are on other machines, the new key nodes wait for them."""
     previous_topology = previous_run.read_topology()
     sources = _list_key_node_directories(previous_run, previous_topology)
-    targets = _list_key_node_directories(cluster, topology)
+    targets = _list_key_node_directories(cluster, plan.topology)
     names = previous_topology.get_process_names(ProcessRole.KEY_SERVICE)
     if sources and all(previous_run.is_local(previous_topology.processes[name]) for name in names):
-        import_usage(sources, targets)
+        previous = previous_run.read_config().plan.settings.get("key_service", {})
+        current = plan.settings.get("key_service", {})
+        # A limit that was changed for this run stays.
+        limit_names = [name for name in _LIMIT_SETTINGS if current.get(name) in (None, previous.get(name))]
+        import_usage(sources, targets, limit_names)
         return
     for directory in targets:
         Disk().replace_file(directory / IMPORT_MARKER_FILE_NAME, b"")
@@ -88,6 +119,12 @@ def read_key_node_config(node_directory: Path) -> NodeConfig:
     if not list_key_processes(config):
         raise InputError(f"node {config.name} in {node_directory} is not a key service node")
     return config
+
+
+def _inherit_owner(path: Path) -> None:
+    """Give what root has created to the owner of its directory, who runs the service."""
+    if os.geteuid() == 0 and (parent := path.parent.stat()).st_uid != 0:
+        os.chown(path, parent.st_uid, parent.st_gid, follow_symlinks=False)
 
 
 def _list_key_node_directories(cluster: ClusterDirectory, topology: Topology) -> list[Path]:

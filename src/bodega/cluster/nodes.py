@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from bodega.cluster import machines as machine_model
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import write_node_directory
+from bodega.cluster.key_usage import inherit_replaced_usage
 from bodega.cluster.lost_updates import find_lost_updates
 from bodega.cluster.machines import Machine
 from bodega.cluster.ports import reserve_port_range
@@ -174,20 +175,25 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
         raise InputError(
             f"{cluster.config_path} is older than node {node}; add another node, then remove this one"
         )
-    _write_empty_node(cluster, machine)
+    old_directory = _write_empty_node(cluster, machine)
+    if ProcessRole.KEY_SERVICE in machine.roles:
+        is_local = cluster.is_local(processes[0])  # Otherwise `old_directory` is an outdated copy.
+        inherit_replaced_usage(old_directory if is_local else None, cluster.get_node_directory(node))
     return processes if poll.statuses else list(dict.fromkeys([*processes, *cluster.list_local_processes()]))
 
 
-def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> None:
+def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> Path | None:
+    """Return the archive of the node's previous directory, if it had one."""
     tag_key = b""
     if ProcessRole.KEY_SERVICE in machine.roles:
         with contextlib.suppress(NotFoundError):  # Then its operator installs it.
             tag_key = find_tag_key(cluster).tag_key
     with cluster.lock_files():
-        _archive_node_directory(cluster, machine.name)
+        old_directory = _archive_node_directory(cluster, machine.name)
         write_node_directory(cluster, cluster.read_config(), machine, tag_key)
     if cluster.list_revoked_numbers():
         write_revocations_to_nodes(cluster, [cluster.get_node_directory(machine.name)])
+    return old_directory
 
 
 def _archive_node_directory(cluster: ClusterDirectory, node: str) -> Path | None:

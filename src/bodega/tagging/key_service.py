@@ -61,9 +61,9 @@ class KeyService:
         check_tag_key(tag_manifest, context.config.tag_key)
         if (marker_path := context.node_directory / IMPORT_MARKER_FILE_NAME).exists():
             raise InputError(
-                f"node {context.config.name} lacks the quota counts of the previous run with this key; run "
+                f"node {context.config.name} lacks the quota counts and limits of its predecessor; run "
                 f"`bodega key import-usage OLD_NODE_DIR {context.node_directory}`, or delete {marker_path} "
-                "to count from zero"
+                "to count from zero, and set the limits in its node.toml again"
             )
         self._context = context
         self._settings = context.config.get_settings("key_service", KeyServiceSettings)
