@@ -28,7 +28,7 @@ from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
-from bodega.transport.tls import bind_to_run, create_runtime, split_address
+from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime, split_address
 
 MAX_MEMBER_NAME_LENGTH = 256
 MAX_MEMBER_NUMBER = 10**12 - 1
@@ -125,7 +125,12 @@ class ClusterDirectory:
     async def connect_as_operator(self) -> AsyncIterator[Router]:
         """Yield a router, and afterwards remember any newer topology that it has learned."""
         credentials = self.read_operator_credentials()
-        router = Router(create_runtime(bind_to_run(credentials), Role.OPERATOR), credentials.topology)
+        network = TlsNetwork(bind_to_run(credentials), Role.OPERATOR)
+        # The timeouts of the commands are shorter than the failover to a second name server.
+        await network.resolver.wait_for_name_server(
+            split_address(process.address)[0] for process in credentials.topology.processes.values()
+        )
+        router = Router(create_network_runtime(network), credentials.topology)
         try:
             yield router
         finally:

@@ -23,6 +23,7 @@ from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Listener, ProtocolFactory
 from bodega.runtime.temporary_files import explain_temporary_file_errors
 from bodega.transport.proxy import connect_through_proxy, find_proxy_url
+from bodega.transport.resolver import Resolver, resolve_listen_host
 
 _LISTEN_BACKLOG = 4096
 # libuv accepts one connection per descriptor and iteration. On a gateway at peak load that was a few per
@@ -32,6 +33,7 @@ _ACCEPTS_PER_ITERATION = 32
 # partition lasted. It also ends a connection whose peer is slow to read, so members do not use it.
 _UNACKNOWLEDGED_TIMEOUT_MS = 5000
 _TCP_CONNECT_TIMEOUT_SECONDS = 5.0
+_PROXY_TIMEOUT_SECONDS = 15.0  # Includes two name lookups, each 5 s longer with a dead name server.
 _HANDSHAKE_KEEPALIVE_SECONDS = 2
 _KEEPALIVE_INTERVAL_SECONDS = 75  # Linux's default.
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25  # RFC 8305.
@@ -79,6 +81,7 @@ class TlsNetwork:
     def __init__(self, identity: TlsIdentity, role: Role) -> None:
         """`role` is that of `identity`. Only members use the proxy that HTTPS_PROXY names."""
         self._role = role
+        self.resolver = Resolver()
         self._dialed_addresses: set[str] = set()
         self._client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -115,8 +118,7 @@ class TlsNetwork:
             check_identity(self._identity)
         self._dialed_addresses.add(process.address)
         # An unreachable host fails the short first step. A busy one gets longer for the handshake.
-        async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
-            tcp_socket = await self._open_socket(*split_address(process.address))
+        tcp_socket = await self._open_socket(*split_address(process.address))
         # A peer that is reset after it has acknowledged the ClientHello sends nothing until it gets a probe.
         _enable_keepalive(tcp_socket, _HANDSHAKE_KEEPALIVE_SECONDS, _HANDSHAKE_KEEPALIVE_SECONDS)
         server_name = _get_server_name(process, self._identity.node_name_suffix)
@@ -159,7 +161,8 @@ class TlsNetwork:
         )
         try:
             with contextlib.ExitStack() as servers:
-                server = await create_server(*split_address(address))
+                host, port = split_address(address)
+                server = await create_server(await resolve_listen_host(host), port)
                 servers.callback(server.close)
                 for listening_socket in server.sockets:  # Accepted sockets inherit the options.
                     _enable_keepalive(listening_socket)
@@ -188,11 +191,13 @@ class TlsNetwork:
 
     async def _open_socket(self, host: str, port: int) -> socket.socket:
         if self._role == Role.MEMBER and (proxy_url := find_proxy_url(host, port)):
-            return await connect_through_proxy(proxy_url, host, port)
-        tcp_socket = await aiohappyeyeballs.start_connection(
-            await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM),
-            happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS,
-        )
+            async with asyncio.timeout(_PROXY_TIMEOUT_SECONDS):
+                return await connect_through_proxy(proxy_url, host, port)
+        addresses = await self.resolver.resolve_host(host, port)
+        async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
+            tcp_socket = await aiohappyeyeballs.start_connection(
+                addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS
+            )
         if self._role in (Role.NODE, Role.GATEWAY):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS)
         return tcp_socket
