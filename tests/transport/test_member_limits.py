@@ -1,17 +1,20 @@
 """Who may speak for a member, and how many unread replies a member can cause, over TLS on loopback."""
 
 import asyncio
+import math
+import types
 
 import msgspec
 import pytest
 
-from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError
+from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
+from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.topology import ProcessRole
 from bodega.transport import server as server_module
 from bodega.transport.channel import Channel, FutureCall
-from bodega.transport.framing import FrameKind, encode_prefix
+from bodega.transport.framing import FrameKind, encode_prefix, encode_request_frame
 from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
 from tests.waiting import wait_until
 
@@ -62,5 +65,70 @@ def test_unread_replies_of_a_member_are_bounded(monkeypatch):
             assert await stalled.start_call(REQUEST) == REPLY
             for channel in (stalled, reading):
                 channel.close(OutcomeUnknownError("closed"))
+
+    asyncio.run(run_scenario())
+
+
+def test_certificate_expires_on_an_open_connection(monkeypatch):
+    async def run_scenario():
+        process = describe_process("p")
+        async with serve_handlers(process, {EvaluateElements: lambda peer, request: asyncio.sleep(0, b"")}):
+            channel = Channel(create_peer_runtime(MEMBER).network, process)
+            await channel.start_call(REQUEST)
+            monkeypatch.setattr(server_module, "time", types.SimpleNamespace(time=lambda: math.inf), False)
+            with pytest.raises(AccessDeniedError, match="certificate expired"):
+                await channel.start_call(REQUEST)
+
+    asyncio.run(run_scenario())
+
+
+def test_incomplete_frames_of_a_member_are_bounded(monkeypatch):
+    monkeypatch.setattr(server_module, "_MAX_INCOMPLETE_BYTES_PER_MEMBER", 3 * len(REPLY), False)
+
+    async def run_scenario():
+        process, network = describe_process("p"), create_peer_runtime(MEMBER).network
+        async with serve_handlers(process, {EvaluateElements: lambda *_: asyncio.sleep(0, b"")}) as server:
+            channels = [Channel(network, process) for _ in range(5)]
+            for channel in channels:
+                await channel.start_call(EvaluateElements(bytes(2**19)))
+            for channel in channels:
+                channel.write_frame(encode_request_frame(99, REPLY)[:-1])
+            await wait_until(lambda: sum(channel.is_closed for channel in channels) == 3, 10)
+            for channel in channels:
+                channel.close(OutcomeUnknownError("closed"))
+            await wait_until(lambda: not server.connections)
+            assert server.member_usage[MEMBER.member_number].incomplete_byte_count == 0
+
+    asyncio.run(run_scenario())
+
+
+def test_forwarded_requests_are_bounded_per_member(monkeypatch):
+    monkeypatch.setattr(server_module, "_MAX_REQUEST_BYTES_PER_MEMBER", 2**16)
+    peers, is_released = [], asyncio.Event()
+
+    async def wait_for_release(peer, request):
+        peers.append(peer)
+        await is_released.wait()
+
+    async def run_scenario():
+        process, other_member = describe_process("p"), Peer(Role.MEMBER, "archive", 2)
+        async with serve_handlers(process, {GetModelVersion: wait_for_release}) as server:
+            server.accepts_members = False
+            channel = Channel(create_peer_runtime(Peer(Role.GATEWAY, "server-1")).network, process)
+
+            def forward_poll(member):
+                request = GetModelVersion()
+                call, body = FutureCall(channel.loop, request), msgspec.msgpack.encode(request)
+                channel.start_encoded_call(call, FrameKind.FORWARDED_REQUEST, encode_prefix(member), body)
+                return call.future
+
+            calls = [forward_poll(member) for member in [MEMBER] * 100 + [other_member]]
+            await wait_until(lambda: other_member in peers)
+            assert len(peers) < 20
+            is_released.set()
+            outcomes = await asyncio.gather(*calls, return_exceptions=True)
+            assert isinstance(outcomes[99], RequestRefusedError)
+            await forward_poll(MEMBER)
+            channel.close(OutcomeUnknownError("closed"))
 
     asyncio.run(run_scenario())

@@ -19,6 +19,8 @@ _UNSHARED_PAGE_CACHE_SECONDS = 20.0
 _PAGE_TIMEOUT_SECONDS = 1.0
 _MAX_REPLY_FINGERPRINT_BYTES = 2**18  # 2 s on a link of 1 Mbit/s, during which no claim is answered.
 _MAX_PAGES_PER_READ = 32
+_MAX_CACHED_BYTES = 64 * 2**20  # Further pages serve only the polls that are waiting for them.
+_PAGE_OVERHEAD_BYTES = 4096
 
 
 class FreedPages:
@@ -27,6 +29,7 @@ class FreedPages:
         self._leaders = leaders
         self.stop_positions = np.zeros(shard_count, np.uint64)
         self._pages: dict[tuple[int, int], asyncio.Future[FreedTagPage | None]] = {}
+        self._cached_byte_count = 0
 
     def list_unread_shards(self, positions: npt.NDArray[np.uint64]) -> list[int]:
         shards: list[int] = (positions < self.stop_positions).nonzero()[0].tolist()
@@ -66,5 +69,11 @@ class FreedPages:
             page = None  # The member's position stays, so it gets another turn.
         self._pages[shard, position].set_result(page)
         is_unshared = page is not None and page.position > position and not page.fingerprints
-        await asyncio.sleep(_UNSHARED_PAGE_CACHE_SECONDS if is_unshared else _SHARED_PAGE_CACHE_SECONDS)
+        byte_count = _PAGE_OVERHEAD_BYTES
+        if page is not None:
+            byte_count += len(page.fingerprints) + sum(map(len, page.unshared_fingerprints.values()))
+        if self._cached_byte_count + byte_count <= _MAX_CACHED_BYTES:
+            self._cached_byte_count += byte_count
+            await asyncio.sleep(_UNSHARED_PAGE_CACHE_SECONDS if is_unshared else _SHARED_PAGE_CACHE_SECONDS)
+            self._cached_byte_count -= byte_count
         del self._pages[shard, position]

@@ -93,6 +93,7 @@ class FramedConnection(asyncio.Protocol):
         self.max_frame_bytes = max_frame_bytes
         self.receive_time = -math.inf  # Lets owners tell a silent connection from a live one.
         self.transport: asyncio.Transport | None = None
+        self.incomplete_byte_count = 0  # The full size of the frame that is arriving.
         self._chunks: list[bytes] = []
         self._missing_byte_count = 0
         self._queued_frames: list[bytes | bytearray] = []
@@ -112,7 +113,10 @@ class FramedConnection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
-        self._chunks = []
+        self.discard_incomplete_frame()
+
+    def discard_incomplete_frame(self) -> None:
+        self._chunks, self.incomplete_byte_count = [], 0
 
     def data_received(self, data: bytes) -> None:
         self.receive_time = now = self.loop.time()
@@ -125,7 +129,7 @@ class FramedConnection(asyncio.Protocol):
             if self._missing_byte_count > 0:
                 return
             data = b"".join(self._chunks)
-            self._chunks = []
+            self._chunks, self.incomplete_byte_count = [], 0
         view = memoryview(data)
         start = 0
         while start < len(data) and self.transport is not None:
@@ -144,7 +148,7 @@ class FramedConnection(asyncio.Protocol):
                     return
                 end += body_length
             if end > len(data):
-                self._chunks = [data[start:]]
+                self._chunks, self.incomplete_byte_count = [data[start:]], end - start
                 self._missing_byte_count = end - len(data)
                 self._slow_transfer_time = now + SLOW_TRANSFER_SECONDS
                 return

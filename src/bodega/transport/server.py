@@ -1,9 +1,12 @@
 """The serving side of RPC: decodes requests, checks the caller's role and runs handlers."""
 
 import asyncio
+import collections
 import functools
 import logging
 import operator
+import ssl
+import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Any, Protocol, TypeAlias
 
@@ -52,6 +55,8 @@ _MAX_CONNECTIONS_PER_MEMBER = 1024
 _MAX_REQUEST_BYTES_PER_MEMBER = 64 * 2**20  # Of requests that are being handled.
 _CALL_OVERHEAD_BYTES = 2048  # Counted with each of those requests, which bounds the number of small ones.
 _MAX_UNREAD_BYTES_PER_MEMBER = 64 * 2**20  # Of replies in the write buffers of its connections.
+_MAX_INCOMPLETE_BYTES_PER_MEMBER = 256 * 2**20  # Of the frames that are still arriving.
+_HANDLER_OVERHEAD_BYTES = 4096  # Counted with each running handler of a forwarded request.
 _NODE_CREDIT_BYTES = 64 * 2**20
 _REFUSAL_RETRY_SECONDS = 0.05
 
@@ -97,6 +102,8 @@ class RpcServer:
         self.forwarder: Forwarder | None = None
         self.is_node_removed: Callable[[str], bool] = lambda node: False
         self.member_usage: dict[int, _MemberUsage] = {}
+        # Of running handlers, by member. A gateway stops counting a call when it is cancelled.
+        self.forwarded_byte_counts: collections.Counter[int] = collections.Counter()
         self.revoked_members: frozenset[int] = frozenset()
         self.listening = asyncio.Event()
 
@@ -135,6 +142,7 @@ class RpcServer:
 class _MemberUsage(msgspec.Struct):
     connection_count: int = 0
     request_byte_count: int = 0
+    incomplete_byte_count: int = 0
     # Of the connections whose write buffers are above the high-water mark.
     paused_transports: dict["ServerConnection", asyncio.Transport] = {}
 
@@ -151,6 +159,7 @@ class ServerConnection(FramedConnection):
         self.call_count = 0
         self._has_sent_frame = True
         self._may_idle = False
+        self._expiry_time: float | None = None  # Of a member's certificate, as a Unix time.
         self._sent_report = HealthReport()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -161,6 +170,8 @@ class ServerConnection(FramedConnection):
             self.credits = self._server.node_credits
         if self.peer.role in (Role.MEMBER, Role.APPLICANT):
             self._usage = self._server.member_usage.setdefault(self.peer.member_number, self._usage)
+            if certificate := transport.get_extra_info("peercert"):
+                self._expiry_time = ssl.cert_time_to_seconds(certificate["notAfter"])
         else:
             self.max_frame_bytes = limits.MAX_SERVER_FRAME_BYTES
         self._usage.connection_count += 1
@@ -174,6 +185,26 @@ class ServerConnection(FramedConnection):
         if (report := self._server.report) != self._sent_report:
             self.send_frame(FrameKind.HEALTH, CONNECTION_CALL_ID, report)
         self._sent_report = report
+
+    def data_received(self, data: bytes) -> None:
+        if self._expiry_time is not None and time.time() > self._expiry_time:
+            message = "the credentials' certificate expired; ask the operator for new credentials"
+            self.fail_connection(AccessDeniedError(message))
+        if self.transport is None:
+            return
+        usage, previous_byte_count = self._usage, self.incomplete_byte_count
+        try:
+            super().data_received(data)
+        finally:
+            usage.incomplete_byte_count += self.incomplete_byte_count - previous_byte_count
+        if usage.incomplete_byte_count > _MAX_INCOMPLETE_BYTES_PER_MEMBER:
+            self.discard_incomplete_frame()
+            message = f"member has over {_MAX_INCOMPLETE_BYTES_PER_MEMBER} bytes of incomplete frames"
+            self.fail_connection(OutcomeUnknownError(message, retry_after_seconds=1.0))
+
+    def discard_incomplete_frame(self) -> None:
+        self._usage.incomplete_byte_count -= self.incomplete_byte_count
+        super().discard_incomplete_frame()
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -347,7 +378,14 @@ class ServerConnection(FramedConnection):
             current_progress_reporter.set(
                 lambda: self.send_frame(FrameKind.PROGRESS, CONNECTION_CALL_ID, [call_id])
             )
+        forwarded_byte_counts = self._server.forwarded_byte_counts
+        is_bounded = peer is self.peer or call is not None  # By `_check_capacity`, or by its queue.
+        forwarded_byte_count = 0 if is_bounded else byte_count + _HANDLER_OVERHEAD_BYTES
+        forwarded_byte_counts[peer.member_number] += forwarded_byte_count
         try:
+            if forwarded_byte_counts[peer.member_number] > _MAX_REQUEST_BYTES_PER_MEMBER:
+                message = f"member has over {_MAX_REQUEST_BYTES_PER_MEMBER} bytes of running requests"
+                raise RequestRefusedError(message, retry_after_seconds=1.0)
             response = await self._server.handlers[type(request)](peer, request)
             frame = encode_frame(FrameKind.RESPONSE, call_id, response)
         except BodegaError as error:
@@ -357,6 +395,7 @@ class ServerConnection(FramedConnection):
             failure = OutcomeUnknownError(f"server error: {type(error).__name__}", retry_after_seconds=0.5)
             frame = encode_frame(FrameKind.ERROR, call_id, encode_error(failure))
         finally:
+            forwarded_byte_counts[peer.member_number] -= forwarded_byte_count
             self.finish_call(byte_count, frame)
             if call is not None:
                 self.credits.finish_request(call)
