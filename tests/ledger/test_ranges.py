@@ -1,9 +1,11 @@
+import tracemalloc
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from bodega.ledger.ranges import count_offsets, merge_ranges
+from bodega.ledger.ranges import contains_ranges, count_offsets, merge_ranges
 from bodega.protocol.errors import InputError
 
 offset_sets = st.sets(st.integers(0, 40), min_size=1)
@@ -31,3 +33,24 @@ def test_merge_matches_set_union(accepted, added):
 def test_invalid_ranges_are_refused(bounds):
     with pytest.raises(InputError):
         count_offsets(pack_bounds(*bounds), granted_count=10)
+
+
+@settings(derandomize=True, deadline=None)
+@given(offset_sets, offset_sets)
+def test_adjacent_ranges_count_as_one(accepted, added):
+    packed = pack_bounds(*(bound for offset in sorted(accepted) for bound in (offset, offset + 1)))
+    for offsets in (added, accepted, set(range(min(accepted), max(accepted) + 1))):
+        assert contains_ranges(packed, pack_offsets(offsets)) == (offsets <= accepted)
+    if disjoint := added - accepted - {max(accepted) + 1}:
+        assert merge_ranges(packed, pack_offsets(disjoint)) == pack_offsets(accepted | disjoint)
+
+
+def test_checking_a_repeated_update_does_not_copy_the_accepted_ranges():
+    accepted, repeated = np.arange(2**20, dtype="<u4").tobytes(), pack_bounds(0, 1, 2**19, 2**19 + 1)
+    tracemalloc.start()
+    try:
+        assert merge_ranges(accepted, repeated) is None
+        assert contains_ranges(accepted, repeated)
+        assert tracemalloc.get_traced_memory()[1] < len(accepted) // 10
+    finally:
+        tracemalloc.stop()

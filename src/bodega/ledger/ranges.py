@@ -3,6 +3,7 @@
 import struct
 
 import numpy as np
+import numpy.typing as npt
 
 from bodega.protocol.errors import InputError
 
@@ -33,14 +34,15 @@ def merge_ranges(accepted: bytes, added: bytes) -> bytes | None:
         return added
     if _get_last_stop(accepted) == _BOUND.unpack_from(added)[0]:  # The usual case: trained in claim order.
         return accepted[: -_BOUND.size] + added[_BOUND.size :]
-    pairs = np.frombuffer(accepted + added, dtype="<u4").reshape(-1, 2)
-    pairs = pairs[np.argsort(pairs[:, 0], kind="stable")]
-    if (pairs[1:, 0] < pairs[:-1, 1]).any():
+    start_indexes, stop_indexes = _locate_ranges(accepted, added)
+    if ((start_indexes != stop_indexes) | (start_indexes % 2 == 1)).any():
         return None
-    bounds = pairs.reshape(-1)
-    is_kept = np.ones(len(bounds), dtype=np.bool_)
-    is_kept[1:-1] = np.repeat(pairs[1:, 0] != pairs[:-1, 1], 2)
-    return bounds[is_kept].tobytes()
+    pairs = np.insert(np.frombuffer(accepted, "<u8"), start_indexes // 2, np.frombuffer(added, "<u8"))
+    bounds = pairs.view("<u4")
+    adjacent_indexes = 2 * np.flatnonzero(bounds[1:-1:2] == bounds[2::2]) + 1
+    if len(adjacent_indexes):
+        bounds = np.delete(bounds, np.concatenate([adjacent_indexes, adjacent_indexes + 1]))
+    return bounds.tobytes()
 
 
 def contains_ranges(accepted: bytes, ranges: bytes) -> bool:
@@ -50,9 +52,20 @@ def contains_ranges(accepted: bytes, ranges: bytes) -> bool:
         last_start, last_stop = _RANGE.unpack_from(accepted, len(accepted) - _RANGE.size)
         if last_start <= start:
             return bool(stop <= last_stop)
-    bounds, pairs = np.frombuffer(accepted, dtype="<u4"), np.frombuffer(ranges, dtype="<u4")
-    offsets = np.union1d(bounds, pairs)  # Membership in either set changes only at these.
-    return bool((bounds.searchsorted(offsets, "right") % 2 >= pairs.searchsorted(offsets, "right") % 2).all())
+    start_indexes, stop_indexes = _locate_ranges(accepted, ranges)
+    if not (start_indexes & stop_indexes & 1).all():
+        return False
+    if (start_indexes == stop_indexes).all():
+        return True
+    bounds = np.frombuffer(accepted, "<u4")  # A range may span several that are adjacent.
+    gap_indexes = 2 * np.flatnonzero(bounds[1:-1:2] != bounds[2::2]) + 2
+    return bool((gap_indexes.searchsorted(start_indexes) == gap_indexes.searchsorted(stop_indexes)).all())
+
+
+def _locate_ranges(accepted: bytes, ranges: bytes) -> tuple[npt.NDArray[np.intp], npt.NDArray[np.intp]]:
+    """Count the bounds of `accepted` up to each range's first and last offset. An odd count means inside."""
+    bounds, pairs = np.frombuffer(accepted, "<u4"), np.frombuffer(ranges, "<u4")
+    return bounds.searchsorted(pairs[::2], "right"), bounds.searchsorted(pairs[1::2], "left")
 
 
 def _get_last_stop(ranges: bytes) -> int:

@@ -51,7 +51,7 @@ def claim_tags(
 
     `known_values` holds each tag's value outside `table`, or UNCLAIMED_VALUE.
     `own_claims` holds the ids of the asking session's claims in ascending order, ending with the new
-    one, and then their first offsets.
+    one, each followed by its first offset.
     """
     table.check_capacity(len(tags))
     result = _claim_tags(
@@ -72,7 +72,7 @@ def _claim_tags(
     known_values: WordArray,
     own_claims: WordArray,
 ) -> tuple[Any, Any, WordArray, int]:
-    claim_ids, first_offsets = own_claims[: len(own_claims) // 2], own_claims[len(own_claims) // 2 :]
+    claim_ids, first_offsets = own_claims[::2], own_claims[1::2]
     first_value = claim_ids[-1] << np.uint64(POSITION_BITS)
     new_first_offset = first_offsets[-1]
     indexes = np.empty(len(tags) + 1, np.uint32)  # Of the tags that are not known to be done.

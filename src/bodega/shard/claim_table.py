@@ -58,6 +58,27 @@ class SessionTail(msgspec.Struct):
     member_number: int
     granted_count: int
     first_offsets: dict[int, int] = {}  # Of its open claims, by id in ascending order.
+    # The items of `first_offsets` and spare rows, so that a claim need not copy them. None after a removal.
+    _claim_pairs: WordArray | None = None
+
+    def list_own_claims(self, new_claim_id: int) -> WordArray:
+        """Return the id and first offset of each open claim and of the new one, as a flat array."""
+        count = len(self.first_offsets)
+        if self._claim_pairs is None or count >= len(self._claim_pairs):
+            self._claim_pairs = np.empty((2 * count + 1, 2), np.uint64)
+            self._claim_pairs[:count, 0] = list(self.first_offsets)
+            self._claim_pairs[:count, 1] = list(self.first_offsets.values())
+        self._claim_pairs[count] = new_claim_id, self.granted_count
+        return self._claim_pairs[: count + 1].reshape(-1)
+
+    def add_claim(self, claim_id: int, first_offset: int) -> None:
+        if self._claim_pairs is not None and len(self.first_offsets) < len(self._claim_pairs):
+            self._claim_pairs[len(self.first_offsets)] = claim_id, first_offset
+        self.first_offsets[claim_id] = first_offset
+
+    def remove_claim(self, claim_id: int) -> None:
+        del self.first_offsets[claim_id]
+        self._claim_pairs = None
 
 
 class _Rows(msgspec.Struct, gc=False):
@@ -196,9 +217,7 @@ class ClaimTable:
     ) -> Decision:
         """Give the unclaimed tags to `claim_id`. If `propose_grant` raises, they stay unclaimed."""
         table, start = self._table, self._table.row_count
-        own_claims = np.array(
-            [*tail.first_offsets, claim_id, *tail.first_offsets.values(), tail.granted_count], np.uint64
-        )
+        own_claims = tail.list_own_claims(claim_id)
         known_values[skipped_indexes] = DONE_VALUE  # The kernel skips them.
         states, offsets, contested_ids, new_tag_count = claim_tags(table, tags, known_values, own_claims)
         states[skipped_indexes] = TagState.UNREAD.value
@@ -289,7 +308,7 @@ class ClaimTable:
 
     def _add_claim(self, tail: SessionTail, claim_id: int, rows: _Rows) -> None:
         self._claim_rows[claim_id] = rows
-        tail.first_offsets[claim_id] = rows.first_offset
+        tail.add_claim(claim_id, rows.first_offset)
         self._open_row_count += rows.count
         self.member_costs[tail.member_number] += max(rows.count, _MIN_CLAIM_COST)
 
@@ -297,7 +316,7 @@ class ClaimTable:
         """Return a view of the values of all of its rows."""
         rows = self._claim_rows.pop(claim.claim_id)
         tail = self._tails[claim.session_id]
-        del tail.first_offsets[claim.claim_id]
+        tail.remove_claim(claim.claim_id)
         self._open_row_count -= rows.count
         self.member_costs[tail.member_number] -= max(rows.count, _MIN_CLAIM_COST)
         return rows.values
