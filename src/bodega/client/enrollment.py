@@ -24,6 +24,7 @@ from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
+from bodega.runtime.disk import Disk
 from bodega.transport.certificates import check_identity, encode_private_key, load_private_key
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
@@ -33,12 +34,18 @@ _TIMEOUT_SECONDS = 30.0
 
 async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credentials:
     """The key is saved before it is sent, so that a call that was interrupted can be repeated."""
-    if os.path.lexists(output_path):
-        raise InputError(f"{output_path} already exists; it was not overwritten, and the token was not used")
-    run = await _fetch_run(token.tls, token.gateways, token.tag_public_key)
     # The token's hash in the name ensures that only a key created for this token is used and deleted.
     token_hash = hashlib.sha256(token.issuer_certificate.encode()).hexdigest()[:16]
     key_path = output_path.with_name(f"{output_path.name}.{token_hash}.key")
+    if output_path.exists() and key_path.exists():  # A call may have ended before it deleted the key.
+        credentials = load_credentials(output_path)
+        if credentials.tls.private_key == key_path.read_text(errors="replace"):
+            Disk().sync_directory(output_path.parent)
+            key_path.unlink()
+            return credentials
+    if os.path.lexists(output_path):
+        raise InputError(f"{output_path} already exists; it was not overwritten, and the token was not used")
+    run = await _fetch_run(token.tls, token.gateways, token.tag_public_key)
     if not key_path.exists():
         create_private_file(key_path, encode_private_key(ec.generate_private_key(ec.SECP256R1())).encode())
     key = load_private_key(private_key := key_path.read_text(errors="replace"), str(key_path))

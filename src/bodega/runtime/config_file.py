@@ -45,19 +45,10 @@ def create_config_file(path: Path, config: msgspec.Struct) -> None:
 
 
 def create_private_file(path: Path, data: bytes) -> None:
-    """Write durably, with mode 0600, unless `path` exists."""
-    disk = Disk()
+    """Write atomically and durably, with mode 0600, unless `path` exists."""
     try:
-        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
-        try:
-            disk.write_at(descriptor, data, 0)
-            disk.sync_file(descriptor)
-            disk.sync_directory(path.parent)
-        except OSError:
-            path.unlink()
-            raise
-        finally:
-            os.close(descriptor)
+        with open_output_file(path, may_replace=False) as descriptor:
+            Disk().write_at(descriptor, data, 0)
     except FileExistsError as error:
         raise InputError(f"{path} already exists; it was not overwritten") from error
     except OSError as error:

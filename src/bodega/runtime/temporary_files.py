@@ -11,21 +11,31 @@ from bodega.runtime.disk import Disk
 
 
 @contextlib.contextmanager
-def open_output_file(path: Path) -> Iterator[int]:
+def open_output_file(path: Path, *, may_replace: bool = True) -> Iterator[int]:
     """Yield the descriptor of a new file with mode 0600, which then replaces `path` atomically and durably.
 
     Unlike `Disk.open_replacement`, this creates its temporary file exclusively, under a random name.
+    Without `may_replace`, an existing `path` raises FileExistsError.
     """
     disk = Disk()
     descriptor, temporary_name = tempfile.mkstemp(".tmp", f"{path.name[:48]}.", path.parent)
     try:
         yield descriptor
         disk.sync_file(descriptor)
-        os.replace(temporary_name, path)
+        (os.replace if may_replace else _link_new_file)(temporary_name, path)
     finally:
         os.close(descriptor)
         Path(temporary_name).unlink(missing_ok=True)
     disk.sync_directory(path.parent)
+
+
+def _link_new_file(source: str, target: Path) -> None:
+    try:
+        os.link(source, target)
+    except OSError as error:
+        if os.path.lexists(target):
+            raise FileExistsError(target) from error
+        os.rename(source, target)  # The file system has no hard links.
 
 
 @contextlib.contextmanager
