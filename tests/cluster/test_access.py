@@ -8,7 +8,6 @@ import json
 import msgspec
 from cryptography import x509
 
-from bodega.cluster.renewal import read_expiry_time
 from bodega.cluster.tag_keys import TagKeyFile
 from bodega.node.process_config import read_process_config
 from bodega.node.supervisor import update_node_config
@@ -18,6 +17,7 @@ from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.process_messages import GetTopology
 from bodega.runtime.config_file import read_config_file
 from bodega.transport import certificates
+from bodega.transport.certificates import read_expiry_time
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 from tests.cluster.commands import check_model, get_pids, get_status, run_command, train_texts, wait_until

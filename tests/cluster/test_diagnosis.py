@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 
 import pytest
 
@@ -94,3 +95,10 @@ def test_sent_segments_are_counted():
         resent_count, sent_count, byte_count = read_segment_counts([transport])[transport]
     assert sent_count - resent_count == 7
     assert byte_count == 701  # The SYN counts as one.
+
+
+def test_a_node_certificate_that_expires_soon_is_a_problem(describe_problems):
+    assert not describe_problems({"server-2": {"certificate_expiry_unix_time": time.time() + 90 * 86400}})
+    (description,) = describe_problems({"server-2": {"certificate_expiry_unix_time": time.time() + 86400}})
+    assert description.startswith("Certificates expire")
+    assert "server-2" in description

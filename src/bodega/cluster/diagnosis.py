@@ -10,12 +10,12 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import describe_forks
-from bodega.cluster.renewal import read_expiry_time
 from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import AccessDeniedError, ConflictError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
+from bodega.transport.certificates import read_expiry_time
 from bodega.transport.peer_authentication import PeerAuthenticationError
 
 _LOW_DISK_BYTES = 2**30
@@ -339,12 +339,23 @@ class Diagnosis:
                     )
 
     def _check_certificate(self) -> Iterator[Problem]:
-        """The operator's certificate is issued and renewed together with the oldest of the nodes'."""
+        notice_time = datetime.datetime.now(datetime.UTC) + _RENEWAL_NOTICE
         expiry_time = read_expiry_time(self._cluster.read_config().operator_tls)
-        if expiry_time - datetime.datetime.now(datetime.UTC) < _RENEWAL_NOTICE:
+        if expiry_time < notice_time:
             yield Problem(
                 f"The cluster's certificates expire on {expiry_time:%Y-%m-%d}.",
                 "Run `bodega node renew`, and `bodega member renew` for each member.",
+            )
+        elif expiry_times := {
+            name: unix_time
+            for name, status in self._poll.statuses.items()
+            if (unix_time := status.metrics.get("certificate_expiry_unix_time", math.inf))
+            < notice_time.timestamp()
+        }:
+            expiry_time = datetime.datetime.fromtimestamp(min(expiry_times.values()), datetime.UTC)
+            yield Problem(
+                f"Certificates expire from {expiry_time:%Y-%m-%d}: {_format_names(list(expiry_times))}.",
+                "Run `bodega node renew`, then `bodega node install-certificate` on their machines.",
             )
 
 

@@ -1,10 +1,8 @@
 """Renews the certificates of the operator and of the nodes while they run."""
 
-import datetime
 from pathlib import Path
 
 import msgspec
-from cryptography import x509
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning import OPERATOR, describe_node_peer, has_gateway
@@ -21,10 +19,6 @@ class NodeCertificateFile(msgspec.Struct, frozen=True, omit_defaults=True):
     node: str
     tls: TlsIdentity
     gateway_tls: TlsIdentity | None = None
-
-
-def read_expiry_time(identity: TlsIdentity) -> datetime.datetime:
-    return x509.load_pem_x509_certificate(identity.certificate.encode()).not_valid_after_utc
 
 
 def renew_certificates(cluster: ClusterDirectory) -> list[Path]:

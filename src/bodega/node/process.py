@@ -20,9 +20,10 @@ from bodega.node.pid_file import lock_pid_file
 from bodega.node.process_config import read_process_config
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import BodegaError, InputError
-from bodega.protocol.identity import Role
+from bodega.protocol.identity import Role, TlsIdentity
 from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
+from bodega.transport.certificates import read_expiry_time
 from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime
 
 logger = logging.getLogger("bodega.node.process")
@@ -32,12 +33,16 @@ _MAX_THREAD_COUNT = 256  # Started on demand. A log sync must never queue behind
 
 
 async def serve_until_terminated(node_directory: Path, process_name: str) -> None:
+    def record_expiry_time(identity: TlsIdentity) -> None:
+        server.certificate_metrics["certificate_expiry_unix_time"] = read_expiry_time(identity).timestamp()
+
     def reload_config() -> None:
         """Take over a renewed certificate and further revocations. Other changes need a restart."""
         try:
             new_config = read_process_config(node_directory, process_name)
             server.rpc_server.revoke_members(new_config.revoked_members)
             network.load_identity(bind_to_run(new_config))
+            record_expiry_time(new_config.tls)
         except BodegaError as error:
             logger.error("cannot reload the configuration in %s: %s", node_directory, error)
         else:
@@ -48,6 +53,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     config = read_process_config(node_directory, process_name)
     network = TlsNetwork(bind_to_run(config), Role.NODE)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
+    record_expiry_time(config.tls)
     if server.registry:
         # Otherwise the first claim would wait for them, with the event loop blocked.
         pkgutil.resolve_name("bodega.shard.warmup:compile_kernels")()

@@ -45,6 +45,7 @@ class ServerProcess:
         if info is None or info.node != config.name:
             raise InputError(f"node {config.name} has no process named {process_name!r}")
         self.info = info
+        self.certificate_metrics: dict[str, float] = {}
         self._control_path = get_control_path(node_directory, process_name)
         data_directory = get_data_directory(node_directory, process_name)
         for directory in (self._control_path.parent, data_directory.parent, data_directory):
@@ -113,6 +114,7 @@ class ServerProcess:
                 "defect_count": len(self.context.router.health.own_report.defects),
                 "revoked_member_count": len(self.rpc_server.revoked_members),
                 "connection_count": len(self.rpc_server.connections),
+                **self.certificate_metrics,
                 **self._self_check.metrics,
                 **self.context.credits.get_metrics(),
                 **self.service.get_metrics(),

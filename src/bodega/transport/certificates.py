@@ -121,6 +121,10 @@ def _check_chain(ca_certificate: str, chain: list[x509.Certificate]) -> None:
     raise AccessDeniedError("the credentials' certificate was not issued by their cluster's authority")
 
 
+def read_expiry_time(identity: TlsIdentity) -> datetime.datetime:
+    return x509.load_pem_x509_certificate(identity.certificate.encode()).not_valid_after_utc
+
+
 def build_subject(peer: Peer) -> x509.Name:
     return x509.Name(
         [
