@@ -54,3 +54,14 @@ def test_checking_a_repeated_update_does_not_copy_the_accepted_ranges():
         assert tracemalloc.get_traced_memory()[1] < len(accepted) // 10
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K65: a new update copies its session's ranges")
+def test_merging_a_new_update_does_not_copy_the_accepted_ranges():
+    accepted = np.arange(2**20, dtype="<u4").tobytes()
+    tracemalloc.start()
+    try:
+        merge_ranges(accepted, pack_bounds(1, 2))
+        assert tracemalloc.get_traced_memory()[1] < len(accepted) // 10
+    finally:
+        tracemalloc.stop()
