@@ -13,6 +13,9 @@ Resetting each process to the lower version was considered. Any process, member 
 lost topology again. The first version also brought back the copy's addresses, where no process listened any more; the test of stored data showed that.
 And it undid the replacement of key nodes and aggregators, which a model reviewing the fix found. Only nodes with data go back now.
 
+The same review found that a copy never served if one of its servers had been removed since, because its certificate was refused. An old disk must not be able to admit
+such a node. So `up` lets the ledger recover without it, if a majority of the copy remains, and the ledger admits it again.
+
 **Tests.** `test_every_process_follows_a_ledger_that_was_restored_on_all_servers` in `tests/simulation/test_old_topologies.py`, and `tests/cluster/test_restores.py`.
 
 **Cost.** One log entry per lost version. A moved replica is deleted after one more round trip, and a removed node, which may ask for nothing, keeps its last replicas on its disk.

@@ -39,6 +39,27 @@ def test_restore_from_before_a_growth_needs_the_override_if_the_added_servers_ar
     check_model(cluster, TEXTS)
 
 
+def test_restore_brings_back_a_server_that_was_removed_after_the_copy(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(**OPTIONS, node_count=4, settings=FAST_SETTINGS)
+    train_texts(cluster, "first", TEXTS[:100])
+    topology = cluster.read_topology()
+    node = topology.processes[topology.replicas["ledger"][-1]].node
+    stop_cluster(cluster)
+    shutil.copytree(cluster.nodes_path, tmp_path / "copy")
+    run_command("up", cluster.path, "--detach")
+    run_command("node", "remove", cluster.path, node)
+    stop_cluster(cluster)
+    next(cluster.path.glob(f"archive/{node}.*")).rename(cluster.get_node_directory(node))
+    for directory in list(cluster.nodes_path.glob("server-*")):
+        shutil.rmtree(directory / "data")
+        shutil.copytree(tmp_path / "copy" / directory.name / "data", directory / "data")
+
+    run_command("up", cluster.path, "--detach", "--timeout-seconds", 60)
+    assert cluster.read_topology().replicas == topology.replicas
+    train_texts(cluster, "second", TEXTS)
+    check_model(cluster, TEXTS)
+
+
 def test_majority_that_starts_empty_needs_the_override(start_new_cluster):
     cluster = start_new_cluster(**OPTIONS)
     stop_cluster(cluster)

@@ -1,6 +1,7 @@
 """A process uses only the data and the saved topology of its own run."""
 
 import asyncio
+import contextlib
 import random
 import shutil
 
@@ -72,3 +73,12 @@ def test_saved_topology_of_another_run_is_ignored_but_its_revocations_are_not(no
     write_checked_file(Disk(), path, ControlState(replace(topology, version=9), [7]), CONTROL_FORMAT_VERSION)
     server = create_server(directory, STORE)
     assert (server.context.router.topology, server.rpc_server.revoked_members) == (topology, {7})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K119: the data of 0.3.0 does not name its run")
+def test_run_of_an_earlier_release_refuses_unmarked_data_of_another_run(node_directories):
+    previous, following = node_directories
+    shutil.rmtree(following / "data")
+    shutil.copytree(previous / "data", following / "data", ignore=shutil.ignore_patterns("run-id-*"))
+    with contextlib.suppress(InputError):
+        assert create_server(following, REGISTRY, requires_run_marker=False) is None

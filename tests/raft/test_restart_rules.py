@@ -127,6 +127,20 @@ def test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_th
     assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: a removed voter confirms an ended lineage")
+def test_earlier_machine_is_not_confirmed_by_a_peer_that_missed_its_own_removal():
+    group = start_led_group(spares="d")
+    earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
+    group["a"].desired_voters = tuple("abd")
+    group.run_rounds("abd", 20)
+    group.start_replica("b", DiskImage(), is_reboot=True, desired_voters="abd")
+    group.run_rounds("abd", 5)
+    group.marks["b"] = earlier_mark
+    group.start_replica("b", earlier_disk, desired_voters="abc")
+    group.exchange_messages("bc")
+    assert group["b"].recovery is not None
+
+
 def test_mark_keeps_the_vote_that_an_old_disk_lacks():
     group = start_led_group()
     old_disk = group.disks["b"]

@@ -4,12 +4,18 @@ import itertools
 from collections.abc import Iterator
 
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.topology import Topology
+from bodega.protocol.topology import LEDGER_GROUP, Topology
 from bodega.raft.consensus.branches import have_conflicting_commits, is_superseded
 
 
 def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, str]]:
-    """Yield a description and a remedy for each forked group, and for data that a fork has left."""
+    """Yield a description and a remedy for removed voters, forked groups, and data that a fork has left."""
+    if removed_peers := list_removed_peers(topology, poll):
+        yield (
+            f"The ledger was restored from a copy with servers removed since: {', '.join(removed_peers)}.",
+            "Before anything else, put their directories back and run `bodega up`. If this lasts, they are "
+            "its majority: run `bodega node force-recovery --group ledger` first.",
+        )
     for group in topology.replicas:
         for first, second in itertools.permutations(poll.get_replicas(group), 2):
             branches = first.status.branch, second.status.branch
@@ -30,3 +36,10 @@ def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, 
             "served from an old disk, the updates accepted there are not in the model.",
             "Restart the members that ran meanwhile. Then delete data/PROCESS/groups/*.diverged-* there.",
         )
+
+
+def list_removed_peers(topology: Topology, poll: StatusPoll) -> list[str]:
+    """Return the peers that a leaderless ledger waits for, if `topology` has none of them any longer."""
+    names = poll.list_absent_peers(LEDGER_GROUP)
+    is_blocked = poll.find_leader(LEDGER_GROUP) is None and topology.processes.keys().isdisjoint(names)
+    return names if is_blocked and topology.removed_nodes else []

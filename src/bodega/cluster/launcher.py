@@ -15,6 +15,7 @@ from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gatew
 from bodega.node import supervisor
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError, RetryableError
 from bodega.protocol.topology import ProcessInfo
+from bodega.runtime.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
@@ -120,14 +121,33 @@ async def launch_cluster(
 
     Return the started pids by process name.
     """
+    removed_nodes = cluster.read_topology().removed_nodes
+
+    def has_readmitted_node() -> bool:
+        """A restored ledger brings back the servers that were removed after its copy."""
+        return any(process.node in removed_nodes for process in cluster.list_local_processes())
+
+    async def wait_for_start(names: list[str]) -> None:
+        serving = asyncio.create_task(wait_until_serving(cluster, timeout_seconds, names))
+        try:
+            while removed_nodes and not serving.done():
+                if has_readmitted_node():
+                    return
+                await asyncio.wait([serving], timeout=supervisor.POLL_SECONDS)
+            await serving
+        finally:
+            await cancel_tasks([serving])
+
     with hold_start_lock(cluster):
         configure_gateways(cluster)  # After an interrupted upgrade, their processes could not start.
         pids = await launch_processes(
             cluster,
             [process for process in cluster.list_local_processes() if nodes is None or process.node in nodes],
-            lambda names: wait_until_serving(cluster, timeout_seconds, names),
+            wait_for_start,
             lambda process: process.spawn(cpus=cpus),
         )
+    if has_readmitted_node():
+        return pids | await launch_cluster(cluster, timeout_seconds, nodes, cpus)
     if cluster.list_revoked_numbers():
         await deliver_revocations(cluster)
     if needs_gateways(cluster):

@@ -5,7 +5,9 @@ import contextlib
 from collections.abc import Collection
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.forks import list_removed_peers
 from bodega.cluster.status import poll_cluster
+from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.node.topology_restore import (
     fetch_ledger_topology,
@@ -62,10 +64,27 @@ async def force_recovery(cluster: ClusterDirectory, requests: list[tuple[str, Fo
 
 async def reconcile_topology(router: Router, ignored_voters: Collection[str] = ()) -> bool:
     """Replace a lost topology that only cluster.toml may hold. Return whether the ledger has a leader."""
-    leader = (await poll_cluster(router)).find_leader(LEDGER_GROUP)
-    if leader is not None:
+    poll = await poll_cluster(router)
+    if (leader := poll.find_leader(LEDGER_GROUP)) is None:
+        await _ignore_removed_voters(router, poll)
+    else:
         await supersede_lost_topology(router, leader.process_name, router.topology, ignored_voters)
     return leader is not None
+
+
+async def _ignore_removed_voters(router: Router, poll: StatusPoll) -> None:
+    """A restored voter that the lost topology has removed is refused until the ledger serves without it.
+
+    A majority of one copy has all of its committed entries, so this needs no consent.
+    """
+    if removed_peers := list_removed_peers(router.topology, poll):
+        replicas = poll.get_replicas(LEDGER_GROUP)
+        holders = {name for name, status, _ in replicas if status.last_index}
+        voters = max((replica.status for replica in replicas), key=lambda status: status.last_index).voters
+        if 2 * len(holders.intersection(voters)) > len(voters):
+            for name, status, _ in replicas:
+                if peers := [peer for peer in status.waiting_for if peer in removed_peers]:
+                    await router.call_process(name, ForceRecovery(LEDGER_GROUP, peers))
 
 
 async def ignore_stopped_witnesses(cluster: ClusterDirectory) -> None:

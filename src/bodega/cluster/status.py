@@ -8,6 +8,7 @@ import msgspec
 
 from bodega.cluster.diagnosis import MISSING_MODEL_PROBLEM, Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.forks import list_removed_peers
 from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
 from bodega.node.status_poll import StatusPoll
@@ -132,6 +133,7 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
         status.is_serving = status.is_healthy = False
         status.problems.insert(0, MISSING_MODEL_PROBLEM)
     is_lost = control is not None and is_topology_lost(router.topology, control.topology)
+    is_lost |= bool(list_removed_peers(router.topology, poll))
     return Observation(status, poll, summary, is_lost)
 
 
