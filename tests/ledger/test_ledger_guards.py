@@ -307,3 +307,13 @@ def test_deposed_leader_gives_a_member_no_version_to_export(check_ledger):
             await ledger.call(messages.GetModelVersion(), OWNER)
 
     check_ledger(run_scenario)
+
+
+def test_concurrent_openings_count_toward_the_quota(check_ledger):
+    async def run_scenario(ledger):
+        quota = ledger.service._settings.max_sessions_per_member
+        ledger.service._state.member_session_counts[1] = quota - 2
+        await asyncio.gather(*(ledger.open_session() for _ in range(10)), return_exceptions=True)
+        assert ledger.service._state.member_session_counts[1] == quota
+
+    check_ledger(run_scenario)

@@ -83,6 +83,7 @@ class LedgerLeader:
         self._model_signal = ChangeSignal()
         self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
         self._control_signal = ChangeSignal()
+        self._opening_counts: collections.Counter[int] = collections.Counter()  # Unanswered, by member.
         self._configured_revocations = set(context.config.revoked_members)  # Until they are committed.
 
     async def run(self) -> None:
@@ -137,12 +138,17 @@ class LedgerLeader:
         if peer not in self._admitted_members:
             self._check_admission(peer, request.certificate)
             self._admitted_members.add(peer)
-        session_count = self._state.member_session_counts[peer.member_number]
+        number = peer.member_number
+        session_count = self._state.member_session_counts[number] + self._opening_counts[number]
         opening = commands.Opening(peer.member_number, peer.name, request.opening_id)
         if session_count >= self._settings.max_sessions_per_member and not self._state.find_session(opening):
             message = f"member {peer.name!r} has {session_count} open sessions, which is its quota"
             raise RequestRefusedError(message, retry_after_seconds=1.0)
-        return await self._request_lease(opening)
+        self._opening_counts[number] += 1
+        try:
+            return await self._request_lease(opening)
+        finally:
+            self._opening_counts[number] -= 1
 
     async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
         return await self._request_lease(
