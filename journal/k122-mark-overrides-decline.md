@@ -10,3 +10,6 @@ Making a decline final failed a test of recovery: a record that was declined and
 **Test.** `test_mark_of_a_whole_batch_keeps_its_declined_records`.
 
 **Cost.** None.
+
+**After a review.** A model testing the fix declined batches of one record, trained them later and marked them. The mark was ignored, so 19 of 132 records were in the model and not done.
+Marking only declined records that are whole batches fits both rules, so it now raises `InputError` (`test_mark_of_only_declined_batches_is_refused`).

@@ -10,3 +10,6 @@ At first a closed client's last task still took its thread's steps, which failed
 **Tests.** `test_step_for_another_client_does_not_count`, `test_task_of_a_closed_client_gets_no_steps` and `test_optimizer_is_noticed_although_pytorch_is_imported_late`.
 
 **Cost.** One lookup of a context variable per read of a batch.
+
+**After a review.** A model testing the fix stepped another model on a thread without a task, which hid skipped batches: 54 of 132 records were done and untrained.
+If the thread that reads the records has stepped any parameters, only steps on those count (`skip_while_another_thread_steps`).

@@ -11,3 +11,7 @@ Refusing every zero delta was rejected, because a hinge loss rightly gives one. 
 **Tests.** `test_retry_after_an_error_trains_the_whole_task`, and `tests/integrations/test_step_account.py`.
 
 **Cost.** Two more reads of the trainable weights per step, each of which waits for the device. A task's rows stay in memory beside their windows.
+
+**After a review.** A model testing the fix restored its best checkpoint after a plain loop: 54 of 132 records were done and untrained. `submit` now hashes the weights once more.
+The initial weights with a nonzero delta are accepted, since a trainer may reset its model after computing the delta. Evaluating the baseline with `load_weights` and then restoring the trained weights had been refused; the marks now return with those weights.
+Explicit marks are still trusted after a rollback (`tests/integrations/test_known_gaps.py`).

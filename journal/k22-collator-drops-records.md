@@ -11,3 +11,8 @@ Comparing only the counts of rows and tokens was rejected, because it refuses co
 **Tests.** `tests/integrations/test_collation.py`, and `test_records_that_the_collator_drops_are_declined`.
 
 **Cost.** None for the default collator, and a search for each item's tokens for one that pads or flattens. A collator that tokenizes and packs runs once more per item.
+
+**After a review.** A model testing the fix lost records with a flat tensor whose length was a multiple of the batch size, with filler rows, and with a packer that shuffles.
+A row now stands for a tokenized item only if most of their tokens agree. A second probe replaces an item's tokens, which keeps a shuffle's permutation; a doubtful item thus costs two calls.
+Valid records were declined by a packer that sorts, and in a last batch that filled no block. An item is now declined only if the collator also drops it alone, or if its batch is empty before the pass has trained anything.
+Labels masked by the collator's own generator were refused; then only the tokens are compared. `tests/integrations/test_known_gaps.py` has what remains.

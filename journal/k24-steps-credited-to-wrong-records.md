@@ -11,3 +11,6 @@ A model testing the connectors found three ways, each of which lost records or t
 **Tests.** `tests/integrations/test_step_account.py`, and `test_progress_can_be_submitted_after_a_callback_raises`.
 
 **Cost.** A walk of the stack per iteration and per backward pass.
+
+**After a review.** A model testing the fix put a progress bar between the prefetcher and `iter_steps`, which hid the prefetcher. The detector now takes the innermost function that both requested and read
+the first iteration, instead of the direct caller. After a first iteration that was only read, it also refuses a step whose own list is unread.

@@ -19,6 +19,7 @@ from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
+from tests.integrations.test_pytorch import start_task, train_remaining_records
 
 
 def pad_items(items):
@@ -48,6 +49,29 @@ def transpose_items(items):
     return {"input_ids": pad_items(items)["input_ids"].T}
 
 
+def flatten_and_truncate_items(items):
+    return {"input_ids": torch.tensor([token for item in items for token in item["input_ids"]][:12])}
+
+
+def shuffle_and_pack_items(items):
+    random.shuffle(items)
+    return pack_items(items)
+
+
+def sort_and_pack_items(items):
+    return pack_items(sorted(items, key=lambda item: -len(item["input_ids"])))
+
+
+def filter_and_fill_rows(items):
+    kept = [item for item in items if len(item["input_ids"]) < 8]
+    return pad_items(kept + [{"input_ids": [0]} for _ in range(6 - len(kept))])
+
+
+def filter_and_split_items(items):
+    sequences = [item["input_ids"] for item in items if len(item["input_ids"]) < 8]
+    return pad_items([{"input_ids": part} for ids in sequences for part in (ids[:4], ids[4:]) if part])
+
+
 @pytest.mark.parametrize(
     "collate_items",
     [
@@ -57,10 +81,16 @@ def transpose_items(items):
         pack_items,
         pack_and_mask_items,
         transpose_items,
+        flatten_and_truncate_items,
+        shuffle_and_pack_items,
+        sort_and_pack_items,
+        filter_and_fill_rows,
+        filter_and_split_items,
         DataCollatorWithFlattening(),
     ],
 )
 def test_batch_has_the_indexes_of_exactly_its_items(collate_items):
+    random.seed(0)
     generator = random.Random(0)
     for _ in range(200):
         indexes = list(range(1, generator.randint(2, 7)))
@@ -68,8 +98,40 @@ def test_batch_has_the_indexes_of_exactly_its_items(collate_items):
         batch = collate_batch(collate_items, items, indexes)
         present = set(batch.data["input_ids"].flatten().tolist()) - {0} if batch.data else set()
         assert batch.indexes == sorted(present)
-        is_rejected = collate_items is drop_long_items or not present
+        is_rejected = present and collate_items in (
+            drop_long_items,
+            filter_and_fill_rows,
+            filter_and_split_items,
+        )
         assert batch.rejected_indexes == (sorted(set(indexes) - present) if is_rejected else [])
+        assert batch.unused_indexes == ([] if present else indexes)
+
+
+def test_labels_may_be_masked_with_a_private_generator():
+    generator = torch.Generator().manual_seed(0)
+
+    def collate_texts(texts):
+        ids = torch.tensor([list("".join(texts).encode())])
+        mask = torch.rand(ids.shape, generator=generator) < 0.5
+        return {"input_ids": ids, "labels": ids.masked_fill(mask, -100)}
+
+    assert collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2]).indexes == [0, 1, 2]
+
+
+def test_records_that_fill_no_block_are_trained_later(counting_run):
+    def collate_ids(ids):
+        return torch.tensor(ids[: len(ids) // 10 * 10])
+
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        dataset, optimizer = start_task(task := next(client.iter_tasks()), model)
+        for (ids,) in iter_steps(dataset, optimizer, batch_size=10, collate_fn=collate_ids):
+            if len(ids):
+                model(ids)["loss"].backward()
+                optimizer.step()
+        assert submit_weights(task, model).record_count == 40
+        train_remaining_records(client)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
 def test_one_of_two_equal_items_may_be_left_out():
@@ -80,7 +142,7 @@ def test_collator_that_tokenizes_and_filters():
     def collate_texts(texts):
         return drop_long_items([{"input_ids": list(text.encode())} for text in texts])
 
-    assert collate_batch(collate_texts, ["a", "far too long", "b"], [0, 1, 2])[1:] == ([0, 2], [1])
+    assert collate_batch(collate_texts, ["a", "far too long", "b"], [0, 1, 2])[1:] == ([0, 2], [1], [])
 
 
 def test_collator_that_keeps_tokens_for_the_next_batch_is_refused():

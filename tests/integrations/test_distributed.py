@@ -8,8 +8,28 @@ import pytest
 
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.extras import REPOSITORY_PATH, require_modules
+from tests.integrations.known_gap import check_gap, expect_gap
 
 require_modules("torch", "transformers", "accelerate")
+
+
+def run_ranks(module_name, *arguments):
+    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+    command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
+    command += ["-m", f"tests.integrations.{module_name}", *arguments]
+    return subprocess.check_output(command, cwd=REPOSITORY_PATH, text=True)
+
+
+def get_credentials_path(counting_cluster):
+    return counting_cluster.cluster.path.parent / "member.toml"
+
+
+@expect_gap
+def test_check_untrained_refuses_a_withdrawn_record_on_every_rank(counting_cluster, tmp_path):
+    (records_path := tmp_path / "records.jsonl").write_text('{"text": "withdrawn from two ranks"}\n')
+    output = run_ranks("withdrawing_member", get_credentials_path(counting_cluster), records_path, tmp_path)
+    assert "rank 0 refused" in output
+    check_gap("rank 1 refused" in output, "rank 1 may train a record that has left the source")
 
 
 @pytest.mark.parametrize("framework", ["pytorch", "huggingface"])
@@ -17,11 +37,9 @@ def test_each_window_is_trained_once(counting_cluster, counting_run, tmp_path, f
     records_path = tmp_path / "records.jsonl"
     rows = [{"text": f"{framework} {index}", "id": index} for index in range(RECORD_COUNT)]
     records_path.write_text("".join(json.dumps(row) + "\n" for row in rows))
-    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
-    command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
-    command += ["-m", "tests.integrations.distributed_member", framework]
-    command += [counting_cluster.cluster.path.parent / "member.toml", records_path, tmp_path]
-    output = subprocess.check_output(command, cwd=REPOSITORY_PATH, text=True)
+    output = run_ranks(
+        "distributed_member", framework, get_credentials_path(counting_cluster), records_path, tmp_path
+    )
     assert output.count("the ranks have different weights") == 2
     assert f"sessions: 1, tokens: {2 * RECORD_COUNT}." in output  # A window has one token.
     assert counting_run.fetch_counts() == [1 + index % 3 for index in range(RECORD_COUNT)]

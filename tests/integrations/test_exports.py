@@ -1,6 +1,7 @@
 """An export has everything that a reader needs to compute what the members' models computed."""
 
 # ruff: noqa: E402
+import contextlib
 import copy
 
 import pytest
@@ -21,6 +22,7 @@ from bodega.cluster.initial_model import load_initial_model
 from bodega.integrations import fingerprint, initial_model
 from bodega.integrations.model_tensors import convert_to_array, list_tensors, list_wrapped_tensors
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
+from tests.integrations.known_gap import check_gap, expect_gap
 
 SIZES = {
     "vocab_size": 8,
@@ -80,6 +82,19 @@ def test_frozen_tensor_that_the_checkpoint_lacks_is_refused(tmp_path, copy_model
         with pytest.raises(bodega.InputError, match=r"'bert\.pooler\.dense\.weight' is random"):
             save_classifier(target_modules=target_modules)
     save_classifier(modules_to_save=["pooler"])
+
+
+@expect_gap
+def test_download_without_a_random_pooler_is_refused_in_a_run_of_release_0_3(
+    start_client, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(initial_model, "check_base_checkpoint", lambda *_: None)  # That release has no check.
+    transformers.BertForMaskedLM(transformers.BertConfig(**SIZES)).save_pretrained(tmp_path / "base")
+    base_model = transformers.BertForSequenceClassification.from_pretrained(tmp_path / "base")
+    model = peft.get_peft_model(base_model, peft.LoraConfig(task_type="SEQ_CLS"))
+    with start_client(model) as client, contextlib.suppress(bodega.InputError):
+        tensors = safetensors.torch.load_file(client.download_model(tmp_path / ADAPTER_FILE_NAME).path)
+        check_gap(any("pooler" in name for name in tensors), "the adapter lacks the random pooler")
 
 
 @pytest.mark.parametrize(

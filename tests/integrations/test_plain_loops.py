@@ -151,6 +151,27 @@ def undo_step_and_mark(task, learner):
     undo_step(task, learner, marks_batch=True)
 
 
+def restore_checkpoint_after_loop(task, learner, step_count=2):
+    checkpoints = []
+    for batch in task.iter_batches(4):
+        checkpoints.append(learner.model.counts.detach().clone())
+        learner.train_rows(batch.rows)
+    learner.model.counts.data.copy_(checkpoints[step_count])
+
+
+def restore_initial_weights_after_loop(task, learner):
+    restore_checkpoint_after_loop(task, learner, step_count=0)
+
+
+def skip_while_another_thread_steps(task, learner, skipped_steps=(2,)):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for step, batch in enumerate(task.iter_batches(4)):
+            rows = batch.rows
+            executor.submit(Learner().train_rows, [{"id": 0}]).result()
+            if step not in skipped_steps:
+                learner.train_rows(rows)
+
+
 def assign_gradients(task, learner):
     counts = learner.model.counts
     for batch in task.iter_batches(4):
@@ -228,6 +249,9 @@ def test_unambiguous_loop_is_exact(counting_run, train_task):
         (step_on_zeroed_gradient, "no step .* batches of 4 records"),
         (step_on_previous_gradient, "no step .* batches of 4 records"),
         (undo_step, "the weights lack optimizer steps"),
+        (restore_checkpoint_after_loop, "the weights lack optimizer steps"),
+        (restore_initial_weights_after_loop, "the weights lack optimizer steps"),
+        (skip_while_another_thread_steps, "the weights lack optimizer steps"),
         (warm_up_from_zero, "no step .* batches of 4 records"),
         (read_in_forked_worker, "not in a DataLoader worker"),
         (read_in_spawned_worker, "not in a DataLoader worker"),
@@ -274,6 +298,23 @@ def test_mark_of_a_whole_batch_keeps_its_declined_records(counting_run):
         with pytest.raises(bodega.InputError, match="task index 0 was declined"):
             task.mark_trained(batch.task_indexes[:2])
         assert task.record_count == 3
+
+
+def test_mark_of_only_declined_batches_is_refused(counting_run):
+    with counting_run.create_client() as client:
+        task = next(client.iter_tasks())
+        next(task.iter_batches(1, auto_mark=False)).mark_declined()
+        with pytest.raises(bodega.InputError, match="declined with its whole batch"):
+            task.mark_trained([0])
+
+
+def test_initial_weights_may_be_restored_after_the_delta_is_computed(counting_run):
+    with counting_run.create_client() as client:
+        train_each_batch(task := next(client.iter_tasks()), learner := Learner())
+        delta = {"counts": learner.model.counts.detach().numpy().copy()}
+        learner.model.counts.data.zero_()
+        task.submit(delta)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
 def test_step_for_another_client_does_not_count(counting_run):

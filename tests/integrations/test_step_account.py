@@ -82,6 +82,20 @@ def map_tensors_first(loop, batches):
     compute_gradients(loop.model, torch.utils._pytree.tree_map(torch.clone, batches))
 
 
+def sum_losses_per_slice(loop, batches):
+    sum_losses(loop, batches[:2])
+    sum_losses(loop, batches[2:])
+
+
+def sum_losses_of_copies(loop, batches):
+    sum_losses(loop, [ids.clone() for ids in batches])
+
+
+def checkpoint_concatenated_copies(loop, batches):
+    ids, factor = torch.cat([ids.clone() for ids in batches]), torch.ones((), requires_grad=True)
+    checkpoint(lambda factor: factor * loop.compute_loss(ids), factor, use_reentrant=True).backward()
+
+
 def skip_first_backward(loop, batches):
     for index, ids in enumerate(batches):
         loss = loop.compute_loss(ids)
@@ -98,6 +112,9 @@ def sum_two_losses(loop, batches):
     ("run_backward", "record_count"),
     [
         (sum_losses, 45),
+        (sum_losses_per_slice, 45),
+        (sum_losses_of_copies, 45),
+        (checkpoint_concatenated_copies, 45),
         (copy_batches_first, 45),
         (index_batches, 45),
         (split_batches, 45),
@@ -127,6 +144,17 @@ def slice_batches(loop, batches):
     compute_gradients(loop.model, batches[1:])
 
 
+def run_backward_for_first_copy(loop, batches, backward_index=0):
+    for index, ids in enumerate([ids.clone() for ids in batches]):
+        loss = loop.compute_loss(ids)
+        if index == backward_index:
+            loss.backward()
+
+
+def run_backward_for_last_copy(loop, batches):
+    run_backward_for_first_copy(loop, batches, backward_index=2)
+
+
 def zero_before_each_batch(loop, batches):
     for ids in batches:
         loop.optimizer.zero_grad(set_to_none=False)
@@ -150,6 +178,8 @@ def fail_during_backward(loop, batches):
     [
         (skip_first_batch, "a batch had no backward pass"),
         (slice_batches, "a batch had no backward pass"),
+        (run_backward_for_first_copy, "a batch had no backward pass"),
+        (run_backward_for_last_copy, "a batch had no backward pass"),
         (zero_before_each_batch, "cleared between two batches"),
         (zero_before_step, "all were set to 0"),
         (fail_during_backward, "left a part of its gradient"),
@@ -181,6 +211,21 @@ def test_prefetcher_is_refused_at_its_first_step(loop, copy_batches):
     with pytest.raises(bodega.InputError, match="read ahead"):
         loop.train_steps(itertools.islice(prefetch_steps(loop.iter_steps(1), copy_batches), 2))
     assert submit_weights(loop.task, loop.model).rejection == "no_records"
+
+
+def test_prefetcher_around_another_wrapper_is_refused(loop):
+    steps = (batches for batches in loop.iter_steps(1))
+    with pytest.raises(bodega.InputError, match="read ahead"):
+        loop.train_steps(itertools.islice(prefetch_steps(steps, list), 2))
+
+
+def test_step_on_a_copy_of_the_previous_batches_is_refused(loop):
+    previous_batches = None
+    for batches in itertools.islice(loop.iter_steps(1), 2):
+        if previous_batches:
+            with pytest.raises(bodega.InputError, match="read ahead"):
+                loop.train_steps([previous_batches])
+        previous_batches = list(batches)
 
 
 @pytest.mark.parametrize("wrap_steps", [iter, lambda steps: (batches for batches in steps)])
@@ -232,6 +277,21 @@ def test_dataset_can_be_trained_again_after_load_weights(counting_run, loop):
     loop.train_steps(loop.iter_steps())
     assert loop.submit_and_finish() == RECORD_COUNT
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("later_step_count", [0, 1])
+def test_only_the_last_weights_may_be_restored_after_load_weights(counting_run, loop, later_step_count):
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(), 2))
+    state = copy.deepcopy(loop.model.state_dict())
+    loop.train_steps(itertools.islice(steps, later_step_count))
+    load_weights(loop.task, loop.model)
+    loop.model.load_state_dict(state)
+    if later_step_count:
+        with pytest.raises(bodega.InputError, match="no record is marked"):
+            submit_weights(loop.task, loop.model)
+    else:
+        assert loop.submit_and_finish() == 30
+        assert counting_run.fetch_counts() == ONCE_EACH
 
 
 def test_reference_model_can_be_loaded_but_not_submitted(counting_run, loop):

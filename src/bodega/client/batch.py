@@ -48,7 +48,8 @@ submit again:
 _WITHOUT_STEP_MESSAGE = """\
 update {update_id} was not sent: the trainer has a PyTorch optimizer, but no step with a new gradient and \
 a learning rate above 0 ran during the batches of {record_count} records, so it is unknown whether the \
-delta contains them. Call batch.mark_untrained() for a batch that you skip. To accumulate gradients, \
+delta contains them. Call batch.mark_untrained() for a batch that you skip, and batch.mark_trained() for \
+one whose loss is a constant. To accumulate gradients, \
 prefetch or shuffle, use iter_steps from bodega.integrations.pytorch, or mark the records at their step:
     for batch in task.iter_batches(batch_size, auto_mark=False):
         ...
@@ -171,6 +172,8 @@ class TaskRecords:
         self._entries = bytearray()
         self._marks = bytearray()  # One Mark per record that has been handed out.
         self._batch_bounds = [0]  # The task indexes between batches.
+        # The marks and the token count before `discard_training`, and the result of `StepLog.save_steps`.
+        self._discarded_training: tuple[bytes, int | None, Callable[[], bool]] | None = None
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
         self._cut_lock = threading.Lock()
@@ -289,12 +292,24 @@ class TaskRecords:
 
     def discard_training(self, reset_parameters: ParameterSet | None) -> None:
         """Make the records untrained, because training starts again from the task's initial weights."""
+        is_observed = reset_parameters is not None and self.steps.has_trained(reset_parameters)
+        if is_observed and self.trained_count and Mark.PARTLY_TRAINED not in self._marks:
+            self._discarded_training = bytes(self._marks), self.token_count, self.steps.save_steps()
         self._marks[:] = self._marks.translate(_DISCARD_TABLE)
         self.token_count = None
         self.steps.discard_steps(reset_parameters)
 
+    def restore_training(self) -> None:
+        """Undo `discard_training` if the trained weights are back, with no step or mark in between."""
+        if self._discarded_training:
+            marks, token_count, restore_steps = self._discarded_training
+            if restore_steps():
+                self._marks[: len(marks)], self.token_count = marks, token_count
+                self._discarded_training = None
+
     def mark_batch(self, batch: Batch, mark: Mark) -> None:
         self._check_markable()
+        self._discarded_training = None
         self.steps.forget_records(batch.task_indexes)
         table = _create_mark_table(set(Mark) - {Mark.DECLINED}, mark)
         if self._translate_marks(batch, table) and mark != Mark.UNTRAINED:
@@ -312,6 +327,7 @@ class TaskRecords:
             indexes = self._resolve_declined(set(indexes), declined)
         if any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes):
             self.report_progress()
+        self._discarded_training = None
         for index in indexes:
             self._marks[index] = mark
         self.steps.forget_records(indexes)
@@ -333,6 +349,13 @@ class TaskRecords:
         """Return the indexes to mark. A whole batch keeps its declines; naming only those revokes them."""
         numbers = {bisect.bisect(self._batch_bounds, index) for index in declined}
         if all(indexes.issuperset(range(*self._batch_bounds[number - 1 : number + 1])) for number in numbers):
+            if indexes == declined:
+                raise InputError(
+                    f"task index {min(declined)} was declined with its whole batch, so it is unknown whether "
+                    "the delta contains it; leave it out, or call batch.mark_trained(), which keeps "
+                    "declines. If it was trained, do not submit this task, and decline only records that "
+                    "you will not train"
+                )
             return list(indexes - declined)
         if indexes != declined:
             raise InputError(

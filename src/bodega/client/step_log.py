@@ -1,9 +1,9 @@
 """Which optimizer steps have trained a task's records, and which of them the weights still contain."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeAlias
 
-from bodega.client.optimizer_steps import add_step_listener
+from bodega.client.optimizer_steps import add_step_listener, get_context_id
 from bodega.client.parameter_set import ParameterSet
 from bodega.protocol.errors import InputError
 
@@ -17,6 +17,7 @@ class _WeightHistory:
 
     def __init__(self, parameters: list[Any]) -> None:
         self.parameters = ParameterSet(parameters)
+        self.is_stepped_by_reader = False  # In the thread or asyncio task that reads the records.
         self._digest = b""
         self._chains: dict[bytes, _StepChain] = {self._digest: None}
 
@@ -28,6 +29,9 @@ class _WeightHistory:
         else:
             self._chains[self._digest] = (step_number, self._chains[previous_digest])
         return previous_digest not in (b"", self._digest)
+
+    def has_initial_weights(self) -> bool:
+        return self._chains.get(self.parameters.compute_digest(), ()) is None
 
     def clear_steps(self) -> None:
         self.observe_weights()
@@ -66,7 +70,9 @@ class StepLog:
 
     def start_step(self, parameters: list[Any]) -> None:
         self._step_count += 1
-        self._has_unmarked_change |= self._get_history(parameters).observe_weights()
+        history = self._get_history(parameters)
+        history.is_stepped_by_reader |= get_context_id() == self.context_id
+        self._has_unmarked_change |= history.observe_weights()
 
     def finish_step(self, parameters: list[Any], has_gradient: bool) -> None:
         if self._get_history(parameters).observe_weights(self._step_count):
@@ -79,6 +85,12 @@ class StepLog:
         for history in self._histories:
             if history.parameters.list_live():
                 self._has_unmarked_change |= history.observe_weights()
+
+    def observe_submitted_weights(self, is_delta_zero: Callable[[], bool]) -> None:
+        """A trainer may compute its delta, and then restore the initial weights before it submits."""
+        for history in self._histories:
+            if history.parameters.list_live() and (not history.has_initial_weights() or is_delta_zero()):
+                history.observe_weights()
 
     def open_batch(self) -> int:
         """Return the step count, for `close_batch`."""
@@ -118,6 +130,24 @@ class StepLog:
         """Whether a step that is credited to a record has changed its optimizer's parameters."""
         return not all(map(self._changing_steps.isdisjoint, self._list_credited_steps()))
 
+    def save_steps(self) -> Callable[[], bool]:
+        """Return a function that undoes `discard_steps` if the weights have exactly these steps again."""
+        step_count, present_steps = self._step_count, self._list_present_steps()
+        saved_state = self._discarded_step_count, self._batch_steps, self._dataset_steps
+        is_restorable = bool(present_steps) and not (self._is_mark_pending or self._has_interrupted_step)
+
+        def restore_steps() -> bool:
+            self.observe_weights()
+            if not is_restorable or (step_count, present_steps) != (
+                self._step_count,
+                self._list_present_steps(),
+            ):
+                return False
+            self._discarded_step_count, self._batch_steps, self._dataset_steps = saved_state
+            return True
+
+        return restore_steps
+
     def discard_steps(self, reset_parameters: ParameterSet | None) -> None:
         """Credit no record with the steps so far. `reset_parameters` have the task's initial values again."""
         for history in self._list_histories(reset_parameters):
@@ -129,7 +159,9 @@ class StepLog:
     def check_steps(self, submitted_parameters: ParameterSet | None = None) -> None:
         """Raise InputError unless the weights, as last observed, contain exactly the credited steps."""
         own_histories = self._list_histories(submitted_parameters)
-        histories = own_histories or self._histories  # The optimizer may have copies of the parameters.
+        # The optimizer may have copies of the parameters, and may run on another thread than the reader.
+        reader_histories = [history for history in self._histories if history.is_stepped_by_reader]
+        histories = own_histories or reader_histories or self._histories
         present_steps = {number for history in histories for number in history.iter_step_numbers()}
         discarded_steps = range(self._discarded_step_count + 1)
         if self._has_interrupted_step or (self._is_mark_pending and self._has_unmarked_change):
@@ -144,6 +176,9 @@ class StepLog:
         else:
             return
         raise InputError(f"update {self._update_id} was not sent: {cause}; {_RESTART_REMEDY}")
+
+    def _list_present_steps(self) -> set[int]:
+        return {number for history in self._histories for number in history.iter_step_numbers()}
 
     def _list_credited_steps(self) -> set[range]:
         return {*self._batch_steps.values(), *self._dataset_steps}

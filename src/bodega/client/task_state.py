@@ -125,15 +125,17 @@ class TaskState:
     def check_unambiguous(self, delta: Delta) -> None:
         """Raise InputError unless it is known which records `delta` contains."""
 
+        def is_delta_zero() -> bool:
+            return isinstance(delta, Mapping) and not any(map(np.any, delta.values()))
+
         def has_optimizer() -> bool:
             # If the client's only steps were all skipped, the delta shows it.
-            return count_optimizer_steps() != self._initial_step_count or (
-                has_created_optimizer()
-                and isinstance(delta, Mapping)
-                and not any(map(np.any, delta.values()))
-            )
+            has_steps = count_optimizer_steps() != self._initial_step_count
+            return has_steps or (has_created_optimizer() and is_delta_zero())
 
         if not self.records.is_sealed:
+            self.records.restore_training()
+            self.records.steps.observe_submitted_weights(is_delta_zero)
             self.records.check_unambiguous(has_optimizer, self._first_session.has_ended)
 
     def abandon(self) -> None:

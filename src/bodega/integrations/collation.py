@@ -1,7 +1,7 @@
 """Finds out which items of a batch a member's collator has left out (journal/k22-collator-drops-records.md).
 
-An item is left out if the collator returns the same batch without it. That takes further calls, so it is
-tested only for the items whose presence the batch itself does not show.
+An item is left out if the collator returns the same batch without it, or with other tokens in it. That takes
+further calls, so it is tested only for the items whose presence the batch itself does not show.
 """
 
 import contextlib
@@ -26,20 +26,24 @@ class CollatedBatch(NamedTuple):
 
     data: Any
     indexes: list[int]  # Of the items in `data`.
-    rejected_indexes: list[int]  # Of the items that the collator leaves out at the start of a batch too.
+    rejected_indexes: list[int]  # Of the items that the collator leaves out however much room it has.
+    unused_indexes: list[int]  # Of an empty batch's items: all are filtered out, or they fill no block.
 
 
 def collate_batch(collate_items: Collator, items: list[Any], indexes: list[int]) -> CollatedBatch:
     if collate_items is torch.utils.data.default_collate:
-        return CollatedBatch(collate_items(items), indexes, [])
+        return CollatedBatch(collate_items(items), indexes, [], [])
     probe = _CollatorProbe(collate_items, items)
     data = collate_items(_copy_containers(items))
-    kept = [position for position, item in enumerate(items) if item is not None and not _is_empty(data)]
-    deferred: list[int] = []
-    if kept:
-        kept, deferred = probe.find_kept_positions(data, kept)
-    rejected = sorted(set(range(len(items))).difference(kept, deferred))
-    return CollatedBatch(data, *([indexes[position] for position in group] for group in (kept, rejected)))
+    positions = [position for position, item in enumerate(items) if item is not None]
+    kept, deferred = (
+        probe.find_kept_positions(data, positions) if positions and not _is_empty(data) else ([], [])
+    )
+    unused = [] if kept else positions
+    rejected = sorted(set(range(len(items))).difference(kept, deferred, unused))
+    return CollatedBatch(
+        data, *([indexes[position] for position in group] for group in (kept, rejected, unused))
+    )
 
 
 class _CollatorProbe:
@@ -49,6 +53,7 @@ class _CollatorProbe:
         self._collate_items = collate_items
         self._items = items
         self._restore_random_state = _save_random_state()
+        self._compares_only_tokens = False
 
     def find_kept_positions(self, data: Any, positions: list[int]) -> tuple[list[int], list[int]]:
         """Return the positions of the items in `data`, and of those that only lacked room in it."""
@@ -57,26 +62,32 @@ class _CollatorProbe:
         suspects = _list_unmatched_positions(tokens, batch_tokens)
         row_counts = set(_iter_row_counts(data))
         has_row_per_item = any(count and count % len(positions) == 0 for count in row_counts)
-        if not suspects or (has_row_per_item and (batch_tokens is None or batch_tokens.ndim < 2)):
+        if not suspects or (has_row_per_item and batch_tokens is None):
             return positions, []
-        mask = data.get("attention_mask") if isinstance(data, Mapping) else None
-        token_count = int(mask.count_nonzero()) if isinstance(mask, torch.Tensor) else np.size(batch_tokens)
-        if has_same_count := len(positions) in row_counts:  # A packer's blocks may be as many by chance.
-            is_padded = token_count < np.size(batch_tokens)
-            if is_padded or suspects[-1] != positions[-1]:
-                return positions, []
+        item_tokens = [ids for ids in tokens.values() if ids is not None]
+        rows = _list_unpadded_rows(data, batch_tokens)
+        token_count = sum(map(np.size, rows))
+        if len(positions) in row_counts and self._has_item_in_each_row(data, rows, tokens):
+            return positions, []
         if (digest := _serialize_batch(data)) is None:
             return positions, []
+        if batch_tokens is not None and self._compute_digest(self._items) != digest:
+            self._compares_only_tokens = True  # The labels may come from the collator's own generator.
+            digest = _serialize_batch(batch_tokens)
         kept = positions
         for position in reversed(suspects):
-            if self._collate_positions(others := [other for other in kept if other != position]) == digest:
+            others = [other for other in kept if other != position]
+            if self._compute_digest(self._select_items(others)) == digest:
                 kept = others
-            elif has_same_count and kept is positions:
-                return positions, []
-        if self._collate_positions(list(range(len(self._items)))) != digest:
-            item_tokens = [ids for ids in tokens.values() if ids is not None]
+        # A collator that shuffles returns another batch without any item, even one that it leaves out.
+        absent = {
+            position for position in suspects if position in kept and self._ignores_tokens(position, digest)
+        }
+        kept = [position for position in kept if position not in absent] or kept
+        if self._compute_digest(self._items) != digest:
             has_all_tokens = item_tokens and token_count >= sum(map(np.size, item_tokens))
-            if has_row_per_item or has_all_tokens or not row_counts:
+            is_flat = item_tokens and np.ndim(batch_tokens) == 1
+            if (has_row_per_item and not is_flat) or has_all_tokens or not row_counts:
                 return positions, []
             raise InputError(
                 f"the collator turned {len(positions)} items into {min(row_counts)} rows, and returns "
@@ -85,16 +96,47 @@ class _CollatorProbe:
             )
         left_out = [position for position in positions if position not in kept]
         return kept, [
-            position for position in left_out if self._collate_positions([position, *kept]) != digest
+            position
+            for position in left_out
+            if self._compute_digest(self._select_items([position, *kept])) != digest
+            or self._accepts_alone(position, token_count)
         ]
 
-    def _collate_positions(self, positions: list[int]) -> bytes | None:
-        """Return None if the collator fails, as it may for fewer items."""
+    def _has_item_in_each_row(self, data: Any, rows: list[Any], tokens: dict[int, Any]) -> bool:
+        """`data` has as many rows as items, which filler rows or a packer's blocks may also cause."""
+        if (batch_tokens := _find_tokens(data)).ndim < 2:
+            return True
+        if all(ids is not None for ids in tokens.values()):
+            return all(map(_is_row_of_item, rows, tokens.values()))
+        if not all(map(np.size, rows)):
+            return False
+        if sum(map(np.size, rows)) < batch_tokens.size:  # A packer's blocks have no padding.
+            return True
+        return self._compute_digest(self._select_items(list(tokens)[:-1])) != _serialize_batch(data)
+
+    def _ignores_tokens(self, position: int, digest: bytes | None) -> bool:
+        """Return whether the batch stays the same if each token of this item is replaced by another."""
+        items = list(self._items)
+        items[position] = _replace_tokens(items[position])
+        return items[position] is not None and self._compute_digest(items) == digest
+
+    def _accepts_alone(self, position: int, token_count: int) -> bool:
+        """Return whether the collator uses the item alone, or copies of it that have `token_count` tokens."""
+        ids = _find_tokens(item := self._items[position])
+        copy_count = token_count // ids.size + 1 if ids is not None and ids.size else len(self._items)
+        empty_digests = (None, self._compute_digest([]))
+        return any(self._compute_digest([item] * count) not in empty_digests for count in (1, copy_count))
+
+    def _select_items(self, positions: list[int]) -> list[Any]:
+        return [self._items[position] for position in positions]
+
+    def _compute_digest(self, items: list[Any]) -> bytes | None:
+        """Return None if the batch of `items` is empty or the collator fails, as it may for fewer items."""
         with contextlib.ExitStack() as cleanup, contextlib.suppress(Exception):
             cleanup.callback(_save_random_state())
             self._restore_random_state()
-            items = [self._items[position] for position in positions]
-            return _serialize_batch(self._collate_items(_copy_containers(items)))
+            if not _is_empty(data := self._collate_items(_copy_containers(items))):
+                return _serialize_batch(_find_tokens(data) if self._compares_only_tokens else data)
         return None
 
 
@@ -174,6 +216,35 @@ def _find_tokens(value: Any) -> Any:
     if isinstance(field, torch.Tensor):
         field = None if field.is_floating_point() else field.numpy(force=True)
     return field.astype(np.int64) if field is not None and field.dtype.kind == "i" else None
+
+
+def _replace_tokens(item: Any) -> Any:
+    """Return a copy of `item` in which every token differs, or None if its tokens are unknown."""
+    if isinstance(item, MutableMapping) and (ids := _replace_tokens(item.get("input_ids"))) is not None:
+        item = copy.copy(item)
+        item["input_ids"] = ids
+        return item
+    if isinstance(item, torch.Tensor | np.ndarray) and _find_tokens(item) is not None:
+        return item ^ 1
+    return [token ^ 1 for token in item] if _is_token_list(item) else None
+
+
+def _list_unpadded_rows(data: Any, batch_tokens: Any) -> list[Any]:
+    if batch_tokens is None:
+        return []
+    mask = data.get("attention_mask") if isinstance(data, Mapping) else None
+    rows = np.atleast_2d(batch_tokens)
+    if not isinstance(mask, torch.Tensor) or mask.shape != batch_tokens.shape:
+        return [row.ravel() for row in rows]
+    row_masks = np.atleast_2d(mask.bool().numpy(force=True))
+    return [row[row_mask] for row, row_mask in zip(rows, row_masks, strict=True)]
+
+
+def _is_row_of_item(row: Any, ids: Any) -> bool:
+    """Return whether most tokens agree at the start or at the end, as after truncation or masking."""
+    ids, length = ids.ravel(), min(row.size, ids.size)
+    parts = (slice(length), slice(-length, None)) if length else ()
+    return any(2 * np.count_nonzero(row[part] == ids[part]) > length for part in parts)
 
 
 def _list_unmatched_positions(tokens: dict[int, Any], batch_tokens: Any) -> list[int]:

@@ -24,6 +24,7 @@ from bodega.protocol.errors import InputError
 Transform: TypeAlias = Callable[[Any], Mapping[str, Any]]
 
 _INDEX_KEY = "bodega_index"
+_UNUSED_INDEX_KEY = "bodega_unused_index"
 _REJECTED_INDEX_KEY = "bodega_rejected_index"
 _REFUSED_TRAINER_OPTIONS = {
     "train_dataset": "the task is the dataset",
@@ -204,6 +205,7 @@ class _TaskTrainer(Trainer):
 
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
         indexes, rejected_indexes = inputs.pop(_INDEX_KEY).tolist(), inputs.pop(_REJECTED_INDEX_KEY).tolist()
+        rejected_indexes += self._dataset.select_unusable_items(inputs.pop(_UNUSED_INDEX_KEY).tolist())
         self._step_callback.add_batch(
             indexes, rejected_indexes, self._count_tokens(inputs) if indexes else None
         )
@@ -323,4 +325,5 @@ class _IndexedCollator:
             **(batch.data or {}),
             _INDEX_KEY: torch.tensor(batch.indexes),
             _REJECTED_INDEX_KEY: torch.tensor(batch.rejected_indexes),
+            _UNUSED_INDEX_KEY: torch.tensor(batch.unused_indexes),
         }

@@ -17,6 +17,7 @@ from bodega.client.optimizer_steps import iter_frames
 
 # They belong to a parameter. Autocast shares the second among the batches.
 _SHARED_NODE_NAMES = ("torch::autograd::AccumulateGrad", "ToCopyBackward0")
+_MAX_METRIC_NODE_COUNT = 16  # More nodes than this outside any backward pass are taken for a forward pass.
 
 
 def get_node_count() -> int:
@@ -42,6 +43,12 @@ class Iteration:
         self._highest_node_number = -1
         self._root_numbers: list[int] = []  # Of the latest backward pass.
         self._thread_id = threading.get_ident()
+        # The spans of zipped slices overlap, so they cannot show that a batch lacks a backward pass.
+        self._slice_spans: dict[int, range] = {}
+        self._covered_slice_positions: set[int] = set()
+        self._initial_node_count = get_node_count()
+        self._graph_span = range(0)  # The node numbers of the latest backward pass.
+        self._node_count_after_backward = 0  # Checkpointing creates nodes during the pass.
 
     @property
     def end_of_dataloader(self) -> bool:
@@ -63,13 +70,23 @@ class Iteration:
             if numbers := range(span[1], get_node_count()):
                 self._closed_spans.append((position, numbers))
 
+    @contextlib.contextmanager
+    def track_sliced_batch(self, position: int) -> Iterator[None]:
+        self._slice_spans[position] = range(start := get_node_count(), sys.maxsize)
+        try:
+            yield
+        finally:
+            self._slice_spans[position] = range(start, get_node_count())
+
     def record_backward(self, was_cleared: bool) -> None:
         if was_cleared:
+            self._covered_slice_positions.clear()
             self.has_cleared_gradients = True
             self._covered_positions, self._unattributed_count, self._highest_node_number = set(), 0, -1
         if self.batch_count == 1 or not (roots := _list_roots(self._thread_id)):
             self._unattributed_count += 1
             return
+        torch.autograd.Variable._execution_engine.queue_callback(self._finish_backward)
         numbers = [root._sequence_nr() for root in roots]
         if numbers == self._root_numbers and not was_cleared:
             return
@@ -82,6 +99,10 @@ class Iteration:
         }
         positions |= {position for position, start in self._open_spans[-1:] if max(numbers) >= start}
         self._covered_positions |= positions
+        self._covered_slice_positions |= {
+            position for position, span in self._slice_spans.items() if any(map(span.__contains__, numbers))
+        }
+        self._graph_span = range(min(numbers), max(numbers) + 1)
         self._unattributed_count += not positions and min(numbers) > self._highest_node_number
         self._highest_node_number = max(self._highest_node_number, *numbers)
 
@@ -89,13 +110,29 @@ class Iteration:
         """Return the positions of the batches without a gradient, or None if those are unknown."""
         if self.has_pass_per_batch or not self.was_read:  # `torch.cat` takes the list as a whole.
             return set()
+        if self._list_uncovered_positions() <= self._covered_slice_positions:
+            return set()
         if self.has_cleared_gradients and not has_closure:  # L-BFGS calls its closure repeatedly.
             return None
         if self._unattributed_count:  # One pass may cover all batches.
-            return set() if self._unattributed_count == 1 and not self._covered_positions else None
+            is_only_pass = self._unattributed_count == 1 and not self._covered_positions
+            return set() if is_only_pass and (has_closure or not self._has_unused_forward_pass()) else None
         # A batch without a forward pass of its own may be part of a later batch's.
         positions = self._list_uncovered_positions()
         return positions if positions <= self._list_forward_positions() else None
+
+    def _finish_backward(self) -> None:
+        if threading.get_ident() == self._thread_id:
+            self._node_count_after_backward = get_node_count()
+
+    def _has_unused_forward_pass(self) -> bool:
+        """Return whether a forward pass outside the spans precedes the graph or follows its backward pass."""
+        graph = self._graph_span
+        numbers = {
+            *range(self._initial_node_count, graph.start),
+            *range(max(graph.stop, self._node_count_after_backward), get_node_count()),
+        }.difference(*(span for _, span in self._closed_spans))
+        return len(numbers) > min(_MAX_METRIC_NODE_COUNT, len(graph) // 2)
 
     def _list_uncovered_positions(self) -> set[int]:
         return set(range(self.batch_count)) - self._covered_positions - self._empty_positions
@@ -117,19 +154,25 @@ class BatchList(list[Any]):
         self._iteration = iteration
         self._on_read = on_read
         self._initial_ids = list(map(id, super().__iter__()))
+        self._slice_positions: range | None = None  # In the iteration, if this list is a slice.
 
     def __reduce_ex__(self, _: object) -> Any:
-        return list, (self[:],)
+        return list, (self.copy(),)
 
     def __getitem__(self, index: Any) -> Any:
         self._record_read()
-        return super().__getitem__(index)
+        value = super().__getitem__(index)
+        if isinstance(index, slice) and self._is_unchanged():
+            value = BatchList(value, self._iteration, self._on_read)
+            value._slice_positions = (self._slice_positions or range(len(self)))[index]
+        return value
 
     def __reversed__(self) -> Iterator[Any]:
-        return reversed(self[:])
+        return reversed(self.copy())
 
     def copy(self) -> list[Any]:
-        return self[:]
+        self._record_read()
+        return super().copy()
 
     def pop(self, index: SupportsIndex = -1) -> Any:
         self._record_read()
@@ -142,14 +185,25 @@ class BatchList(list[Any]):
 
     def __iter__(self) -> Iterator[Any]:
         self._record_read()
-        # The positions in a list that the loop body has changed mean nothing.
-        iteration = self._iteration if list(map(id, super().__iter__())) == self._initial_ids else None
+        iteration = self._iteration if self._is_unchanged() else None
         for position, batch in enumerate(super().__iter__()):
-            with iteration.track_batch(position) if iteration else contextlib.nullcontext():
+            if iteration is None:
                 yield batch
+            elif self._slice_positions:
+                with iteration.track_sliced_batch(
+                    self._slice_positions.start + position * self._slice_positions.step
+                ):
+                    yield batch
+            else:
+                with iteration.track_batch(position):
+                    yield batch
+
+    def _is_unchanged(self) -> bool:
+        """The positions in a list that the loop body has changed mean nothing."""
+        return list(map(id, super().__iter__())) == self._initial_ids
 
 
-register_pytree_node(BatchList, lambda batches: (batches[:], None), lambda batches, _: list(batches))
+register_pytree_node(BatchList, lambda batches: (batches.copy(), None), lambda batches, _: list(batches))
 
 
 def _list_roots(thread_id: int) -> list[Any]:

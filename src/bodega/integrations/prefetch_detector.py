@@ -14,22 +14,25 @@ class PrefetchDetector:
         self._iteration_count = 0
         self._skipped_numbers: set[int] = set()
         self._initial_node_count = 0
-        self._thread_id = 0  # It and `_call_site` are those of the latest request for an iteration.
-        self._call_site: tuple[CodeType, int] | None = None
-        self._first_call_site: tuple[CodeType, int] | None = None
-        self._is_first_read_by_caller = False
+        self._thread_id = 0  # It and `_call_lines` are those of the latest request for an iteration.
+        self._call_lines: dict[CodeType, int] = {}
+        # The innermost function that both requested and read the first iteration, with the request's line.
+        self._reader_site: tuple[CodeType, int] | None = None
+        self._last_read_number = 0
         self._is_first_idle = False  # The first iteration ended without a forward pass.
         self._has_late_read = False
 
     def start_iteration(self) -> int:
         """Return the iteration's number. The stack must have the frame that called `next`."""
         modules = ("bodega.", "contextlib")
-        caller = next(
-            frame for frame in iter_frames() if not frame.f_globals.get("__name__", "").startswith(modules)
-        )
-        self._thread_id, self._call_site = threading.get_ident(), (caller.f_code, caller.f_lineno)
+        self._thread_id = threading.get_ident()
+        self._call_lines = {
+            frame.f_code: frame.f_lineno
+            for frame in iter_frames()
+            if not frame.f_globals.get("__name__", "").startswith(modules)
+        }
         if self._iteration_count == 0:
-            self._first_call_site, self._initial_node_count = self._call_site, get_node_count()
+            self._initial_node_count = get_node_count()
         elif self._iteration_count == 1:
             self._is_first_idle = 1 in self._skipped_numbers and get_node_count() == self._initial_node_count
         self._iteration_count += 1
@@ -39,19 +42,23 @@ class PrefetchDetector:
     def record_read(self, number: int) -> None:
         if number != self._iteration_count:
             self._has_late_read |= number in self._skipped_numbers
-        elif number == 1:
-            self._is_first_read_by_caller |= self._is_caller_running()
+            return
+        self._last_read_number = number
+        if number == 1 and self._reader_site is None:
+            codes = (frame.f_code for frame in iter_frames() if frame.f_code in self._call_lines)
+            self._reader_site = next(((code, self._call_lines[code]) for code in codes), None)
 
     def record_step(self) -> bool:
         """Return whether the step may apply the batches of an earlier iteration."""
         self._skipped_numbers.discard(self._iteration_count)
         if self._has_late_read or (self._skipped_numbers and self._thread_id != threading.get_ident()):
             return True
-        # A prefetcher that copies the batches to a device: a wrapper, or a `next` before the loop.
-        has_copied_first = self._is_first_idle and self._is_first_read_by_caller
-        return has_copied_first and (
-            self._call_site != self._first_call_site or not self._is_caller_running()
+        if not self._is_first_idle or self._reader_site is None:
+            return False
+        # A prefetcher that copies the batches: after the step, before the loop, or in a wrapper.
+        code, line_number = self._reader_site
+        return (
+            self._last_read_number != self._iteration_count
+            or self._call_lines.get(code) != line_number
+            or all(frame.f_code is not code for frame in iter_frames())
         )
-
-    def _is_caller_running(self) -> bool:
-        return any(self._call_site and frame.f_code is self._call_site[0] for frame in iter_frames())

@@ -61,6 +61,7 @@ class TaskDataset(Dataset[Any]):
             self._untrained_indexes.setdefault(task_index, set()).add(index)
         self._started_task_indexes: set[int] = set()  # With both trained and untrained windows.
         self.trained_item_count = 0
+        self._count_before_pass = 0  # `trained_item_count` at the start of the current pass.
 
     def __len__(self) -> int:
         return len(self._windows)
@@ -160,6 +161,10 @@ class TaskDataset(Dataset[Any]):
         if finished:
             self._task.call_task(mark_records)
 
+    def select_unusable_items(self, unused_indexes: list[int]) -> list[int]:
+        """Return the items of empty batches to reject. A retry needs a trained item, so retries end."""
+        return [] if self.trained_item_count > self._count_before_pass else unused_indexes
+
     def _check_attempt(self) -> None:
         """Follow a `load_weights` that has discarded the steps so far."""
         if self._reread_count != self._account.reread_count:
@@ -185,9 +190,9 @@ class TaskDataset(Dataset[Any]):
                     f"no optimizer step was applied in {attempt_count} passes over the last {len(indexes)} "
                     f"windows of task {self.task.update_id}"
                 )
-            initial_count = self.trained_item_count
+            self._count_before_pass = self.trained_item_count
             yield indexes
-            attempt_count = attempt_count + 1 if self.trained_item_count == initial_count else 0
+            attempt_count = attempt_count + 1 if self.trained_item_count == self._count_before_pass else 0
 
     def derive_seed(self, seed: int) -> int:
         """Return 32 bits that all ranks agree on, and that differ between tasks."""

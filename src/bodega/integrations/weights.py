@@ -106,6 +106,8 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
 
 def _check_steps(task: Task, model: torch.nn.Module, has_changed: bool) -> None:
     """Raise InputError unless `model` has the steps of exactly the task's trained records."""
+    if not get_records(task).is_sealed:
+        get_records(task).restore_training()
     if has_changed and not task.record_count and task.wait_for_lease():
         raise InputError(
             f"the weights changed during task {task.update_id}, but no record is marked as trained; "

@@ -1,0 +1,197 @@
+"""Training loops whose records are still miscounted, and correct loops that are still refused."""
+
+# ruff: noqa: E402
+import contextlib
+import itertools
+
+import pytest
+
+from tests.integrations.extras import require_modules
+
+require_modules("torch", "accelerate")
+
+import torch
+
+import bodega
+from bodega.integrations.collation import collate_batch
+from bodega.integrations.pytorch import iter_steps, load_weights, submit_weights
+from tests.integrations.known_gap import check_gap, expect_gap
+from tests.integrations.test_plain_loops import Learner, skip_while_another_thread_steps
+from tests.integrations.test_step_account import Loop, prefetch_steps
+
+pytestmark = expect_gap
+
+
+@pytest.fixture
+def client(counting_run):
+    with counting_run.create_client() as client:
+        yield client
+
+
+def check_done_count(counting_run, submit_update):
+    """A refusal by `submit_update` is correct too."""
+    done_count = 0
+    with contextlib.suppress(bodega.InputError):
+        done_count = submit_update().record_count
+    trained_count = sum(map(bool, counting_run.fetch_counts()))
+    check_gap(done_count == trained_count, f"{done_count} records are done, {trained_count} are trained")
+
+
+@contextlib.contextmanager
+def expect_no_refusal(message):
+    try:
+        yield
+    except bodega.InputError as error:
+        check_gap(message not in str(error), str(error))
+        raise
+
+
+def reset_weights_after_explicit_marks(task, learner):
+    for step, batch in enumerate(task.iter_batches(4, auto_mark=False)):
+        if step == 2:
+            learner.model.counts.data.zero_()
+        learner.train_rows(batch.rows)
+        task.mark_trained(batch.task_indexes)
+    return learner.model.counts
+
+
+def select_checkpoint_without_loading_it(task, learner):
+    checkpoints = []
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+        checkpoints.append(learner.model.counts.clone())
+    return checkpoints[2]
+
+
+def skip_all_batches_while_another_thread_steps(task, learner):
+    skip_while_another_thread_steps(task, learner, skipped_steps=range(100))
+    return learner.model.counts
+
+
+@pytest.mark.parametrize(
+    "compute_delta",
+    [
+        reset_weights_after_explicit_marks,
+        select_checkpoint_without_loading_it,
+        skip_all_batches_while_another_thread_steps,
+    ],
+)
+def test_plain_loop_covers_only_trained_records(counting_run, client, compute_delta):
+    delta = compute_delta(task := next(client.iter_tasks()), learner := Learner())
+    check_done_count(counting_run, lambda: task.submit({"counts": delta.detach().numpy()}))
+    del learner  # Its parameters must exist during `submit`.
+
+
+def skip_copies_before_forward_pass(loop):
+    for batches in loop.iter_steps():
+        loop.train_steps([[ids.clone() for ids in batches][:1]])
+
+
+def discard_later_losses_of_copies(loop):
+    for batches in loop.iter_steps():
+        losses = [loop.compute_loss(ids) for ids in batches.copy()]
+        losses[0].backward()
+        loop.optimizer.step()
+
+
+def drop_rows_in_loop_body(loop):
+    for (ids,) in loop.iter_steps(1):
+        loop.train_steps([[ids[1:]]])
+
+
+def prefetch_after_first_step(loop):
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(2), 1))
+    loop.train_steps(prefetch_steps(steps, list))
+
+
+@pytest.mark.parametrize(
+    "train_task",
+    [
+        skip_copies_before_forward_pass,
+        discard_later_losses_of_copies,
+        drop_rows_in_loop_body,
+        prefetch_after_first_step,
+    ],
+)
+def test_iter_steps_covers_exactly_the_trained_records(counting_run, client, train_task):
+    def submit_update():
+        train_task(loop := Loop(client))
+        return submit_weights(loop.task, loop.model)
+
+    check_done_count(counting_run, submit_update)
+
+
+def test_untokenized_item_that_the_collator_replaces_is_left_out():
+    def collate_values(values):
+        return torch.tensor([value if value > 0 else values[0] for value in values])
+
+    batch = collate_batch(collate_values, [1.0, -1.0, 2.0], [0, 1, 2])
+    check_gap(batch.indexes == [0, 2], f"indexes={batch.indexes}")
+
+
+def test_first_batch_that_fills_no_block_is_not_declined(client):
+    loop = Loop(client)
+
+    def collate_ids(ids):
+        token_count = sum(1 if record_id == loop.dataset[0] else 4 for record_id in ids)
+        return torch.tensor(ids if token_count >= 8 else [])
+
+    for (ids,) in iter_steps(
+        loop.dataset, loop.optimizer, batch_size=2, sampler=range(4), collate_fn=collate_ids
+    ):
+        if len(ids):
+            loop.train_steps([[ids]])
+    assert loop.submit_and_finish() == 2
+    declined_count = client.get_statistics().declined_record_count
+    check_gap(declined_count == 0, f"{declined_count} valid records are declined")
+
+
+def test_constant_loss_is_accepted(client):
+    task, learner = next(client.iter_tasks()), Learner()
+    for step, batch in enumerate(task.iter_batches(4)):
+        if step == 2:
+            torch.tensor(0.0, requires_grad=True).backward()
+        else:
+            learner.compute_gradient(batch.rows)
+        learner.apply_gradient()
+    with expect_no_refusal("no step with a new gradient"):
+        task.submit({"counts": learner.model.counts.detach().numpy()})
+
+
+def test_decline_of_a_whole_batch_can_be_revoked(client):
+    task = next(client.iter_tasks())
+    batch, _ = itertools.islice(task.iter_batches(1, auto_mark=False), 2)
+    batch.mark_declined()
+    Learner().train_rows(batch.rows)
+    with expect_no_refusal("declined with its whole batch"):
+        task.mark_trained([0])
+    assert task.record_count == 1
+
+
+def test_backward_pass_per_concatenated_slice_is_accepted(client):
+    loop = Loop(client)
+    for batches in loop.iter_steps():
+        with expect_no_refusal("a batch had no backward pass"):
+            loop.train_steps([[torch.cat(batches[:2]), torch.cat(batches[2:])]])
+
+
+def test_training_can_continue_after_a_baseline_evaluation(client):
+    loop = Loop(client)
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(), 1))
+    counts = loop.model.counts.detach().clone()
+    load_weights(loop.task, loop.model)
+    loop.model.counts.data.copy_(counts)
+    loop.train_steps(steps)
+    with expect_no_refusal("reset by load_weights"):
+        submit_weights(loop.task, loop.model)
+
+
+def test_flattened_tokens_may_be_masked_with_a_private_generator():
+    generator = torch.Generator().manual_seed(0)
+
+    def collate_texts(texts):
+        ids = torch.tensor([list("".join(texts).encode())])
+        return ids.masked_fill(torch.rand(ids.shape, generator=generator) < 0.5, 0)
+
+    with expect_no_refusal("unknown which records it left out"):
+        collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2])
