@@ -6,7 +6,7 @@
 **Cause.** `skip-lost-updates` required an answer from stores that the operator had already given up. `node replace` started only the
 empty node, which had no peer to copy from.
 
-**Fix.** `skip-lost-updates` does not wait for stores that are being removed; it still needs `--accept-data-loss`. If no process responds,
+**Fix.** `skip-lost-updates` does not wait for stores that are being removed; it still needs `--accept-data-loss`. If the ledger has no leader,
 `node replace` starts every node on this host. A refusal would have been another deadlock, since `up` fails while a node cannot start.
 
 **Tests.** `test_update_on_stores_that_are_being_removed_can_be_skipped` in `tests/simulation/test_store_topology.py`, and

@@ -65,6 +65,6 @@ def test_commands_on_a_cluster_with_stopped_nodes(start_new_cluster):
         "node", "remove", cluster.path, "server-1", "--timeout-seconds", "1", expected_exit_code=2
     )
     assert "Start server-4" in result.stderr
-    run_command("down", cluster.path)
+    stop_nodes([cluster.get_node_directory(f"server-{number}") for number in (1, 2, 3)])
     run_command("node", "replace", cluster.path, "server-4", "--timeout-seconds", "120")
     assert get_status(cluster).is_serving

@@ -2,10 +2,12 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from bodega.protocol.ledger_messages import GetModelVersion, RenewSession
 from bodega.protocol.topology import LEDGER_GROUP
+from bodega.transport.blobs import locate_blobs
 from bodega.transport.uploads import upload_blob
 from tests.simulation.scripting import ScriptedMember
 from tests.simulation.test_store_scenarios import SHAPE, check_scenario, create_update
@@ -57,3 +59,17 @@ def test_receipts_count_from_stores_that_the_leader_cannot_call():
         assert (await member.router.call_leader(await member.prepare_update(["text"]))).accepted
 
     check_scenario(scenario, SHAPE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K101: a new version has two copies for 10 s")
+def test_three_of_five_servers_have_the_newest_version():
+    async def scenario(cluster, member):
+        await member.train_texts(["text"])
+        [location] = (await cluster.router.call_leader(GetModelVersion(1, 10.0))).weight_locations
+        stores = [
+            name for name in cluster.router.topology.active_stores if name not in location.receipt_stores[:2]
+        ]
+        stores_by_key, _ = await locate_blobs(cluster.router, stores, [location.key])
+        assert stores_by_key[location.key]
+
+    check_scenario(scenario, replace(SHAPE, node_count=5))

@@ -219,7 +219,8 @@ async def _skip_lost_updates(cluster: ClusterDirectory, accept_data_loss: bool) 
             )
         if silent_stores:
             raise click.ClickException(
-                f"nothing was changed, because {', '.join(silent_stores)} did not answer and may have a copy"
+                f"nothing was changed, because {', '.join(silent_stores)} did not answer or cannot read "
+                "a file, and may have a copy; see `bodega status`"
             )
         if not accept_data_loss:
             raise InputError("nothing was changed; repeat with --accept-data-loss to skip these updates")

@@ -50,6 +50,10 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
         "Unable to save data, because syncs to the disk fail or hang",
         "Read the kernel's log on those machines. Repair or replace the disk.",
     ),
+    "unreadable_file_count": Problem(
+        "Unable to read a file that may hold a needed copy",
+        "Repair the disk. If the file is lost, move it out of data/; the store's log names it.",
+    ),
     "is_refusing_updates": Problem(
         "Refusing updates",
         "Free or add disk space, add a node, or give up retained versions with `bodega model forget`. "

@@ -33,7 +33,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.manifest import TagScheme
-from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology
 from bodega.transport.router import Router
 
 _LEDGER_TIMEOUT_SECONDS = 15.0
@@ -161,7 +161,7 @@ async def wait_until_placed(
 async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo]:
     """Write an empty directory for a node whose own is lost. This works while groups wait for it.
 
-    Return the processes to start: the node's, and in a stopped cluster all local ones.
+    Return the processes to start: the node's, and all local ones if the ledger has no leader.
     """
     async with cluster.connect_as_operator() as router:
         poll = await poll_cluster(router)
@@ -179,7 +179,11 @@ async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo
     if ProcessRole.KEY_SERVICE in machine.roles:
         is_local = cluster.is_local(processes[0])  # Otherwise `old_directory` is an outdated copy.
         inherit_replaced_usage(old_directory if is_local else None, cluster.get_node_directory(node))
-    return processes if poll.statuses else list(dict.fromkeys([*processes, *cluster.list_local_processes()]))
+    return (
+        processes
+        if poll.find_leader(LEDGER_GROUP)
+        else list(dict.fromkeys([*processes, *cluster.list_local_processes()]))
+    )
 
 
 def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> Path | None:
