@@ -11,15 +11,16 @@ import numpy.typing as npt
 from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState, RecordStates, StateArray
 from bodega.protocol.errors import InputError
-from bodega.protocol.tags import TagArray, compute_shards
+from bodega.protocol.tags import FINGERPRINT_DTYPE, TagArray, compute_fingerprints, compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32
+_MAX_RETAINED_FINGERPRINT_COUNT = 2**22
 
 
 class Stage(enum.IntEnum):
     UNREGISTERED = 0
-    UNIQUE = 1  # Also records that return from an expired session.
+    UNIQUE = 1
     SHARED = 2
     FREED = 3  # The claim that held them has ended.
 
@@ -80,6 +81,8 @@ class Backlog:
         self.taken_over_record_count = 0
         self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
         self.search_counts = [0] * shard_count  # Completed searches of UNIQUE for freed tags.
+        self._excluded_record_count = 0
+        self._freed_fingerprints: dict[int, npt.NDArray[np.unsignedinteger]] = {}  # By shard, sorted.
         self._queues = [
             [
                 RecordQueue(store, None if stage == Stage.FREED else shuffle_generator)
@@ -91,11 +94,41 @@ class Backlog:
     def add_tags(self, tags: TagArray, states: StateArray, is_kept: npt.NDArray[np.bool_]) -> None:
         for stage in (Stage.UNREGISTERED, *_UNASKED_STAGES):
             is_selected = is_kept & (states == RecordState[stage.name].value)
-            self.distribute_entries(stage, create_entries(tags, self.record_count, is_selected))
+            entries = create_entries(tags, self.record_count, is_selected)
+            for shard, shard_entries in split_by_shard(entries, self.shard_count):
+                self.append_new_entries(stage, shard, shard_entries)
         self.count_registered_records(kept_states := states[is_kept])
         self.record_count += len(tags)
         self.declined_record_count += len(tags) - len(kept_states)
+        self._excluded_record_count += len(tags) - len(kept_states)
         self.changed.notify_waiters()
+
+    @property
+    def is_loading(self) -> bool:
+        """Whether some records have yet to reach the stages that a search for freed tags reads."""
+        return (
+            self.is_tagging or self.registered_record_count + self._excluded_record_count < self.record_count
+        )
+
+    def retain_freed_fingerprints(self, shard: int, data: bytes) -> None:
+        """Keep `data` for `append_new_entries`. Over the limit, the oldest shard entries are evicted."""
+        retained, fingerprints = self._freed_fingerprints, np.frombuffer(data, FINGERPRINT_DTYPE)
+        while retained and sum(map(len, retained.values())) > _MAX_RETAINED_FINGERPRINT_COUNT:
+            del retained[next(iter(retained))]
+        merged = np.concatenate([retained.pop(shard, fingerprints[:0]), fingerprints])
+        retained[shard] = np.sort(merged, kind="stable")
+
+    def clear_freed_fingerprints(self) -> None:
+        self._freed_fingerprints.clear()
+
+    def append_new_entries(self, stage: Stage, shard: int, entries: Entries) -> None:
+        """Queue entries that no search has read. Registered ones with a retained fingerprint go to FREED."""
+        if stage != Stage.UNREGISTERED and (freed := self._freed_fingerprints.get(shard)) is not None:
+            fingerprints = compute_fingerprints(entries["tag"])
+            is_freed = freed.take(freed.searchsorted(fingerprints), mode="clip") == fingerprints
+            self.append_entries(Stage.FREED, shard, entries.compress(is_freed))
+            entries = entries.compress(~is_freed)
+        self.append_entries(stage, shard, entries)
 
     def set_states(self, entries: Entries, states: StateArray | RecordState) -> None:
         if self._states is not None and len(entries):

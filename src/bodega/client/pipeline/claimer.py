@@ -107,7 +107,7 @@ class Claimer:
         self._consumption.record_return(len(entries))
         is_held = (entries["offset"] != UNCLAIMED_OFFSET) & (not self.session.has_ended)
         if not is_held.all():
-            self._backlog.distribute_entries(Stage.UNIQUE, entries.compress(~is_held))
+            self._backlog.distribute_entries(Stage.FREED, entries.compress(~is_held))
         self.hot_queue.prepend_entries(entries.compress(is_held))
         self._backlog.changed.notify_waiters()
 
@@ -165,6 +165,7 @@ class Claimer:
     def requeue_records(self) -> None:
         """After the session has ended, move the hot queue and the unanswered claims to the backlog.
 
+        They count as freed, since the watcher may already have searched for this session's freed tags.
         The duplicates of records that are not done move too, since those records may yet be declined.
         """
         while self._comparisons:
@@ -174,8 +175,8 @@ class Claimer:
             self._backlog.skipped_record_count -= len(duplicates)
             self._backlog.append_entries(Stage.UNIQUE, shard, duplicates)
         for call in self.calls.remove_all_calls():
-            self._backlog.append_entries(Stage.UNIQUE, call.shard, call.entries)
-        self._backlog.distribute_entries(Stage.UNIQUE, self.hot_queue.pop_entries(len(self.hot_queue)))
+            self._backlog.append_entries(Stage.FREED, call.shard, call.entries)
+        self._backlog.distribute_entries(Stage.FREED, self.hot_queue.pop_entries(len(self.hot_queue)))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -138,8 +138,8 @@ class Registrar:
         states[sharing == Sharing.DONE] = RecordState.DONE
         backlog.set_states(entries, states)
         backlog.count_registered_records(states)
-        backlog.append_entries(Stage.UNIQUE, shard, entries.compress(states == RecordState.UNIQUE))
-        backlog.append_entries(Stage.SHARED, shard, entries.compress(states == RecordState.SHARED))
+        backlog.append_new_entries(Stage.UNIQUE, shard, entries.compress(states == RecordState.UNIQUE))
+        backlog.append_new_entries(Stage.SHARED, shard, entries.compress(states == RecordState.SHARED))
 
     async def _admit_shared_records(self) -> None:
         backlog = self._backlog

@@ -52,6 +52,7 @@ class ClaimWatcher:
         self._freed_positions = np.zeros(backlog.shard_count, "<u8")
         self._uses_sharing_hints = uses_sharing_hints
         self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
+        self._overflowed_shards: set[int] = set()  # Their lists had a gap while the backlog was loading.
         self._search_lock = asyncio.Lock()
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
@@ -77,6 +78,7 @@ class ClaimWatcher:
     async def run(self) -> None:
         changed = self._backlog.changed
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._search_after_loading())
             while True:
                 await changed.wait_until(
                     lambda: (
@@ -163,13 +165,33 @@ class ClaimWatcher:
 
     async def _search_freed_tags(self, shard: int, freed: FreedTags) -> None:
         fingerprints = freed.fingerprints
+        if fingerprints and self._backlog.is_loading:
+            self._backlog.retain_freed_fingerprints(shard, fingerprints)
         # After a failure the position stays, so the next poll reports the gap again.
         with contextlib.suppress(RetryableError):
             if freed.has_gap:
+                if self._backlog.is_loading:
+                    self._overflowed_shards.add(shard)
                 fingerprints += await fetch_overflowed_fingerprints(self._router, self._backlog, shard)
             self._freed_positions[shard] = freed.position
         if fingerprints:
             await self._backlog.free_matching_entries(shard, create_fingerprint_matcher(fingerprints))
+
+    async def _search_after_loading(self) -> None:
+        """Repeat the lookups of overflowed tags that covered only a part of the source."""
+        backlog = self._backlog
+        await backlog.changed.wait_until(lambda: not backlog.is_loading)
+        backlog.clear_freed_fingerprints()
+        while self._overflowed_shards:
+            for shard in sorted(self._overflowed_shards):
+                with contextlib.suppress(RetryableError):
+                    async with self._search_lock:
+                        if fingerprints := await fetch_overflowed_fingerprints(self._router, backlog, shard):
+                            await backlog.free_matching_entries(
+                                shard, create_fingerprint_matcher(fingerprints)
+                            )
+                    self._overflowed_shards.remove(shard)
+            await asyncio.sleep(_MIN_POLL_SECONDS)
 
     async def _search_backlog(self, notices: RecordNotices) -> None:
         async with self._search_lock:
