@@ -1,9 +1,11 @@
+import contextlib
 import itertools
 
 import pytest
 
 from bodega.ledger.retained_models import add_retained_model
 from bodega.protocol.ledger_messages import ModelSlice, ModelVersion
+from tests.ledger.mean_ledger import Ledger
 
 
 @pytest.mark.parametrize(("byte_count", "expected_count"), [(1024, 64), (2**26, 16), (2**34, 4)])
@@ -19,3 +21,13 @@ def test_history_is_bounded_and_thins_out_with_age(byte_count, expected_count):
         assert all(
             later - earlier <= max(1, (3000 - earlier) / 4) for earlier, later in itertools.pairwise(versions)
         )
+
+
+def test_version_that_format_1_published_last_is_retained(tmp_path):
+    with contextlib.closing(Ledger(tmp_path)) as ledger:
+        ledger.publish_model()
+        assert not ledger.live.has_left_format_1
+        ledger.open_sessions(1)
+        ledger.submit_update(1)
+        ledger.publish_model()
+        assert ledger.live.retained_models == ((0, 0), (1, 1))

@@ -164,6 +164,8 @@ class LedgerState:
         members = {number: msgspec.structs.replace(totals) for number, totals in self.live.members.items()}
         for session in self.live.sessions.values():
             totals = members.setdefault(session.member_number, MemberTotals())
+            if totals.last_seen_time > self.live.unix_time:
+                totals.last_seen_time = 0
             totals.last_seen_time = max(totals.last_seen_time, self._get_renewal_time(session))
         return members
 
@@ -302,6 +304,8 @@ class LedgerState:
         if live.has_left_format_1:
             totals = live.get_totals(session.member_number)
             seen_time = self._get_renewal_time(session) if is_lost else live.unix_time
+            if live.rule_version >= 4 and totals.last_seen_time > live.unix_time:
+                totals.last_seen_time = 0  # A leader's wall clock was ahead.
             totals.last_seen_time = max(totals.last_seen_time, seen_time)
             if is_lost:
                 totals.lost_lease_count += 1
@@ -392,6 +396,9 @@ class LedgerState:
             )
         self.live.model = model
         self._history.add_model(model)
+        if self.live.rule_version >= 4 and newest is not None and not self.live.retained_models:
+            # Format 1 published `newest`, and kept no list.
+            self.live.retained_models = add_retained_model((), newest)
         if self.live.has_left_format_1:
             self.live.retained_models = add_retained_model(
                 self.live.retained_models, model, max_retained_bytes
