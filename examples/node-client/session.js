@@ -46,16 +46,21 @@ export class Session {
     while (performance.now() >= this.#leaseDeadline) await this.#renewLease();
   }
 
+  /** The ledger ends a session that reports no progress for the run's progress timeout. */
+  reportProgress() {
+    this.#progress++;
+  }
+
   /** Claim records of one shard. Those that are neither won nor contested are done. */
   async claimRecords(shard, records) {
     const tags = Buffer.concat(records.map(({ tag }) => tag));
     const response = await this.#callShard(shard, { type: "ClaimTags", session_id: this.#id, tags });
     const selectRecords = (state) => records.filter((_, index) => response.states[index] === state);
-    this.#progress++;
     return {
       shard,
       won: selectRecords(TagState.won),
       contested: selectRecords(TagState.contested),
+      done: records.filter((_, index) => ![TagState.won, TagState.contested].includes(response.states[index])),
       // Uint8Array.from copies, which aligns the values. Typed arrays are little-endian on x86-64 and Arm.
       offsets: new Uint32Array(Uint8Array.from(response.offsets).buffer),
       claimIds: new BigUint64Array(Uint8Array.from(response.claim_ids).buffer),

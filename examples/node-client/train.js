@@ -2,6 +2,7 @@
 // Trains each record of a JSON Lines file that no other member trains, and prints the counts as JSON.
 
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parse } from "smol-toml";
 import { downloadNewestModel } from "./blobs.js";
 import { computeUpdate } from "./model.js";
@@ -10,6 +11,7 @@ import { Session } from "./session.js";
 import { computeShard, computeTags, normalizeText } from "./tags.js";
 
 const RECORDS_PER_UPDATE = 1000;
+const TAKEOVER_INTERVAL_MS = 5000;
 
 /** Return a Map from each normalized text to the text that is trained. */
 function readDistinctTexts(path, tagManifest) {
@@ -31,31 +33,66 @@ function readDistinctTexts(path, tagManifest) {
 
 /** Train until `pendingByShard`, a Map from shard to the Set of its records that are not done, is empty. */
 async function trainInSession(router, session, pendingByShard, counts) {
-  while (pendingByShard.size > 0) {
-    let lastContestedClaim;
-    for (const [shard, pending] of pendingByShard) {
-      const records = [...pending];
-      for (let start = 0; start < records.length; start += RECORDS_PER_UPDATE) {
-        const batch = records.slice(start, start + RECORDS_PER_UPDATE);
-        const claim = await session.claimRecords(shard, batch);
-        if (claim.won.length > 0) {
-          const updateId = await session.startTask(claim.won.length);
-          const model = await downloadNewestModel(router);
-          await session.checkLease();
-          const texts = claim.won.map(({ text }) => text);
-          await session.submitUpdate(updateId, claim, model.version, computeUpdate(model.data, texts));
-          counts.trained_record_count += texts.length;
-        }
-        for (const record of batch) pending.delete(record);
-        for (const record of claim.contested) pending.add(record);
-        if (claim.contested.length > 0) lastContestedClaim = claim;
+  const wonClaims = [];
+  const contestedClaims = [];
+  let nextTakeoverTime = performance.now() + TAKEOVER_INTERVAL_MS;
+
+  function removeRecords(shard, records) {
+    for (const record of records) pendingByShard.get(shard).delete(record);
+    if (pendingByShard.get(shard)?.size === 0) pendingByShard.delete(shard);
+  }
+
+  async function claimBatch(shard, batch) {
+    const claim = await session.claimRecords(shard, batch);
+    removeRecords(shard, claim.done);
+    if (claim.won.length > 0) wonClaims.push(claim);
+    if (claim.contested.length > 0) contestedClaims.push(claim);
+  }
+
+  async function repeatContestedClaims() {
+    for (const { shard, contested } of contestedClaims.splice(0)) await claimBatch(shard, contested);
+    nextTakeoverTime = performance.now() + TAKEOVER_INTERVAL_MS;
+  }
+
+  async function trainClaim(claim) {
+    const updateId = await session.startTask(claim.won.length);
+    const model = await downloadNewestModel(router);
+    await session.checkLease();
+    const texts = claim.won.map(({ text }) => text);
+    await session.submitUpdate(updateId, claim, model.version, computeUpdate(model.data, texts));
+    counts.trained_record_count += texts.length;
+    removeRecords(claim.shard, claim.won);
+  }
+
+  /** Contested claims are repeated during the updates, so that a takeover waits for no other work. */
+  async function trainWonClaims() {
+    session.reportProgress();
+    while (wonClaims.length > 0) {
+      const training = trainClaim(wonClaims.shift()).then(() => true);
+      const waitForTakeoverTime = () => sleep(Math.max(0, nextTakeoverTime - performance.now()), false, { ref: false });
+      try {
+        while (!(await Promise.race([training, waitForTakeoverTime()]))) await repeatContestedClaims();
+      } finally {
+        await training;
       }
-      if (pending.size === 0) pendingByShard.delete(shard);
+      session.reportProgress();
     }
-    if (lastContestedClaim) {
-      console.error(`Waiting for records that other members hold in ${pendingByShard.size} shards`);
-      await session.waitForClaims(lastContestedClaim.shard, lastContestedClaim.claimIds);
+  }
+
+  for (const [shard, pending] of pendingByShard) {
+    const records = [...pending];
+    for (let start = 0; start < records.length; start += RECORDS_PER_UPDATE) {
+      if (performance.now() >= nextTakeoverTime) await repeatContestedClaims();
+      await claimBatch(shard, records.slice(start, start + RECORDS_PER_UPDATE));
+      await trainWonClaims();
     }
+  }
+  while (contestedClaims.length > 0) {
+    console.error(`Waiting for records that other members hold in ${pendingByShard.size} shards`);
+    const { shard, claimIds } = contestedClaims.at(-1);
+    await session.waitForClaims(shard, claimIds);
+    await repeatContestedClaims();
+    await trainWonClaims();
   }
 }
 
