@@ -31,6 +31,7 @@ from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
+from bodega.runtime.executors import run_in_thread
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
@@ -265,7 +266,7 @@ class AsyncClient:
         """Wait until every record is tagged, and count the distinct ones."""
         engine = self._get_engine()
         await engine.wait_until_tagged()
-        return await asyncio.to_thread(engine.corpus.count_distinct_records)
+        return await run_in_thread(engine.corpus.count_distinct_records)
 
     def _get_engine(self) -> Engine:
         if self._engine is None:

@@ -68,7 +68,7 @@ class Client:
 
         async def get_next_task() -> Task | None:
             task = await anext(tasks, None)
-            return task.create_blocking_task() if task else None
+            return Task(task._state, self._loop) if task else None
 
         while task := call_on_loop(self._loop, self._pid, get_next_task()):
             yield task

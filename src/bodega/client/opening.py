@@ -1,6 +1,5 @@
 """Builds a member's router, tagger and corpus from its credentials and source."""
 
-import asyncio
 import contextlib
 import dataclasses
 import os
@@ -17,6 +16,7 @@ from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import read_config_file
+from bodega.runtime.executors import run_in_thread
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
@@ -90,9 +90,9 @@ async def open_member_corpus(
     root = root.absolute()  # The trainer may change the working directory.
     with lock_state_directory(root, source) as directory:
         async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
-            corpus = await asyncio.to_thread(
+            corpus = await run_in_thread(
                 CachedCorpus, source, options, tagger, credentials.manifest.tags, directory, state_root=root
             )
             with contextlib.closing(corpus):
                 yield MemberCorpus(router, tagger, corpus, directory)
-                await asyncio.to_thread(corpus.warn_of_unread_data)
+                await run_in_thread(corpus.warn_of_unread_data)

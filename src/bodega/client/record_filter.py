@@ -1,6 +1,5 @@
 """Applies a member's `record_filter`, before its records are registered or claimed."""
 
-import asyncio
 import concurrent.futures
 import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
@@ -13,6 +12,7 @@ from bodega.client.corpus import Corpus
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.errors import InputError
 from bodega.protocol.tags import TagArray
+from bodega.runtime.executors import run_in_thread
 
 RecordFilter: TypeAlias = Callable[[dict[str, Any]], object]
 
@@ -45,7 +45,7 @@ async def match_records(
 
     is_kept: list[bool] = []
     for start in range(0, len(record_indexes), _READ_RECORD_COUNT):
-        is_kept += await asyncio.to_thread(match_chunk, record_indexes[start : start + _READ_RECORD_COUNT])
+        is_kept += await run_in_thread(match_chunk, record_indexes[start : start + _READ_RECORD_COUNT])
     return np.array(is_kept, np.bool_)
 
 

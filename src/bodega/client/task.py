@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import os
 from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable, Mapping
 from typing import Any, NoReturn, TypeVar
@@ -16,6 +17,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.tensors import Tensors
+from bodega.runtime.executors import use_private_executor
 
 ResultT = TypeVar("ResultT")
 
@@ -26,6 +28,12 @@ _SLOW_STEP_SECONDS = 0.1
 _SLOW_STEP_PAUSE_SECONDS = 0.001
 
 
+def _is_running_loop(loop: asyncio.AbstractEventLoop) -> bool:
+    with contextlib.suppress(RuntimeError):
+        return asyncio.get_running_loop() is loop
+    return False
+
+
 def call_on_loop(
     loop: asyncio.AbstractEventLoop, owner_pid: int, coroutine: Coroutine[Any, Any, ResultT]
 ) -> ResultT:
@@ -34,6 +42,12 @@ def call_on_loop(
         coroutine.close()
         check_owner_process(owner_pid)
         raise InputError("the client is closed")
+    if _is_running_loop(loop):
+        coroutine.close()
+        raise InputError(
+            "a blocking call on the client's event loop thread, as in a callback of submit_in_background's "
+            "Future, would deadlock; make the call from another thread"
+        )
     future = asyncio.run_coroutine_threadsafe(coroutine, loop)
     try:
         return future.result()
@@ -256,4 +270,5 @@ class AsyncTask(_BaseTask):
 
     def create_blocking_task(self) -> Task:
         """Return this task for a synchronous trainer on another thread, as with `asyncio.to_thread`."""
+        use_private_executor()
         return Task(self._state, asyncio.get_running_loop())

@@ -7,6 +7,7 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
 from bodega.protocol.errors import RetryableError
+from bodega.runtime.executors import get_private_executor
 
 logger = logging.getLogger(__name__)
 
@@ -17,7 +18,7 @@ async def run_blocking(
     function: Callable[..., ResultT], *arguments: Any, on_cancel: Callable[[], object] | None = None
 ) -> ResultT:
     """Run `function` in a worker thread. If cancelled, wait for it, so that its files can be closed."""
-    future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+    future = asyncio.get_running_loop().run_in_executor(get_private_executor(), function, *arguments)
     return await wait_uninterrupted(future, on_cancel)
 
 

@@ -16,6 +16,7 @@ from bodega.protocol.errors import InputError, TagKeyMismatchError
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.manifest import TagScheme
 from bodega.protocol.tags import decode_tags
+from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.runtime.waiting import ChangeSignal
 from bodega.tagging.key_client import MAX_BATCH_SIZE, KeyClient
@@ -64,7 +65,7 @@ class Tagger:
 
     async def compute_record_keys(self, texts: Sequence[bytes]) -> bytes:
         """Return 16 bytes per normalized text."""
-        return await self._evaluate_hashes(await asyncio.to_thread(self.hash_texts, texts))
+        return await self._evaluate_hashes(await run_in_thread(self.hash_texts, texts))
 
     def hash_texts(self, texts: Sequence[bytes]) -> bytes:
         """Return a collision-resistant hash of each normalized text: all that tagging needs. Blocks."""

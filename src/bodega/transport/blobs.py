@@ -28,6 +28,7 @@ from bodega.protocol.store_messages import (
 )
 from bodega.protocol.tensors import TensorBuffer
 from bodega.protocol.topology import ProcessRole
+from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import cancel_futures, run_blocking
 from bodega.transport.chunk_window import ChunkWindow
 from bodega.transport.member_router import MemberRouter
@@ -40,7 +41,7 @@ _MAX_BACKOFF_SECONDS = 0.5
 
 
 async def compute_digest(data: BlobData) -> bytes:
-    return hash_blob(data) if len(data) <= MAX_BLOB_CHUNK_BYTES else await asyncio.to_thread(hash_blob, data)
+    return hash_blob(data) if len(data) <= MAX_BLOB_CHUNK_BYTES else await run_in_thread(hash_blob, data)
 
 
 def rank_by_distance(router: Router, stores: Iterable[str], node: str = "") -> list[str]:

@@ -1,6 +1,5 @@
 """Finds the duplicates that a trainer could not tell from a row that it has declined."""
 
-import asyncio
 import pickle
 from typing import NamedTuple
 
@@ -9,6 +8,7 @@ import xxhash
 
 from bodega.client.corpus import Corpus
 from bodega.client.pipeline.record_queue import Entries
+from bodega.runtime.executors import run_in_thread
 
 _READ_RECORD_COUNT = 256
 
@@ -35,9 +35,9 @@ async def find_identical_rows(corpus: Corpus, comparison: RowComparison) -> Entr
     is_identical: list[bool] = []
     try:
         for chunk in _split_entries(declined.compress(np.isin(declined["offset"], duplicates["offset"]))):
-            declined_keys.update(await asyncio.to_thread(compute_keys, chunk))
+            declined_keys.update(await run_in_thread(compute_keys, chunk))
         for chunk in _split_entries(duplicates):
-            is_identical += map(declined_keys.__contains__, await asyncio.to_thread(compute_keys, chunk))
+            is_identical += map(declined_keys.__contains__, await run_in_thread(compute_keys, chunk))
     except Exception:  # A row may not be picklable. A read error is raised by the task that gets the row.
         return duplicates[:0]
     return duplicates.compress(is_identical)

@@ -25,6 +25,7 @@ from bodega.protocol.history import HistoryMark
 from bodega.protocol.tags import TagArray
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import run_blocking
 
 logger = logging.getLogger(__name__)
@@ -78,7 +79,7 @@ class RecordStates:
     async def load(self) -> None:
         """Call this before `match_tags`. It waits for the ledger if there is a file."""
         try:
-            saved = await asyncio.to_thread(read_checked_file, self._path, _SavedStates, FORMAT_VERSION)
+            saved = await run_in_thread(read_checked_file, self._path, _SavedStates, FORMAT_VERSION)
         except FileNotFoundError:
             return
         except (BodegaError, OSError) as error:
@@ -87,7 +88,7 @@ class RecordStates:
         if saved.owner != self._owner:
             return
         if await self._history.adopt_marks(saved.marks):
-            self._states, self._blocks = await asyncio.to_thread(_unpack_states, saved), saved.blocks
+            self._states, self._blocks = await run_in_thread(_unpack_states, saved), saved.blocks
         else:
             logger.warning("asking about all records again: the cluster has lost part of its history")
 
