@@ -1,9 +1,28 @@
 """A leader's wall clock that was ahead has no effect once it is corrected."""
 
 import contextlib
+import datetime
+from types import SimpleNamespace
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from bodega.ledger import commands
+from bodega.protocol.identity import Peer, Role
+from bodega.transport import certificates
+from bodega.transport.member_issuer import certify_member
 from tests.ledger.mean_ledger import Ledger
+
+
+def test_enrolled_certificate_is_valid_at_once(monkeypatch):
+    now = datetime.datetime.now(datetime.UTC)
+    fast_clock = SimpleNamespace(now=lambda _: now + datetime.timedelta(days=20))
+    monkeypatch.setattr(certificates, "datetime", SimpleNamespace(datetime=fast_clock, UTC=datetime.UTC))
+    public_key = ec.generate_private_key(ec.SECP256R1()).public_key()
+    encoded_key = public_key.public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
+    certificate = certify_member(Peer(Role.MEMBER, "a", 1), bytes(32), bytes(32), encoded_key)
+    assert x509.load_pem_x509_certificate(certificate.encode()).not_valid_before_utc <= now
 
 
 def test_last_seen_time_in_the_future_is_replaced(tmp_path):

@@ -148,6 +148,7 @@ def start_certificate(
     issuer: x509.Name,
     public_key: ec.EllipticCurvePublicKey,
     validity: datetime.timedelta | None = None,
+    not_valid_before: datetime.datetime | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
     return (
@@ -156,7 +157,7 @@ def start_certificate(
         .issuer_name(issuer)
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - _CLOCK_SKEW_MARGIN)
+        .not_valid_before(not_valid_before or now - _CLOCK_SKEW_MARGIN)
         .not_valid_after(now + (validity or _CERTIFICATE_VALIDITY))
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )

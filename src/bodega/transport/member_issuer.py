@@ -18,6 +18,8 @@ from bodega.transport import certificates
 from bodega.transport.certificates import CertificateAuthority
 
 _CLIENT_USAGE = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])
+# The ledger's wall clock may be ahead. The issuer's certificate limits the start of the chain's validity.
+_MEMBER_NOT_VALID_BEFORE = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
 _SCALAR_BYTES = 31  # Always below the order of P-256.
 
 
@@ -48,7 +50,12 @@ def certify_member(member: Peer, receipt_key: bytes, secret: bytes, encoded_publ
         public_key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), encoded_public_key)
     except ValueError as error:
         raise InputError("public_key is not a point of P-256") from error
-    builder = certificates.start_certificate(_build_subject(member), _build_issuer_name(member), public_key)
+    builder = certificates.start_certificate(
+        _build_subject(member),
+        _build_issuer_name(member),
+        public_key,
+        not_valid_before=_MEMBER_NOT_VALID_BEFORE,
+    )
     issuer_key = _derive_issuer_key(member, receipt_key, secret)
     return certificates.sign_certificate(builder.add_extension(_CLIENT_USAGE, critical=False), issuer_key)
 
