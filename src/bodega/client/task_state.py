@@ -17,6 +17,7 @@ from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.task_claims import TaskClaims
+from bodega.client.range_budget import RangeBudget
 from bodega.client.session import Session
 from bodega.client.update_encoding import Delta, WeightChange, encode_change
 from bodega.client.work import create_outlier_error, round_work
@@ -25,6 +26,7 @@ from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, O
 from bodega.protocol.ledger_messages import Rejection, Verdict
 from bodega.protocol.manifest import WorkUnit
 from bodega.protocol.tensors import Tensors
+from bodega.runtime.executors import run_in_thread
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +69,7 @@ class TaskState:
         self.is_stopped = False
         self._engine = engine
         self._max_records = max_records
+        self._range_budget = RangeBudget(engine.shard_count)
         self._expected_count = expected_count
         self._initial_step_count = initial_step_count
         self._is_model_outdated = False
@@ -224,7 +227,11 @@ class TaskState:
             return claimer.session.has_ended or self.is_over()
 
         while records.taken_count < chunk_stop and not self._is_exhausted and not has_ended():
-            records.append_entries(claimer.take_entries(chunk_stop - records.taken_count))
+            if not (max_count := self._range_budget.remaining_record_count):
+                return
+            entries = claimer.take_entries(min(max_count, chunk_stop - records.taken_count))
+            self._range_budget.add_entries(entries)
+            records.append_entries(entries)
             if records.taken_count >= batch_stop:
                 return
             claimer.is_batch_incomplete = True
@@ -251,9 +258,7 @@ class TaskState:
             return chunk, sum(map(len, chunk.texts))
 
         try:
-            chunk, character_count = await asyncio.to_thread(
-                read_chunk, records.get_record_indexes(task_indexes)
-            )
+            chunk, character_count = await run_in_thread(read_chunk, records.get_record_indexes(task_indexes))
         except Exception as error:  # The session holds records that it cannot train.
             engine.record_failure(error)
             await engine.close()
@@ -304,7 +309,7 @@ class TaskState:
             return _EXPIRED_VERDICT
         model = self.model or engine.models.model
         model = model or await engine.models.fetch_newest_model()
-        update = await asyncio.to_thread(encode_change, change, model, self.manifest)
+        update = await run_in_thread(encode_change, change, model, self.manifest)
         self._is_encoded = True
         engine.changed.notify_waiters()
         verdict = _EXPIRED_VERDICT

@@ -1,0 +1,33 @@
+"""Bounds a task so that its AcceptUpdate fits in one frame, whichever of its records are trained."""
+
+import numpy as np
+
+from bodega.client.pipeline.record_queue import Entries
+from bodega.protocol.limits import MAX_FRAME_BYTES
+from bodega.protocol.tags import compute_shards
+
+_MAX_CLAIMS_BYTES = MAX_FRAME_BYTES - 2**14  # The remainder is for the request's other fields.
+_RANGE_BYTES = 8
+_SHARD_BYTES = 80  # An upper bound for an encoded ShardClaims without its ranges.
+
+
+class RangeBudget:
+    """A run of N consecutive offsets splits into at most (N + 1) / 2 ranges."""
+
+    def __init__(self, shard_count: int) -> None:
+        self._shard_count = shard_count
+        self._shards: set[int] = set()
+        self._range_bytes = 0
+
+    @property
+    def remaining_record_count(self) -> int:
+        """This many more records fit, even if each is on a new shard."""
+        used_bytes = self._range_bytes + _SHARD_BYTES * len(self._shards)
+        return (_MAX_CLAIMS_BYTES - used_bytes) // (_RANGE_BYTES + _SHARD_BYTES)
+
+    def add_entries(self, entries: Entries) -> None:
+        shards, offsets = compute_shards(entries["tag"], self._shard_count), entries["offset"]
+        is_consecutive = (shards[1:] == shards[:-1]) & (offsets[1:] == offsets[:-1] + 1)
+        run_count = len(entries) - int(np.count_nonzero(is_consecutive))
+        self._range_bytes += _RANGE_BYTES * (len(entries) + run_count) // 2
+        self._shards.update(np.unique(shards).tolist())
