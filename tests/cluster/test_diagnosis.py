@@ -102,3 +102,9 @@ def test_a_node_certificate_that_expires_soon_is_a_problem(describe_problems):
     (description,) = describe_problems({"server-2": {"certificate_expiry_unix_time": time.time() + 86400}})
     assert description.startswith("Certificates expire")
     assert "server-2" in description
+
+
+def test_a_lagging_replica_is_named(describe_problems, monkeypatch):
+    lagging_replica = ("shard-0", "server-3-registry-1")
+    monkeypatch.setattr(StatusPoll, "is_lagging", lambda _, *replica: replica == lagging_replica)
+    assert describe_problems() == ["Catching up: shard-0 on server-3-registry-1."]

@@ -179,7 +179,8 @@ class Diagnosis:
                 recovering += [
                     f"{group} on {name}"
                     for name in voters
-                    if name not in silent and not self._poll.is_caught_up(group, name)
+                    if name not in silent
+                    and (not self._poll.is_caught_up(group, name) or self._poll.is_lagging(group, name))
                 ]
             elif damaged_names := self._list_unrepairable_voters(group):
                 yield Problem(
@@ -217,7 +218,7 @@ class Diagnosis:
             )
         if recovering:
             yield Problem(
-                f"Catching up, and not yet voting: {_format_names(recovering)}.",
+                f"Catching up: {_format_names(recovering)}.",
                 "Wait before you restart another node.",
             )
         for group in self._topology.replicas:
