@@ -16,6 +16,9 @@ And it undid the replacement of key nodes and aggregators, which a model reviewi
 The same review found that a copy never served if one of its servers had been removed since, because its certificate was refused. An old disk must not be able to admit
 such a node. So `up` lets the ledger recover without it, if a majority of the copy remains, and the ledger admits it again.
 
+It found two faults in the fix itself. A voter that was still opening its log counted as empty, so an old image could expel the intact servers. And servers added since the
+copy were removed at once, although a restored leader may just have promoted them; now they retire like any other.
+
 **Tests.** `test_every_process_follows_a_ledger_that_was_restored_on_all_servers` in `tests/simulation/test_old_topologies.py`, and `tests/cluster/test_restores.py`.
 
 **Cost.** One log entry per lost version. A moved replica is deleted after one more round trip, and a removed node, which may ask for nothing, keeps its last replicas on its disk.

@@ -13,7 +13,7 @@ after a power loss at the time of the image. There they must resume, so here the
 the first contact the markers of [K2](k2-old-sole-voter-overwrites-majority.md) end that, and `status` and `audit` report it (`cluster/forks.py`).
 
 **A related hole.** Seed 1198 of the Raft simulator lost a committed entry: a replica returned to an earlier machine, and a peer that had
-become a voter after the move confirmed its old lineage. A peer with a later change of voters now confirms nothing. A former voter
+become a voter after the move confirmed its old lineage. A peer with a later change of voters now confirms nothing, even if that change is uncommitted (seed 6211). A former voter
 that missed both the move and its own removal still does: to both, that looks like a restart with one voter down. Expected failures show both limits.
 
 **Tests.** `tests/simulation/test_old_topologies.py`, and

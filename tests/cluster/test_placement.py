@@ -218,6 +218,10 @@ def test_restore_undoes_the_addition_of_a_server_but_not_the_replacement_of_an_a
     successor = Machine("successor", "successor.test", roles=(ProcessRole.AGGREGATOR,))
     grown = add_active_servers(restored, describe_server("added"), successor)
     merged = merge_lost_topology(restored, finish_all_moves(changes.retire_nodes(grown, ["aggregator"])))
+    for group, voters in grown.replicas.items():  # They may have been promoted since the restore.
+        assert set(voters) <= set(merged.get_group_hosts(group)) <= merged.processes.keys()
+    assert merged.removed_nodes == ["aggregator"]
+    merged = finish_all_moves(merged)
     assert {process.node for process in merged.processes.values()} == {
         "server-1",
         "server-2",

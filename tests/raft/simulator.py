@@ -172,6 +172,8 @@ class Simulation:
             function(*arguments)
         except SupersededLogError:
             self.counts["superseded_log"] += 1
+            committed_markers = {m for e in self.committed[1:] if e.membership for m in e.membership.markers}
+            assert set(core.log.membership.markers) - committed_markers, "a log that only lags was superseded"
             self.lose_disk(node, DiskImage())
             self.start_node(node)
         else:

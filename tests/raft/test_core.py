@@ -61,6 +61,7 @@ def test_random_fault_schedules_are_safe_and_converge():
         simulation.run_random_scenario()
         counts += simulation.counts
     assert [event for event in RARE_EVENTS if not counts[event]] == []
+    assert not counts["superseded_log"]
 
 
 def test_old_images_of_an_earlier_membership_never_replace_the_later_history():

@@ -127,6 +127,21 @@ def test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_th
     assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
 
 
+def test_earlier_machine_is_not_confirmed_by_a_peer_whose_promotion_is_uncommitted():
+    group = start_led_group(spares="d")
+    group.start_replica("d", is_reboot=True)
+    group.run_rounds("abcd", 5)
+    earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.run_rounds("abc", 5)
+    group["a"].leader._append_internal_entry(Membership(tuple("abcd")))
+    group.run_rounds("ad", 2)
+    group.marks["b"] = earlier_mark
+    core = group.start_replica("b", earlier_disk, desired_voters="abcd")
+    group.exchange_messages("bd")
+    assert core.recovery is not None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: a removed voter confirms an ended lineage")
 def test_earlier_machine_is_not_confirmed_by_a_peer_that_missed_its_own_removal():
     group = start_led_group(spares="d")

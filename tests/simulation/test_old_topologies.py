@@ -275,6 +275,27 @@ def test_intact_stores_delete_nothing_on_the_word_of_a_forked_ledger(run_with_cl
     run_with_cluster(scenario)
 
 
+def test_forked_ledger_awaits_the_voters_that_have_not_opened_their_logs(run_with_cluster):
+    async def scenario(cluster):
+        await copy_and_move(cluster, [1], [1, 2, 3])
+        for server in cluster.servers.values():
+            server.kill(loses_power=True)
+        stale, *intact = (get_registry(cluster, number) for number in (1, 2, 3))
+        restore_files(stale, "data", "run")
+        stale.start()
+        await asyncio.sleep(45)
+        for server in intact:
+            server.start()
+            server.disk.sync_seconds = 5.0
+        await asyncio.sleep(1)
+        await poll_cluster(cluster.router)
+        assert {server.name for server in intact} <= (await poll_cluster(cluster.router)).statuses.keys()
+        voters = await list_awaited_voters(cluster.router, stale.name, cluster.router.topology)
+        assert sorted(voters) == [server.name for server in intact]
+
+    run_with_cluster(scenario)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: an isolated old image cannot know its age")
 def test_isolated_old_image_of_a_sole_voter_does_not_serve(run_with_cluster):
     async def scenario(cluster):

@@ -34,7 +34,7 @@ async def delete_surplus_replicas(router: Router, host: ReplicaHost, process_nam
 
 def is_replica_obsolete(process_name: str, replica: ReplicaStatus, leader: ReplicaStatus) -> bool:
     """Tell whether the group has committed the replica's removal, on the branch that the replica is on."""
-    is_opening = replica.role == "recovering" and not replica.branch.is_recovering
+    is_opening = replica.role == "recovering" and not replica.has_opened_log
     return (
         leader.is_membership_committed
         and process_name not in leader.voters + leader.learners

@@ -18,8 +18,10 @@ from bodega.protocol.errors import BodegaError, NotLeaderError
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
-from bodega.raft.consensus.branches import is_superseded, lacks_committed_marker
+from bodega.raft.consensus.branches import is_superseded, lacks_committed_marker, lacks_voter_change
 from bodega.raft.host import ReplicaHost
+from bodega.raft.messages import Branch
+from bodega.raft.status import ReplicaStatus
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 logger = logging.getLogger(__name__)
@@ -56,7 +58,7 @@ async def _compare_topologies(router: Router, leader: str) -> None:
     }
     for name in holders.values():
         topology = await router.call_process(name, GetTopology())
-        if name in gateways:  # Its word adds no process, and changes no address.
+        if name in gateways:  # Its word adds no active process, and changes no address.
             others = {n: p for n, p in topology.processes.items() if p.role in DATA_ROLES}
             topology = replace(topology, processes=others | router.topology.processes)
         if awaited_voters := await supersede_lost_topology(router, leader, topology):
@@ -96,8 +98,15 @@ async def list_awaited_voters(router: Router, leader: str, lost: Topology) -> li
     return [*poll.errors] + [
         name
         for name, status, _ in poll.get_replicas(LEDGER_GROUP)
-        if lacks_committed_marker(branch, status.branch) and not is_superseded(status.branch, branch)
+        if name != leader and _may_have_other_history(status, branch)
     ]
+
+
+def _may_have_other_history(status: ReplicaStatus, branch: Branch) -> bool:
+    if not status.has_opened_log or status.error:
+        return True
+    is_ahead = lacks_committed_marker(branch, status.branch) or lacks_voter_change(branch, status.branch)
+    return is_ahead and not is_superseded(status.branch, branch)
 
 
 async def supersede_lost_topology(
@@ -120,7 +129,10 @@ async def supersede_lost_topology(
 
 
 def merge_lost_topology(restored: Topology, lost: Topology) -> Topology:
-    """Take the nodes that hold data from `restored`, and the other nodes and all addresses from `lost`."""
+    """Take the nodes that hold data from `restored`, and the other nodes and all addresses from `lost`.
+
+    The groups may have begun to move to the voters of `lost`, so those retire instead of leaving at once.
+    """
     restored_nodes, lost_nodes = _list_data_nodes(restored), _list_data_nodes(lost)
     processes = {
         name: process for name, process in restored.processes.items() if process.node in restored_nodes
@@ -129,14 +141,22 @@ def merge_lost_topology(restored: Topology, lost: Topology) -> Topology:
         if process.node in restored_nodes:
             is_kept = name in processes or process.role == ProcessRole.GATEWAY
         else:
-            is_kept = process.node not in lost_nodes
+            is_kept = process.node not in lost_nodes or process.role == ProcessRole.REGISTRY
         if is_kept:
             processes[name] = process
+    added_registries = [name for name, p in processes.items() if p.node in lost_nodes - restored_nodes]
+    retiring_replicas = {}
+    for group, voters in restored.replicas.items():
+        hosts = dict.fromkeys(restored.get_group_hosts(group) + lost.get_group_hosts(group))
+        if names := [name for name in hosts if name in processes and name not in voters]:
+            retiring_replicas[group] = names
     known_nodes = {*restored.removed_nodes, *lost.removed_nodes, *lost_nodes}
     return replace(
         restored,
         processes=processes,
-        retiring_processes=[name for name in restored.retiring_processes if name in processes],
+        retiring_processes=[name for name in restored.retiring_processes if name in processes]
+        + added_registries,
+        retiring_replicas=retiring_replicas,
         removed_nodes=sorted(known_nodes - {process.node for process in processes.values()}),
     )
 

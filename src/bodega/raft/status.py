@@ -30,3 +30,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     # How often this process has found the replica damaged, and the last cause. Repair keeps both.
     damage_count: int = 0
     last_damage: str | None = None
+
+    @property
+    def has_opened_log(self) -> bool:
+        """Until then the fields have their defaults, which look like an empty log."""
+        return self.role not in ("recovering", "stopped") or self.branch.is_recovering

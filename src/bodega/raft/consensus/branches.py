@@ -16,6 +16,10 @@ def lacks_committed_marker(branch: Branch, reference: Branch) -> bool:
 
 
 def lacks_voter_change(branch: Branch, reference: Branch) -> bool:
+    return any(marker.changes_voters for marker in _list_exclusive_markers(reference, branch))
+
+
+def _lacks_committed_voter_change(branch: Branch, reference: Branch) -> bool:
     committed_index = _get_committed_index(reference)
     markers = _list_exclusive_markers(reference, branch)
     return any(marker.changes_voters and marker.index <= committed_index for marker in markers)
@@ -44,8 +48,8 @@ def is_superseded(branch: Branch, reference: Branch) -> bool:
     shared_voters = set(branch.membership.voters) & set(reference.membership.voters)
     return (
         len(shared_voters) < reference.membership.majority_count
-        and not any(marker.changes_voters for marker in _list_exclusive_markers(branch, reference))
-        and lacks_voter_change(branch, reference)
+        and not lacks_voter_change(reference, branch)
+        and _lacks_committed_voter_change(branch, reference)
     )
 
 
