@@ -1,6 +1,6 @@
 # Journal
 
-One file per design decision: the problem, the options with their numbers, what failed, and why one was chosen. Figures here are
+One file per design decision or bug: the problem, the options with their numbers, what failed, and why one was chosen. Figures here are
 as measured at the time; [docs/performance/](../docs/performance/README.md) has the current ones.
 
 ## Goal and overall design
@@ -124,3 +124,134 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The independent check](independent-check.md)
 - [Tests that can fail: safety scenarios, power-loss sweeps and the mutation run](mutation-run.md)
 - [Review of the tagging code and the gateways](review-of-tagging-and-gateways.md)
+
+## Bugs
+
+- [K1: a transient read error made the stores delete every copy](k01-read-errors-delete-copies.md)
+- [K2: one old image overwrote two intact disks](k2-old-sole-voter-overwrites-majority.md)
+- [K3: old images formed a second cluster](k3-old-disks-form-second-cluster.md)
+- [K4: the audit of a backup served the members](k04-audit-of-a-backup.md)
+- [K5: stores that ran through a restore deleted later updates](k05-stores-run-through-restore.md)
+- [K6: `node remove` lost retained versions on silent stores](k06-node-remove-loses-versions.md)
+- [K7: a corrupted store was healthy right after its restart](k07-corrupt-store-is-healthy.md)
+- [K8: a backlog or rejected uploads deleted the retained versions](k08-backlog-deletes-retained-versions.md)
+- [K9: after healing, updates were accepted in one zone](k09-one-zone-after-healing.md)
+- [K10: the runbook called an empty start safe](k10-empty-node-is-not-always-safe.md)
+- [K11: `node remove` counted nodes that did not respond](k11-removal-without-successor.md)
+- [K12: one failed sync on a majority stopped the group](k12-failed-sync-on-a-majority.md)
+- [K13: a reused `update_id` was confirmed and dropped](k13-reused-update-id.md)
+- [K14: an old image never rejoined after its peers were replaced](k14-old-disk-never-rejoins.md)
+- [K15: a cold copy never served after replicas had moved](k15-restore-after-a-move-never-serves.md)
+- [K16: An aggregator that ran through a restore published nothing more](k16-aggregator-after-restore.md)
+- [K17: A damaged initial model became version 0](k17-damaged-initial-model.md)
+- [K18: the documented backup could not replace or add a node](k18-backup-cannot-replace-nodes.md)
+- [K19: `status` missed a lagging replica, and no spare replaced a failed disk](k19-lagging-replica-and-failed-disk.md)
+- [K20: Retrying `train_task` submitted a zero delta](k20-retry-submits-zero-delta.md)
+- [K21: Accelerate unscaled the gradients once per earlier task](k21-accelerate-old-optimizers.md)
+- [K22: Records that a collator dropped were done](k22-collator-drops-records.md)
+- [K23: A batch without a gradient counted as trained](k23-steps-without-gradient.md)
+- [K24: Steps were credited to the wrong records](k24-steps-credited-to-wrong-records.md)
+- [K25: `batch.mark_declined` took another batch's indexes](k25-declining-another-batch.md)
+- [K26: an `async` record filter kept every record](k26-async-record-filter.md)
+- [K27: A new client started without its member's last update](k27-task-without-own-update.md)
+- [K28: Shares fell without a bound while the aggregator was down](k28-shares-during-an-outage.md)
+- [K29: A slow version counted as a stall](k29-slow-version.md)
+- [K30: The export of a model with checkpoint wrappers loaded without its blocks](k30-checkpoint-wrapper-names.md)
+- [K31: Buffers were wrong in three ways](k31-wrong-buffers.md)
+- [K32: Mixed precision, DDP and parameter groups ended after the first task](k32-trainer-state-across-tasks.md)
+- [K33: a declined row hid its trainable duplicate](k33-duplicates-of-declined-rows.md)
+- [K34: leases were shorter than their client believed](k34-backdated-leases.md)
+- [K35: Classifiers' adapters loaded without an error and predicted wrongly](k35-classifier-adapters.md)
+- [K36: A download lacked accepted updates](k36-download-from-deposed-leader.md)
+- [K37: An update that listed the weights as buffers overwrote them](k37-weights-listed-as-buffers.md)
+- [K38: One member's stated work or task size skewed the others' shares](k38-stated-work.md)
+- [K39: A Flower node that declined many records never trained the rest](k39-flower-declined-records.md)
+- [K40: LoRA on a mixture of experts, and `batch_rebalance`, could not finish a run](k40-runs-that-could-not-finish.md)
+- [K41: Exports counted skipped updates as included](k41-skipped-updates-in-exports.md)
+- [K42: A corpus that is one long task counted for little](k42-one-long-task.md)
+- [K43: With fewer than four members, only the absolute limit applied](k43-outliers-among-few-members.md)
+- [K44: Under DDP, a plain client per rank put every record into the model twice](k44-ddp-with-plain-clients.md)
+- [K45: An overstated token count lifted the outlier limit](k45-tokens-lift-outlier-limit.md)
+- [K46: An ignored generator, drifting constants and a wrapped mean](k46-buffer-names-drift-and-integers.md)
+- [K47: A change to the frozen weights after the first task went unnoticed](k47-changed-frozen-weights.md)
+- [K48: A table stored by columns was one record](k48-column-oriented-json.md)
+- [K49: JSON-typed columns were tagged unparsed](k49-json-typed-columns.md)
+- [K50: Unquoted rows were merged](k50-unquoted-rows-merged.md)
+- [K51: Files were silently left out](k51-files-left-out.md)
+- [K52: A corrupt compressed file was trained](k52-corrupt-gzip-trained.md)
+- [K53: `lookup` called done records unclaimed](k53-lookup-misses-done-records.md)
+- [K54: Appends trained half a line, ended the run or slowed it](k54-appends-during-a-run.md)
+- [K55: A glob trained the test split](k55-glob-trains-test-split.md)
+- [K56: Tables gave a record another tag](k56-csv-spellings-and-escapes.md)
+- [K57: `Texts` of a pandas Series merged records](k57-texts-of-a-series.md)
+- [K58: A byte-order mark of the other order passed](k58-opposite-byte-order-mark.md)
+- [K59: A flipped bit in an Arrow file crashed the client](k59-corrupt-arrow-segfault.md)
+- [K60: A dataset named `tmp...` and a repeated column were dropped](k60-dropped-dataset-and-column.md)
+- [K61: Clients in one process each spent the quota](k61-clients-in-one-process.md)
+- [K62: A complete run failed if its cache was gone](k62-cache-deleted-during-a-run.md)
+- [K63: a revoked member got back in](k63-revocations-are-permanent.md)
+- [K64: one member that asked for no credit starved the others](k64-requests-without-credit.md)
+- [K65: fragmented ranges stalled every registry](k65-fragmented-ranges.md)
+- [K66: claims of one tag each caused elections](k66-one-tag-claims.md)
+- [K67: one member could take gigabytes of a server's memory](k67-memory-per-member.md)
+- [K68: `refresh` moved credentials back to the previous run](k68-refresh-reverts-to-previous-run.md)
+- [K69: a replaced key node lost its counts and limits (and K128)](k69-key-node-limits.md)
+- [K70: an expired certificate kept working on an open connection](k70-certificate-expires-on-open-connection.md)
+- [K71: concurrent requests passed the session quota](k71-concurrent-openings.md)
+- [K73: No leader with one dead server and one slow disk](k73-late-votes.md)
+- [K74: third copies took the space of the next version](k74-third-copies-block-aggregation.md)
+- [K75: A bad sector on a leader blocked members or killed the process](k75-bad-sector-on-a-leader.md)
+- [K76: `bodega train` exited or hung if its trainer used `multiprocessing`](k76-signals-of-forked-workers.md)
+- [K77: one peer that failed authentication ended members and other nodes](k77-one-peer-fails-authentication.md)
+- [K78: `status` reported an outage of a cluster that served](k78-status-on-a-busy-host.md)
+- [K79: One full disk stopped all uploads](k79-log-for-a-full-follower.md)
+- [K80: Equally slow disks caused election storms](k80-equally-slow-disks.md)
+- [K81: partial partitions stopped uploads or aggregation](k81-partial-partitions.md)
+- [K82: No takeover while a shard's leader could not reach the ledger](k82-shard-leader-without-ledger-route.md)
+- [K83: Takeover missed 30 s after an overflow or a change of leader](k83-late-takeover.md)
+- [K87: one of three zones held the ledger's majority](k87-ledger-majority-in-one-zone.md)
+- [K89: a restart with a mark waited, and the override had no effect](k89-restart-waits-for-dead-voter.md)
+- [K90: members hung at the gateway of a removed node](k90-gateway-of-removed-node.md)
+- [K91: the runbook for a lost update deadlocked, and `node replace` hung](k91-lost-update-runbook.md)
+- [K92: a task that was abandoned each time repeated for ever](k92-tasks-that-are-always-discarded.md)
+- [K93: a lease was renewed after its client had called `exec`](k93-lease-after-exec.md)
+- [K94: The client deadlocked with many blocking tasks, or in a submission's callback](k94-client-deadlocks.md)
+- [K95: `WatchRecords` dropped claim ids if a shard was listed twice](k95-repeated-shard-in-a-watch.md)
+- [K96: slow name lookups blocked all new connections](k96-name-lookups.md)
+- [K97: the documented deployment failed with Debian's hosts file, and after `sudo key import-usage`](k97-documented-deployment.md)
+- [K102: A restarted client missed a takeover](k102-takeover-after-restart.md)
+- [K103: a damaged inode stopped a store, and `status` missed failing disks](k103-failing-disks.md)
+- [K104: finished training was discarded when a client stopped](k104-work-lost-when-stopping.md)
+- [K105: `status` hid expiring node certificates](k105-status-and-node-certificates.md)
+- [K106: `audit` stopped a cluster that `up` had started, and `up` ignored added nodes](k106-audit-and-up.md)
+- [K108: A ledger clock that was briefly ahead locked out an enrolling member](k108-ledger-clock-ahead.md)
+- [K109: A fragmented update outgrew its frame](k109-fragmented-update.md)
+- [K112: `stop()` waited without end, and invalid settings hung](k112-stop-and-settings.md)
+- [K113: an interrupted `enroll` could not be repeated](k113-interrupted-enrolment.md)
+- [K114: A model export overwrote any file](k114-export-overwrites-any-file.md)
+- [K115: Weights submitted as a delta doubled the model](k115-weights-as-delta.md)
+- [K116: A backlog of lease requests stopped the ledger's leader](k116-oversized-tick.md)
+- [K118: A rank of `DistributedClient` could abort at its exit](k118-rank-aborts-at-exit.md)
+- [K119: the previous run's data replaced the next run](k119-previous-runs-data.md)
+- [K120: A rolled-back source kept another release's records in the cache](k120-rolled-back-source.md)
+- [K121: Gradients of a rejected task entered the next update](k121-gradients-survive-a-task.md)
+- [K122: `task.mark_trained` made declined records done](k122-mark-overrides-decline.md)
+- [K123: `iter_steps` and `train_task` trained withdrawn records](k123-withdrawn-records-in-datasets.md)
+- [K124: A half-open TLS handshake hid a restarted server for 45 s](k124-half-open-handshake.md)
+- [K126: `audit` passed with every copy of an accepted update corrupted](k126-audit-of-pending-updates.md)
+- [K127: the ledger accepted an update after its member's revocation](k127-acceptance-after-revocation.md)
+- [K129: a process that ran through a restore missed a later revocation](k129-revocation-missed-after-restore.md)
+- [K130: `member revoke` reported success without revoking anybody](k130-revoking-an-unlisted-member.md)
+- [K131: one read-only node directory failed the operator's commands](k131-read-only-node-directory.md)
+- [K132: The first update after an upgrade from 0.1.0 evicted the only earlier version](k132-version-before-upgrade.md)
+- [K133: `key export` wrote a damaged key](k133-export-of-a-damaged-key.md)
+- [K134: overlapping calls of `load_model` returned two versions](k134-concurrent-load-model.md)
+- [K135: Another client's steps, or a late import, passed the guard for missing steps](k135-steps-of-other-clients.md)
+- [K136: A float32 or timestamp column changed a record's tag](k136-typed-columns.md)
+- [K137: Truncated files were read as complete](k137-truncated-files.md)
+- [K138: Discovery read files that it must not](k138-discovery-reads-wrong-files.md)
+- [K139: An undeclared buffer was replaced with its rounded download](k139-rounded-buffer.md)
+- [K140: A survivor that lost its lease dropped its takeovers](k140-takeover-after-own-expiry.md)
+- [K141: The Node.js client took over only after all of its other work](k141-node-client-takeover.md)
+- [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
+- [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)

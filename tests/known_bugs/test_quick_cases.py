@@ -1,4 +1,4 @@
-"""Open bugs that need no namespaces. docs/known-bugs.md lists them all."""
+"""Open bugs that need no namespaces. README.md lists them all."""
 
 import asyncio
 import contextlib
