@@ -112,13 +112,18 @@ def test_restart_without_a_proof_waits_for_the_dead_voter(fault):
         assert group["b"].recovery.get_status() == (Phase.POLLING, ("a",))
 
 
-def test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move():
+def move_replica_unseen_by_spare():
     group = start_led_group(spares="d")
     group.start_replica("d", is_reboot=True)
     group.run_rounds("abcd", 5)
     earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
     group.start_replica("b", DiskImage(), is_reboot=True)
     group.run_rounds("abc", 5)
+    return group, earlier_disk, earlier_mark
+
+
+def test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move():
+    group, earlier_disk, earlier_mark = move_replica_unseen_by_spare()
     group["a"].desired_voters = tuple("abd")
     group.run_rounds("abcd", 10)
     group.marks["b"] = earlier_mark
@@ -128,12 +133,7 @@ def test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_th
 
 
 def test_earlier_machine_is_not_confirmed_by_a_peer_whose_promotion_is_uncommitted():
-    group = start_led_group(spares="d")
-    group.start_replica("d", is_reboot=True)
-    group.run_rounds("abcd", 5)
-    earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
-    group.start_replica("b", DiskImage(), is_reboot=True)
-    group.run_rounds("abc", 5)
+    group, earlier_disk, earlier_mark = move_replica_unseen_by_spare()
     group["a"].leader._append_internal_entry(Membership(tuple("abcd")))
     group.run_rounds("ad", 2)
     group.marks["b"] = earlier_mark

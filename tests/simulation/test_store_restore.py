@@ -12,8 +12,12 @@ from tests.simulation.test_restore import copy_servers
 
 
 @pytest.mark.parametrize("is_listing_updates", [False, True])
-@simulate(node_count=3)
-async def test_store_keeps_the_updates_that_are_accepted_after_a_restore(harness, is_listing_updates):
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_store_keeps_the_updates_that_are_accepted_after_a_restore(node_count, is_listing_updates):
+    simulate(node_count=node_count)(train_across_restore)(is_listing_updates=is_listing_updates)
+
+
+async def train_across_restore(harness, is_listing_updates):
     cluster = harness.cluster
     [aggregator] = cluster.get_node_servers("aggregator-1")
     copy_servers(cluster)

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator
 import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.forks import describe_forks
+from bodega.cluster.forks import describe_forks, list_removed_peers
 from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import AccessDeniedError, ConflictError, TagKeyMismatchError
@@ -206,7 +206,7 @@ class Diagnosis:
                 "This is normal while they start. If it lasts, bring them back with their disks; the "
                 "operator's guide has the steps for a lost disk.",
             )
-        if empty:
+        if empty and not list_removed_peers(self._topology, self._poll):
             yield Problem(
                 f"No leader for {_format_names(empty)}: no replica has opened any data.",
                 "If it lasts, every copy is lost. Restore one node's data/, or start a new run.",

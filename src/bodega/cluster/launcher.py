@@ -121,16 +121,19 @@ async def launch_cluster(
 
     Return the started pids by process name.
     """
-    removed_nodes = cluster.read_topology().removed_nodes
+    topology = cluster.read_topology()
+    known_nodes = {*topology.removed_nodes, *(process.node for process in topology.processes.values())}
 
     def has_readmitted_node() -> bool:
         """A restored ledger brings back the servers that were removed after its copy."""
-        return any(process.node in removed_nodes for process in cluster.list_local_processes())
+        return any(
+            p.node in known_nodes and p.name not in topology.processes for p in cluster.list_local_processes()
+        )
 
     async def wait_for_start(names: list[str]) -> None:
         serving = asyncio.create_task(wait_until_serving(cluster, timeout_seconds, names))
         try:
-            while removed_nodes and not serving.done():
+            while (topology.removed_nodes or topology.retiring_processes) and not serving.done():
                 if has_readmitted_node():
                     return
                 await asyncio.wait([serving], timeout=supervisor.POLL_SECONDS)
