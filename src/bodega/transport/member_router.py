@@ -49,6 +49,7 @@ class MemberRouter(Router):
             runtime, self._connector, topology, self.health, self.schedule_topology_refresh
         )
         self._retry_budget = RetryBudget()
+        self._has_received_response = False
 
     def update_topology(self, topology: Topology) -> None:
         if topology.version > self.topology.version:
@@ -106,6 +107,12 @@ class MemberRouter(Router):
                 # A partial partition may leave no gateway that reaches all leaders.
                 if isinstance(error, UnreachableError) or not (was_current or error.retry_after_seconds):
                     tried_links.append(link)
+                if (
+                    isinstance(error, UnreachableError)
+                    and tried_links[1:]
+                    and not self._has_received_response
+                ):
+                    self.schedule_topology_refresh()  # Old credentials may name only removed gateways.
                 raise
             # Transfers use only the current gateway, and only stores on the ledger's side take uploads.
             if (
@@ -120,7 +127,7 @@ class MemberRouter(Router):
             responses = await retry_call(self.runtime.random, make_attempt)
         if not responses:
             raise OutcomeUnknownError("the router was closed")
-        self.last_error = None
+        self.last_error, self._has_received_response = None, True
         return responses[0]
 
     def start_call(
