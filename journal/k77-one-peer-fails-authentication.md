@@ -6,6 +6,7 @@ Models testing the sources, the operator's tools and long runs found it: one exp
 
 **Fix.** Every connection goes through `PeerConnector`, which turns that failure into a refusal by that peer. So the existing retry loops, for gateways, key services, stores and leaders, move on. A member or an
 operator gets the permanent error once every address of that role has failed since the last success; an address that several processes share must fail eight times for each. A server never gets it.
-A gateway of another run is treated alike.
+A gateway of another run is treated alike, with one addition. A model testing this fix found that the previous run's credentials retried for ever if they named a removed server.
+So that error is also permanent once most addresses of a role serve another run and the rest have failed.
 
-**Tests.** `tests/cluster/test_peer_authentication.py`. **Cost.** A member with another cluster's credentials retries, and logs the cause, for as long as one gateway is unreachable.
+**Tests.** `tests/cluster/test_peer_authentication.py` and `tests/transport/test_peer_connector.py`. **Cost.** A member with another cluster's credentials retries, and logs the cause, for as long as one gateway is unreachable.

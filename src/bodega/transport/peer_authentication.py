@@ -31,20 +31,35 @@ class PeerConnector:
         self._failure_counts: dict[ProcessRole, collections.Counter[str]] = collections.defaultdict(
             collections.Counter
         )
+        self._last_error_types: dict[ProcessRole, dict[str, type[Exception]]] = collections.defaultdict(dict)
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         failure_counts = self._failure_counts[process.role]
+        last_error_types = self._last_error_types[process.role]
         try:
             await self._network.connect(process, protocol_factory)
         except (AccessDeniedError, TagKeyMismatchError) as error:
             failure_counts[process.address] += 1
-            if self._have_all_peers_failed(process.role):
+            last_error_types[process.address] = type(error)
+            if self._have_all_peers_failed(process.role) or (
+                isinstance(error, TagKeyMismatchError) and self._has_run_ended(process.role)
+            ):
                 raise
             raise PeerAuthenticationError(str(error)) from error
-        except OSError:
+        except OSError as error:
+            last_error_types[process.address] = type(error)
             del failure_counts[process.address]  # It may be restarting with a new certificate.
             raise
         failure_counts.clear()
+        last_error_types.clear()
+
+    def _has_run_ended(self, role: ProcessRole) -> bool:
+        """Whether most peers serve another run and the rest fail. Credentials may name removed servers."""
+        addresses = {peer.address for peer in self._list_peers(role)} if self._list_peers else set()
+        error_types = [self._last_error_types[role].get(address) for address in addresses]
+        mismatch_count = error_types.count(TagKeyMismatchError)
+        # If every address has a mismatch, `_have_all_peers_failed` decides, which allows for load balancers.
+        return None not in error_types and len(addresses) / 2 < mismatch_count < len(addresses)
 
     def _have_all_peers_failed(self, role: ProcessRole) -> bool:
         if self._list_peers is None:
