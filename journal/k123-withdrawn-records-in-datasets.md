@@ -9,3 +9,6 @@ A model testing the client found it: 504 records that were deleted during a task
 **Test.** `test_record_that_has_left_the_source_is_refused_before_its_step`.
 
 **Cost.** One `stat` per record, two with `train_task`. Several ranks exchange three more small messages per iteration, or per batch with `train_task`.
+
+**After a review.** A model testing the fix found that no task's rows were ever freed: memory grew by 17 MiB per task of 6 MB. The account, a value of a `WeakKeyDictionary`, kept batches that refer to its key.
+It now keeps one function per record, which refers only to the record's chunk (`test_rows_of_finished_tasks_are_freed`).

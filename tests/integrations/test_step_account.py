@@ -3,7 +3,9 @@
 # ruff: noqa: E402
 import contextlib
 import copy
+import gc
 import itertools
+import weakref
 
 import pytest
 
@@ -17,6 +19,7 @@ from torch.utils.checkpoint import checkpoint
 
 import bodega
 from bodega.integrations.pytorch import iter_steps, load_weights, submit_weights
+from bodega.integrations.task_account import get_account
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 from tests.integrations.test_pytorch import ONCE_EACH, compute_gradients, start_task, train_remaining_records
@@ -292,6 +295,20 @@ def test_only_the_last_weights_may_be_restored_after_load_weights(counting_run, 
     else:
         assert loop.submit_and_finish() == 30
         assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_rows_of_finished_tasks_are_freed(counting_run):
+    model, accounts = CountingModel(), weakref.WeakSet()
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(5):
+            dataset, optimizer = start_task(task, model)
+            accounts.add(get_account(task))
+            for batches in iter_steps(dataset, optimizer, batch_size=5):
+                compute_gradients(model, batches)
+                optimizer.step()
+            submit_weights(task, model)
+        gc.collect()
+        assert list(accounts) == [get_account(task)]
 
 
 def test_reference_model_can_be_loaded_but_not_submitted(counting_run, loop):

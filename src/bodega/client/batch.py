@@ -2,6 +2,7 @@
 
 import bisect
 import enum
+import functools
 import os
 import threading
 from collections.abc import Callable, Iterable, Sequence
@@ -124,10 +125,10 @@ class Batch:
         self.was_read = True
         self._records.steps.context_id = get_context_id()
 
-    def _check_record(self, task_index: int) -> None:
-        """Raise InputError if the record has left the source since the batch was cut."""
+    def _create_source_check(self, task_index: int) -> Callable[[], None]:
+        """Return a function that raises InputError if the record has left the source since it was read."""
         position = self._chunk_slice.start + self.task_indexes.index(task_index)
-        self._chunk.check_records(slice(position, position + 1))
+        return functools.partial(self._chunk.check_records, slice(position, position + 1))
 
     def mark_trained(self) -> None:
         """State that the delta contains this batch, declined records apart, however the loop body ends."""

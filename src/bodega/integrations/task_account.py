@@ -1,12 +1,12 @@
 """What outlives one attempt to train a task, so that the next attempt starts again from its first record."""
 
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
 
-from bodega.client.batch import Batch, TaskRecords
+from bodega.client.batch import TaskRecords
 from bodega.client.parameter_set import ParameterSet
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
@@ -23,7 +23,8 @@ class TaskAccount:
         self.has_fresh_weights = False  # Nothing was read or trained since `load_weights`.
         self._loaded_models: list[ParameterSet] = []
         self._rows: dict[int, dict[str, Any]] = {}  # By task index.
-        self._batches: dict[int, Batch] = {}
+        # A Batch would refer to the account's key in `_accounts`, so that neither is ever freed.
+        self._source_checks: dict[int, Callable[[], None]] = {}
 
     def reset_if_overwritten(self, task: Task, model: torch.nn.Module) -> bool:
         """Return whether loading `model` has discarded the task's steps. A reference model's does not."""
@@ -49,14 +50,14 @@ class TaskAccount:
                 yield task_index, dict(row)
         for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
             self._rows.update(zip(batch.task_indexes, batch.rows, strict=True))
-            self._batches.update(dict.fromkeys(batch.task_indexes, batch))
+            self._source_checks |= {index: batch._create_source_check(index) for index in batch.task_indexes}
             for task_index in batch.task_indexes:
                 yield task_index, dict(self._rows[task_index])
 
     def check_source(self, task_indexes: set[int]) -> None:
         """Raise InputError if one of these records has left the source since it was read."""
         for task_index in task_indexes:
-            self._batches[task_index]._check_record(task_index)
+            self._source_checks[task_index]()
 
 
 _accounts: weakref.WeakKeyDictionary[object, TaskAccount] = weakref.WeakKeyDictionary()
