@@ -16,3 +16,6 @@ Comparing only the counts of rows and tokens was rejected, because it refuses co
 A row now stands for a tokenized item only if most of their tokens agree. A second probe replaces an item's tokens, which keeps a shuffle's permutation; a doubtful item thus costs two calls.
 Valid records were declined by a packer that sorts, and in a last batch that filled no block. An item is now declined only if the collator also drops it alone, or if its batch is empty before the pass has trained anything.
 Labels masked by the collator's own generator were refused; then only the tokens are compared. `tests/integrations/test_known_gaps.py` has what remains.
+
+The second probe at first replaced only `input_ids`. A model testing it joined prompts and completions and truncated them from the left: 9 of 45 records had lost their whole prompt, were taken as left out, and were trained two or three times.
+The probe now replaces the tokens of every field but masks (`test_item_counts_if_only_its_prompt_is_truncated`).

@@ -134,6 +134,26 @@ def test_records_that_fill_no_block_are_trained_later(counting_run):
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
+@pytest.mark.parametrize("convert_ids", [list, torch.tensor])
+def test_item_counts_if_only_its_prompt_is_truncated(convert_ids):
+    def collate_items(items):
+        return truncate_items([{"input_ids": [*item["input_ids"], *item["labels"]]} for item in items])
+
+    items = [
+        {"input_ids": convert_ids([1]), "labels": convert_ids([2])},
+        {"input_ids": convert_ids([3]), "labels": convert_ids([4, 5, 6])},
+    ]
+    assert collate_batch(collate_items, items, [0, 1]).indexes == [0, 1]
+
+
+def test_item_without_labels_that_a_filler_row_replaces_is_left_out():
+    def collate_items(items):
+        return pad_items([item if max(item["labels"]) != -100 else {"input_ids": [0]} for item in items])
+
+    items = [{"input_ids": [1], "labels": [2]}, {"input_ids": [3], "labels": [-100]}]
+    assert collate_batch(collate_items, items, [0, 1]).indexes == [0]
+
+
 def test_one_of_two_equal_items_may_be_left_out():
     assert collate_batch(pack_items, [{"input_ids": [1] * 4} for _ in range(3)], [0, 1, 2]).indexes == [0, 1]
 

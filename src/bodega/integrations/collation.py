@@ -220,13 +220,15 @@ def _find_tokens(value: Any) -> Any:
 
 def _replace_tokens(item: Any) -> Any:
     """Return a copy of `item` in which every token differs, or None if its tokens are unknown."""
-    if isinstance(item, MutableMapping) and (ids := _replace_tokens(item.get("input_ids"))) is not None:
+    if isinstance(item, MutableMapping) and _replace_tokens(item.get("input_ids")) is not None:
         item = copy.copy(item)
-        item["input_ids"] = ids
+        for name, field in list(item.items()):  # Truncation may leave only a completion, as in `labels`.
+            if not str(name).endswith("mask") and (ids := _replace_tokens(field)) is not None:
+                item[name] = ids
         return item
     if isinstance(item, torch.Tensor | np.ndarray) and _find_tokens(item) is not None:
-        return item ^ 1
-    return [token ^ 1 for token in item] if _is_token_list(item) else None
+        return item ^ (item >= 0)  # A negative label is not a token.
+    return [token ^ (token >= 0) for token in item] if _is_token_list(item) else None
 
 
 def _list_unpadded_rows(data: Any, batch_tokens: Any) -> list[Any]:
