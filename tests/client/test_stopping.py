@@ -104,3 +104,14 @@ async def test_a_stopped_command_submits_a_slow_batch_while_part_of_the_service_
     async with harness.create_client(TEXTS) as client:
         await train._wait_for_training(client, asyncio.create_task(train_until_stopped()))
     assert client.get_statistics().accepted_update_count == 1
+
+
+@simulate()
+async def test_a_stopped_command_does_not_wait_for_a_download(harness):
+    harness.cluster.network.filter_frame = lambda source, destination, frame: b"ReadChunk" not in frame
+    async with harness.create_client(TEXTS) as client, asyncio.timeout(30):
+        download = asyncio.create_task((await anext(client.iter_tasks(20))).load_model())
+        await asyncio.sleep(1)
+        client.stop()
+        await train._wait_for_training(client, download)
+        assert download.cancelled()

@@ -7,7 +7,11 @@ import types
 import msgspec
 import pytest
 
-from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, RequestRefusedError
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    OutcomeUnknownError,
+    RequestRefusedError,
+)
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.ledger_messages import GetModelVersion
@@ -76,8 +80,9 @@ def test_certificate_expires_on_an_open_connection(monkeypatch):
             channel = Channel(create_peer_runtime(MEMBER).network, process)
             await channel.start_call(REQUEST)
             monkeypatch.setattr(server_module, "time", types.SimpleNamespace(time=lambda: math.inf), False)
-            with pytest.raises(AccessDeniedError, match="certificate expired"):
+            with pytest.raises(OutcomeUnknownError, match="certificate expired"):
                 await channel.start_call(REQUEST)
+            assert channel.is_closed
 
     asyncio.run(run_scenario())
 

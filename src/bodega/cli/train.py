@@ -179,7 +179,7 @@ async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) 
                 outage_seconds + 1 if client.is_stopping and client._is_blocked_by_outage() else 0
             )
             if outage_seconds >= _STOP_OUTAGE_SECONDS:
-                logger.warning("the service is still unreachable; exiting without waiting for it")
+                logger.warning("the service is still unreachable or busy; exiting without waiting for it")
                 return
         training.result()
     finally:

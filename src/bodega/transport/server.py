@@ -189,7 +189,8 @@ class ServerConnection(FramedConnection):
     def data_received(self, data: bytes) -> None:
         if self._expiry_time is not None and time.time() > self._expiry_time:
             message = "the credentials' certificate expired; ask the operator for new credentials"
-            self.fail_connection(AccessDeniedError(message))
+            # Retryable, since this clock may be wrong. A client checks the expiry before it reconnects.
+            self.fail_connection(OutcomeUnknownError(message))
         if self.transport is None:
             return
         usage, previous_byte_count = self._usage, self.incomplete_byte_count

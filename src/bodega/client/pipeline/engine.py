@@ -123,8 +123,11 @@ class Engine:
 
     @property
     def is_blocked_by_outage(self) -> bool:
-        """Whether a download or a submission is pending while the service does not answer."""
-        return bool((self._submissions or self._service_calls) and self._outage_monitor.outage)
+        """Whether a stopping client waits in vain: for a verdict during an outage, or for a download.
+
+        It trains nothing on that download, and silent stores do not show as an outage.
+        """
+        return bool(self._outage_monitor.outage if self._submissions else self._service_calls)
 
     def start(self) -> None:
         self._pipeline = asyncio.create_task(self._run_pipeline())
