@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import datetime
 import threading
 
 import pytest
@@ -10,7 +11,9 @@ from bodega.cluster.launcher import launch_cluster
 from bodega.node.supervisor import terminate_pids
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.process_messages import GetTopology
 from bodega.transport.certificates import create_authority, issue_identity
+from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 from tests.cluster.commands import check_model, get_pids, train_texts
 
@@ -57,3 +60,20 @@ def test_a_member_exits_if_every_peer_of_a_role_fails(create_cluster, role):
     addresses = [p.address for p in cluster.read_topology().processes.values() if p.role == role]
     with serve_foreign_certificate(addresses), pytest.raises(AccessDeniedError, match="issued these"):
         train_texts(cluster, "member", ["record"])
+
+
+def test_a_member_exits_when_its_own_certificate_expires(running_cluster, tmp_path):
+    credentials = running_cluster.add_member("library", tmp_path / "library.toml")
+    peer = Peer(Role.MEMBER, "library", running_cluster.get_member("library").number)
+    tls = issue_identity(running_cluster.read_config().authority, peer, datetime.timedelta(seconds=5))
+
+    async def call_until_refused():
+        router = MemberRouter(create_runtime(tls), credentials.topology)
+        try:
+            while await router.call_gateway(GetTopology()):
+                await asyncio.sleep(0.1)
+        finally:
+            await router.close()
+
+    with pytest.raises(AccessDeniedError, match="expired"):
+        asyncio.run(asyncio.wait_for(call_until_refused(), 90))

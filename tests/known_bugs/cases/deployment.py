@@ -9,7 +9,7 @@ from harness import BODEGA, get_status, wait_until
 
 
 def describe_machine(name, number, roles=None):
-    """Return a line of a machines file. The machine's address is added to this namespace's loopback device."""
+    """Return a line of a machines file. The machine's address is added to the loopback device."""
     host = f"10.77.0.{number}"
     subprocess.run(["ip", "address", "replace", f"{host}/32", "dev", "lo"], check=True)
     roles = roles or ["registry", "store", "gateway"]
