@@ -88,3 +88,23 @@ async def test_rows_of_a_declined_text_share_a_task(harness):
                 declined_indexes += batch.record_indexes
                 batch.mark_declined()
     assert task_count <= 2
+
+
+@expect_failure("K137: an explicit format also turns off the check for truncation")
+def test_truncated_stream_with_a_timestamp_is_refused(tmp_path):
+    table = pa.table({"text": ["record"], "time": pa.array([0], pa.timestamp("s"))})
+    path, texts = tmp_path / "records.arrow", None
+    with pa.ipc.new_stream(path, table.schema) as writer:
+        writer.write_table(table)
+    path.write_bytes(path.read_bytes()[:-8])  # The end marker.
+    with contextlib.suppress(InputError):
+        texts = list(iter_texts([path], SourceOptions(text_field=["text", "time"], format="arrow")))
+    assert texts is None
+
+
+@expect_failure("K138: a capitalized split name beside other words is not recognized")
+def test_capitalized_test_split_is_not_trained(tmp_path):
+    for split in ("Train", "Test"):
+        (tmp_path / f"wiki_{split}.txt").write_text(split)
+    with contextlib.suppress(InputError):
+        assert "Test" not in list(iter_texts([tmp_path]))
