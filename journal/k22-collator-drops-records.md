@@ -19,3 +19,10 @@ Labels masked by the collator's own generator were refused; then only the tokens
 
 The second probe at first replaced only `input_ids`. A model testing it joined prompts and completions and truncated them from the left: 9 of 45 records had lost their whole prompt, were taken as left out, and were trained two or three times.
 The probe now replaces the tokens of every field but masks (`test_item_counts_if_only_its_prompt_is_truncated`).
+
+The same 9 records were still trained again if the completion was a string that the collator tokenizes. Before an item is taken as left out, a third probe now changes its strings and nested fields.
+If the batch's arrays then change, and still do not depend on its `input_ids`, the batch is refused before it is trained (`test_item_of_which_only_a_string_is_collated_is_refused`).
+Counting the item instead was rejected: a changed string may also pass a filter, which would make an untrained record done. The probe costs up to three calls per such item, and refuses a correct collator.
+
+Two more finds are expected failures. A collator that crops with its own generator and returns [time, batch] is refused, because a packer with state can return the same shape.
+With `batch_size=1`, a filtered record is offered again (92 and 105 tasks instead of about 32), because its empty batch equals that of a valid record that fills no block.

@@ -19,3 +19,6 @@ A plain loop's test for a zero delta leaves out buffers and integers.
 **After a review.** A model testing the fix lost 22 of 132 records by copying two batches and catching one's out-of-memory error. A single unattributed pass is now refused if autograd nodes outside its graph
 number more than 16, or more than half of the graph's. Refusing every such pass was rejected: it would refuse loops that concatenate their batches. One pass per slice of the list had been refused, and now counts.
 `tests/integrations/test_known_gaps.py` has what remains.
+
+Two correct loops over copied batches are refused, and are expected failures there. One sums the losses of a compiled model; the probable cause is that tracing creates nodes outside the graph, as a discarded forward pass does.
+The other has one backward pass for three batches and one for a regularizer, which cannot be told from two trained batches and a skipped one.

@@ -14,3 +14,5 @@ A model testing the connectors found three ways, each of which lost records or t
 
 **After a review.** A model testing the fix put a progress bar between the prefetcher and `iter_steps`, which hid the prefetcher. The detector now takes the innermost function that both requested and read
 the first iteration, instead of the direct caller. After a first iteration that was only read, it also refuses a step whose own list is unread.
+
+A generator that moves each list to a device is refused if the loop skips its first step: it makes the same requests and reads as a prefetcher. `tests/integrations/test_known_gaps.py` has the expected failure.

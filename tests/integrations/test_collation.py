@@ -146,6 +146,48 @@ def test_item_counts_if_only_its_prompt_is_truncated(convert_ids):
     assert collate_batch(collate_items, items, [0, 1]).indexes == [0, 1]
 
 
+def join_and_truncate_items(items):
+    texts = [item.get("completion") or item["messages"][0]["content"] for item in items]
+    return truncate_items(
+        [{"input_ids": [*item["input_ids"], *text.encode()]} for item, text in zip(items, texts, strict=True)]
+    )
+
+
+@pytest.mark.parametrize("fields", [{"completion": "long"}, {"messages": [{"content": "long"}]}])
+def test_item_of_which_only_a_string_is_collated_is_refused(fields):
+    items = [{"input_ids": [1], "completion": "x"}, {"input_ids": [3], **fields}]
+    with pytest.raises(bodega.InputError, match="tokenize the strings in transform"):
+        collate_batch(join_and_truncate_items, items, [0, 1])
+
+
+@pytest.mark.parametrize("convert_ids", [list, torch.tensor])
+def test_item_of_which_only_nested_tokens_are_collated_is_refused(convert_ids):
+    def collate_items(items):
+        return truncate_items([{"input_ids": [*item["input_ids"], *item["turns"][0]]} for item in items])
+
+    items = [{"input_ids": [1], "turns": [[2]]}, {"input_ids": [3], "turns": [convert_ids([4, 5, 6])]}]
+    with pytest.raises(bodega.InputError, match="put all tokens in input_ids"):
+        collate_batch(collate_items, items, [0, 1])
+
+
+def test_item_with_a_string_counts_if_a_part_of_its_prompt_remains():
+    items = [{"input_ids": [1], "completion": "x"}, {"input_ids": [3, 5, 7], "completion": "yz"}]
+    assert collate_batch(join_and_truncate_items, items, [0, 1]).indexes == [0, 1]
+
+
+@pytest.mark.parametrize("text", ["", "spam", "a text that is too long"])
+def test_item_that_is_filtered_by_its_string_is_left_out(text):
+    def collate_items(items):
+        rows = [
+            item if item["text"] not in ("", "spam") and len(item["text"]) < 20 else {"input_ids": [0]}
+            for item in items
+        ]
+        return {**pad_items(rows), "texts": [item["text"] for item in items]}
+
+    items = [{"input_ids": [1], "text": "valid"}, {"input_ids": [3], "text": text}]
+    assert collate_batch(collate_items, items, [0, 1]).indexes == [0]
+
+
 def test_item_without_labels_that_a_filler_row_replaces_is_left_out():
     def collate_items(items):
         return pad_items([item if max(item["labels"]) != -100 else {"input_ids": [0]} for item in items])

@@ -16,6 +16,7 @@ import bodega
 from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import iter_steps, load_weights, submit_weights
 from tests.integrations.known_gap import check_gap, expect_gap
+from tests.integrations.test_collation import join_and_truncate_items
 from tests.integrations.test_plain_loops import Learner, skip_while_another_thread_steps
 from tests.integrations.test_step_account import Loop, prefetch_steps
 
@@ -195,3 +196,70 @@ def test_flattened_tokens_may_be_masked_with_a_private_generator():
 
     with expect_no_refusal("unknown which records it left out"):
         collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2])
+
+
+def test_string_completion_whose_prompt_is_truncated_is_accepted():
+    items = [{"input_ids": [1], "completion": "x"}, {"input_ids": [3], "completion": "long"}]
+    with expect_no_refusal("tokenize the strings in transform"):
+        assert collate_batch(join_and_truncate_items, items, [0, 1]).indexes == [0, 1]
+
+
+def test_time_major_batch_may_be_cropped_with_a_private_generator():
+    generator = torch.Generator().manual_seed(0)
+
+    def crop_items(items):
+        starts = torch.randint(20, [len(items)], generator=generator)
+        return torch.stack([item[start : start + 7] for item, start in zip(items, starts, strict=True)], 1)
+
+    items = [100 * index + torch.arange(30) for index in range(4)]
+    with expect_no_refusal("unknown which records it left out"):
+        assert collate_batch(crop_items, items, [0, 1, 2, 3]).indexes == [0, 1, 2, 3]
+
+
+def backpropagate_copies(model, batches):
+    copies = [ids.to("cpu") for ids in batches]
+    sum(model(ids)["loss"] for ids in copies).backward()
+
+
+def test_compiled_model_may_sum_the_losses_of_copies(client):
+    torch.compiler.reset()
+    loop = Loop(client)
+    model = torch.compile(loop.model, backend="aot_eager")
+    for batches in loop.iter_steps(2):
+        backpropagate_copies(model, batches)
+        with expect_no_refusal("a batch had no backward pass"):
+            loop.optimizer.step()
+
+
+def test_regularizer_may_follow_one_backward_pass_of_three_copies(client):
+    loop = Loop(client)
+    for batches in loop.iter_steps(3):
+        backpropagate_copies(loop.model, batches)
+        loop.model.counts.square().mean().backward()
+        with expect_no_refusal("a batch had no backward pass"):
+            loop.optimizer.step()
+
+
+def test_first_step_of_a_device_wrapper_may_be_skipped(client):
+    def move_steps(steps):
+        for batches in steps:
+            yield [ids.to("cpu") for ids in batches]
+
+    loop = Loop(client)
+    with expect_no_refusal("was read ahead"):
+        loop.train_steps(itertools.islice(move_steps(loop.iter_steps(2)), 1, None))
+
+
+def test_record_that_is_filtered_from_a_batch_of_one_is_not_offered_again(client):
+    loop = Loop(client)
+
+    def filter_ids(ids):
+        return torch.tensor([record_id for record_id in ids if record_id != loop.dataset[1]])
+
+    steps = iter_steps(loop.dataset, loop.optimizer, batch_size=1, collate_fn=filter_ids)
+    for (ids,) in steps:
+        if len(ids):
+            loop.train_steps([[ids]])
+    assert submit_weights(loop.task, loop.model).record_count == len(loop.dataset) - 1
+    declined_count = client.get_statistics().declined_record_count
+    check_gap(declined_count == 1, f"{declined_count} records are declined, expected 1")

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import torch
+from torch.utils._pytree import tree_map
 
 from bodega.integrations.model_tensors import hash_tensors
 from bodega.protocol.errors import InputError
@@ -118,7 +119,34 @@ class _CollatorProbe:
         """Return whether the batch stays the same if each token of this item is replaced by another."""
         items = list(self._items)
         items[position] = _replace_tokens(items[position])
-        return items[position] is not None and self._compute_digest(items) == digest
+        if items[position] is None or self._compute_digest(items) != digest:
+            return False
+        self._check_other_fields_unused(position)
+        return True
+
+    def _check_other_fields_unused(self, position: int) -> None:
+        """Raise InputError if the batch lacks this item's tokens, but may have those of its other fields."""
+        item = self._items[position]
+        if not isinstance(item, MutableMapping) or not (fields := _perturb_other_fields(item)):
+            return
+
+        def compute_array_digest(replacement: Any) -> bytes | None:
+            items = [*self._items[:position], replacement, *self._items[position + 1 :]]
+            return self._compute_digest(items, compares_only_arrays=True)
+
+        perturbed = copy.copy(item)
+        perturbed.update(fields)
+        # Longer strings cannot undo a truncation, so if they restore the tokens, a filter had removed those.
+        if (
+            compute_array_digest(item)
+            != compute_array_digest(perturbed)
+            == compute_array_digest(_replace_tokens(perturbed))
+        ):
+            raise InputError(
+                f"the collator uses strings or nested fields of item {position} of a batch but none of its "
+                "input_ids, so it is unknown whether the record is trained; tokenize the strings in "
+                "transform or split_row, and put all tokens in input_ids"
+            )
 
     def _accepts_alone(self, position: int, token_count: int) -> bool:
         """Return whether the collator uses the item alone, or copies of it that have `token_count` tokens."""
@@ -130,12 +158,13 @@ class _CollatorProbe:
     def _select_items(self, positions: list[int]) -> list[Any]:
         return [self._items[position] for position in positions]
 
-    def _compute_digest(self, items: list[Any]) -> bytes | None:
+    def _compute_digest(self, items: list[Any], *, compares_only_arrays: bool = False) -> bytes | None:
         """Return None if the batch of `items` is empty or the collator fails, as it may for fewer items."""
         with contextlib.ExitStack() as cleanup, contextlib.suppress(Exception):
             cleanup.callback(_save_random_state())
             self._restore_random_state()
             if not _is_empty(data := self._collate_items(_copy_containers(items))):
+                data = list(_iter_fields(data)) if compares_only_arrays else data
                 return _serialize_batch(_find_tokens(data) if self._compares_only_tokens else data)
         return None
 
@@ -229,6 +258,23 @@ def _replace_tokens(item: Any) -> Any:
     if isinstance(item, torch.Tensor | np.ndarray) and _find_tokens(item) is not None:
         return item ^ (item >= 0)  # A negative label is not a token.
     return [token ^ (token >= 0) for token in item] if _is_token_list(item) else None
+
+
+def _perturb_other_fields(item: Mapping[Any, Any]) -> dict[Any, Any]:
+    """Return other values for the strings and nested fields of `item`, which `_replace_tokens` skips."""
+
+    def perturb_value(value: Any) -> Any:
+        if isinstance(value, str):
+            return f"a {value} b"
+        if type(value) is int:
+            return value ^ (value >= 0)
+        return value if (ids := _replace_tokens(value)) is None else ids
+
+    return {
+        name: tree_map(perturb_value, field)
+        for name, field in item.items()
+        if isinstance(field, str | list | tuple | dict) and _replace_tokens(field) is None
+    }
 
 
 def _list_unpadded_rows(data: Any, batch_tokens: Any) -> list[Any]:
