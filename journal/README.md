@@ -254,5 +254,6 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K140: A survivor that lost its lease dropped its takeovers](k140-takeover-after-own-expiry.md)
 - [K141: The Node.js client took over only after all of its other work](k141-node-client-takeover.md)
 - [K145: `train` ignored SIGTERM while every store was paused](k145-sigterm-during-a-download.md)
+- [K146 and K147: two failing simulator seeds](k146-failing-simulator-seeds.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -15,11 +16,15 @@ from bodega.cluster.dashboard.training_rate import RateEstimator
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.revocation import collect_revocations, revoke_member
+from bodega.ledger.commands import CloseCommand
+from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.tags import decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
+from bodega.simulation.deterministic.runner import run_seed
 from tests.client.simulated import create_texts, simulate
 from tests.cluster.test_training_rate import summarize_run
+from tests.ledger.mean_ledger import Ledger
 
 
 def expect_failure(reason):
@@ -108,3 +113,27 @@ def test_capitalized_test_split_is_not_trained(tmp_path):
         (tmp_path / f"wiki_{split}.txt").write_text(split)
     with contextlib.suppress(InputError):
         assert "Test" not in list(iter_texts([tmp_path]))
+
+
+@expect_failure("K107: an overlap verdict is not recorded")
+def test_overlap_verdict_is_repeated_after_the_session_ends(tmp_path):
+    with contextlib.closing(Ledger(tmp_path)) as ledger:
+        first = ledger.create_acceptance(1)
+        first = msgspec.structs.replace(first, shard_ranges={0: np.array([0, 5], "<u4").tobytes()})
+        ledger.apply_command(first)
+        overlapping = msgspec.structs.replace(first, update_id="overlapping")
+        rejection = ledger.apply_command(overlapping).rejection
+        if rejection != Rejection.OFFSETS_ALREADY_ACCEPTED:
+            pytest.fail(f"{rejection=} is not an overlap")
+        ledger.apply_command(CloseCommand(first.session_id, 1))
+        assert ledger.apply_command(overlapping).rejection == rejection
+
+
+# Not strict, since any change of the source may change a seed's schedule.
+@pytest.mark.xfail(raises=AssertionError, reason="K146: a late takeover; K147: an image without run markers")
+@pytest.mark.parametrize(("seed", "symptom"), [(71000399, "P4: a live client"), (71000357, "no file run-id")])
+def test_seed_passes(seed, symptom):
+    failures = run_seed(seed).failures
+    if failures and symptom not in failures[0]:
+        pytest.fail(failures[0])
+    assert not failures
