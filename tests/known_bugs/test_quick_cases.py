@@ -118,6 +118,7 @@ def test_capitalized_test_split_is_not_trained(tmp_path):
 @expect_failure("K107: an overlap verdict is not recorded")
 def test_overlap_verdict_is_repeated_after_the_session_ends(tmp_path):
     with contextlib.closing(Ledger(tmp_path)) as ledger:
+        ledger.open_sessions(1)
         first = ledger.create_acceptance(1)
         first = msgspec.structs.replace(first, shard_ranges={0: np.array([0, 5], "<u4").tobytes()})
         ledger.apply_command(first)
