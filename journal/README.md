@@ -256,4 +256,5 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K145: `train` ignored SIGTERM while every store was paused](k145-sigterm-during-a-download.md)
 - [K146 and K147: two failing simulator seeds](k146-failing-simulator-seeds.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
+- [What the fixes of 0.4.0 cost on the whole job](cost-of-the-fixes.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)
