@@ -83,7 +83,10 @@ class LedgerLeader:
         self._model_signal = ChangeSignal()
         self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
         self._control_signal = ChangeSignal()
-        self._opening_counts: collections.Counter[int] = collections.Counter()  # Unanswered, by member.
+        # By member and opening id, the number of unanswered requests.
+        self._pending_openings: dict[int, collections.Counter[object]] = collections.defaultdict(
+            collections.Counter
+        )
         self._configured_revocations = set(context.config.revoked_members)  # Until they are committed.
 
     async def run(self) -> None:
@@ -138,17 +141,21 @@ class LedgerLeader:
         if peer not in self._admitted_members:
             self._check_admission(peer, request.certificate)
             self._admitted_members.add(peer)
-        number = peer.member_number
-        session_count = self._state.member_session_counts[number] + self._opening_counts[number]
+        pending = self._pending_openings[peer.member_number]
+        session_count = self._state.member_session_counts[peer.member_number] + len(pending)
         opening = commands.Opening(peer.member_number, peer.name, request.opening_id)
-        if session_count >= self._settings.max_sessions_per_member and not self._state.find_session(opening):
+        key = request.opening_id or object()  # Without an id, every request opens a session.
+        is_repeated = key in pending or self._state.find_session(opening)
+        if session_count >= self._settings.max_sessions_per_member and not is_repeated:
             message = f"member {peer.name!r} has {session_count} open sessions, which is its quota"
             raise RequestRefusedError(message, retry_after_seconds=1.0)
-        self._opening_counts[number] += 1
+        pending[key] += 1
         try:
             return await self._request_lease(opening)
         finally:
-            self._opening_counts[number] -= 1
+            pending[key] -= 1
+            if not pending[key]:
+                del pending[key]
 
     async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
         return await self._request_lease(
