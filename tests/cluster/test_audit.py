@@ -147,3 +147,15 @@ def test_the_bytes_of_a_pending_update_are_checked(start_new_cluster):
         segment.seek(segment.read().index(data))
         segment.write(bytes(8))
     assert "is on only 0 of its 1 stores" in "\n".join(run_audit(cluster, 1)["findings"])
+
+
+def test_a_running_replicas_log_is_checked(start_new_cluster):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    train_texts(cluster, "library", TEXTS)
+    segment_path = min((get_group_directory(cluster, "server-1", "shard-0") / "log").glob("*.segment"))
+    with segment_path.open("r+b") as segment:
+        segment.write(bytes(8))
+    (finding,) = run_audit(cluster, 1)["findings"]
+    assert finding.startswith("shard-0 on server-1-registry-1 was found damaged")
+    stop_cluster(cluster)
+    assert run_audit(cluster, 0)["done_tag_count"] == len(TEXTS)

@@ -255,6 +255,42 @@ async def test_repair_finishes_on_a_disk_that_cannot_hold_two_copies(tmp_path):
         await cluster.check_convergence()
 
 
+@pytest.mark.parametrize("fault", ["old_frame", "newest_segment", "missing_segment", "metadata"])
+@pytest.mark.parametrize("voters", ["a", "abc"])
+@run_async
+async def test_running_replicas_rewrite_their_damaged_logs(tmp_path, voters, fault):
+    async with HostCluster(tmp_path, voters) as cluster:
+
+        async def verify_logs():
+            await asyncio.gather(*(host.verify_log(GROUP) for host in cluster.hosts.values()))
+            return {cluster.get_status(name).damage_count for name in voters}
+
+        await cluster.commit_commands(100)
+        await cluster.check_convergence()
+        assert await verify_logs() == {0}
+        for name in voters:
+            segments = list_segments(tmp_path / name)
+            if fault == "missing_segment":
+                segments[-1].unlink()
+            elif fault == "metadata":
+                flip_bit(tmp_path / name / GROUP / "log/metadata", 20)
+            else:
+                flip_bit(segments[0 if fault == "old_frame" else -1], 30)
+        if fault == "old_frame":  # A concurrent write would rewrite the newest block by itself.
+            damage_counts, _ = await asyncio.gather(verify_logs(), cluster.commit_commands(100))
+        else:
+            damage_counts = await verify_logs()
+        assert damage_counts == {1}
+        await cluster.commit_commands(20)
+        assert await verify_logs() == {1}
+        for name in voters:
+            await cluster.stop_host(name)
+        for name in voters:
+            cluster.start_host(name)
+        await cluster.check_convergence()
+        assert await verify_logs() == {0}
+
+
 @run_async
 async def test_sole_voter_keeps_its_damaged_data(tmp_path):
     async with HostCluster(tmp_path, "a") as cluster:

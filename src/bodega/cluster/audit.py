@@ -311,9 +311,7 @@ class _Audit:
         earlier_damage = _list_damage(first_poll, self._router.topology.replicas)
         for subject, (count, cause) in _list_damage(last_poll, self._router.topology.replicas).items():
             if count > earlier_damage.get(subject, (0, ""))[0]:
-                self._report.findings.append(
-                    f"{subject} was found damaged, and repairs from its peers: {cause}"
-                )
+                self._report.findings.append(f"{subject} was found damaged, and repairs itself: {cause}")
             else:
                 self._report.notes.append(f"{subject} was found damaged before this audit: {cause}")
         for name, status in last_poll.statuses.items():

@@ -221,7 +221,9 @@ class RegistryService:
         await self.host.wait_for_exact_index(request.group, request.at_index, request.wait_seconds)
         service = self._get_group_service(request.group)
         with self._report_damage(request.group, service):
-            return StateDigest(*await service.compute_state_digest())
+            digest = StateDigest(*await service.compute_state_digest())
+        await self.host.verify_log(request.group)
+        return digest
 
     async def _force_recovery(self, peer: Peer, request: ForceRecovery) -> None:
         self.host.force_recovery(request.group, request.ignored_peers)

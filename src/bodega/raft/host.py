@@ -268,6 +268,11 @@ class ReplicaHost:
         if (replica := self._get_replica(group)) is not None and replica.runner is not None:
             await replica.runner.wait_for_exact_index(index, timeout_seconds)
 
+    async def verify_log(self, group: str) -> None:
+        """Read the replica's log from the disk. Damage is repaired, and counted in the replica's status."""
+        if (supervisor := self._supervisors.get(group)) is not None:
+            await supervisor.verify_log()
+
     def report_corruption(self, group: str, error: Exception) -> None:
         """Stop the replica after a CorruptionError from its state; it repairs from its peers."""
         if (replica := self._get_replica(group)) is not None:

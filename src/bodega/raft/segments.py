@@ -122,6 +122,21 @@ class SegmentStore:
                     raise CorruptionError(f"frame {self._next_number} of {path} does not match its checksum")
         return log, term
 
+    def verify_files(self) -> None:
+        """Raise CorruptionError unless the metadata and all recorded frames can still be loaded."""
+        number, end_number = self.metadata.first_segment, self._next_number
+        try:
+            read_checked_file(self._directory / METADATA_NAME, LogMetadata, FORMAT_VERSION)
+        except FileNotFoundError:
+            raise CorruptionError(f"{self._directory} has no {METADATA_NAME} file") from None
+        for segment in self._list_segments():
+            if segment == number < end_number:
+                data, offset = self._get_path(segment).read_bytes(), 0
+                while (frame := self._parse_frame(data, offset)) is not None and frame[0] == number:
+                    number, offset = number + 1, offset + _HEADER.size + len(frame[1])
+        if number < end_number:
+            raise CorruptionError(f"frame {number} in {self._directory} is damaged or missing")
+
     def _replay_batch(self, log: Log, batch: WriteBatch) -> None:
         if batch.first_index > log.last_index + 1:
             raise CorruptionError(
@@ -252,6 +267,11 @@ class SegmentStore:
         self._locations.clear()
         self.close()
         return LogMetadata(self.metadata.marker, base, term, self._next_number, is_installing=True)
+
+    def plan_rewrite(self, base: LogBase, batch: WriteBatch) -> tuple[LogMetadata, FrameLocation]:
+        """Stage `batch` in a new segment, and return the metadata that makes it the whole log."""
+        metadata = msgspec.structs.replace(self.plan_reset(base, batch.term), is_installing=False)
+        return metadata, self.stage_batch(batch)
 
     def write_metadata(self, metadata: LogMetadata) -> None:
         write_checked_file(self._disk, self._directory / METADATA_NAME, metadata, FORMAT_VERSION)

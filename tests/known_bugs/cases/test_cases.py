@@ -25,7 +25,6 @@ CASES = [
     ("K111", "slow_connect_aborts_every_bulk_connection", True),
     ("K112", "exhausted_quota_strands_tagged_records", True),
     ("K112", "slow_download_restarts_after_ledger_election", True),
-    ("K125", "audit_passes_with_every_log_corrupted", True),
     ("K142", "group_sigterm_hangs_pool", True),
 ]
 

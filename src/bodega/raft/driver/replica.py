@@ -2,18 +2,19 @@
 
 import asyncio
 import logging
+import sys
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from bodega.protocol.errors import CorruptionError
+from bodega.protocol.errors import CorruptionError, OutcomeUnknownError
 from bodega.raft.consensus.core import RaftCore
 from bodega.raft.consensus.recovery import Phase, Recovery
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.log_writer import LogWriter
 from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.runner import StateMachineRunner
-from bodega.raft.errors import RepairImpossibleError, is_resource_error
-from bodega.raft.messages import AnyMessage, Heartbeat, LogBase, SnapshotMessage
+from bodega.raft.errors import RepairImpossibleError, is_damage_error, is_resource_error
+from bodega.raft.messages import AnyMessage, Heartbeat, LogBase, SnapshotMessage, WriteBatch
 from bodega.raft.segments import SegmentStore
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask, wait_uninterrupted
@@ -166,17 +167,20 @@ class Replica:
         await asyncio.sleep(self._context.settings.retry_seconds)
 
     async def _load_entries(self) -> None:
-        log, store = self.core.log, self._store
         while True:
             await self._has_missing_entries.wait()
             async with self._store_lock:
-                if log.missing_index is not None and log.base.index < log.missing_index <= log.durable_index:
-                    locations = store.plan_read(log.missing_index)
-                    entries = await self._run_with_retries(store.read_entries, locations)
-                    log.add_loaded_entries(locations[0].first_index, entries)
-                log.missing_index = None
+                await self._load_missing_entries()
             self._has_missing_entries.clear()
             self._context.request_flush()
+
+    async def _load_missing_entries(self) -> None:
+        log, store = self.core.log, self._store
+        if log.missing_index is not None and log.base.index < log.missing_index <= log.durable_index:
+            locations = store.plan_read(log.missing_index)
+            entries = await self._run_with_retries(store.read_entries, locations)
+            log.add_loaded_entries(locations[0].first_index, entries)
+        log.missing_index = None
 
     async def _compact_log(self, checkpoint_index: int) -> None:
         core, store = self.core, self._store
@@ -186,6 +190,45 @@ class Replica:
                 metadata := store.plan_compaction(core.log, index, core.term)
             ):
                 await run_blocking(store.write_metadata, metadata)
+
+    async def verify_log(self) -> Exception | None:
+        """Read the log's files again. If they are damaged, replace them from memory and return the damage.
+
+        A repair from the peers would discard the memory, and their files may be damaged too.
+        """
+        try:
+            async with self._store_lock:
+                await run_blocking(self._store.verify_files)
+        except (CorruptionError, OSError) as error:
+            if (runner := self.runner) is None:
+                raise OutcomeUnknownError(f"the replica of {self._context.group} has stopped") from error
+            if not is_damage_error(error):
+                raise
+            logger.error("group %s: rewriting the log: %s", self._context.group, error)
+            await asyncio.wait([runner.run_after_checkpoint(self._rewrite_log)])
+            return error
+        return None
+
+    async def _rewrite_log(self, checkpoint_index: int) -> None:
+        log, store = self.core.log, self._store
+        async with self._store_lock:
+            self._is_installing = True
+            try:
+                await self._writer.wait_until_idle()
+                batch = WriteBatch(self.core.term, checkpoint_index + 1, [])
+                while (index := batch.first_index + len(batch.entries)) <= log.durable_index:
+                    batch.entries += log.get_entries(index, log.durable_index, sys.maxsize)
+                    await self._load_missing_entries()
+                log.compact(checkpoint_index)
+                metadata, location = store.plan_rewrite(log.base, batch)
+                await self._run_with_retries(store.write_frame)
+                store.record_frame(location)
+                await self._run_with_retries(store.write_metadata, metadata)
+            except asyncio.CancelledError:
+                self.stop(asyncio.InvalidStateError("the rewrite of the log was interrupted"))
+                raise
+            self._is_installing = False
+        self._context.request_flush()
 
     async def _finish_repair(self, recovery: Recovery) -> None:
         group, directory = self._context.group, self._context.directory

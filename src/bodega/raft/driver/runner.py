@@ -218,6 +218,15 @@ class StateMachineRunner:
         self._is_checkpoint_running = False
         self._context.request_flush()  # Ends a write stall.
 
+    def run_after_checkpoint(self, callback: Callable[[int], Awaitable[None]]) -> asyncio.Task[None]:
+        """Save the state now, and pass the saved index to `callback`. An error stops the replica."""
+
+        async def save_and_call() -> None:
+            async with self._checkpoint_lock:
+                await callback(await self.state_machine.save_checkpoint())
+
+        return self._start_task(save_and_call())
+
     def handle_snapshot_message(self, peer: str, message: SnapshotMessage) -> None:
         sender = self._senders.get(peer)
         if self._receiver is not None and self._receiver.transfer_id == message.transfer_id:

@@ -86,6 +86,11 @@ class ReplicaSupervisor:
             self.replica.core.is_retiring = self.is_retiring
             self.replica.core.is_degraded = self.is_degraded
 
+    async def verify_log(self) -> None:
+        if self.replica is not None and (error := await self.replica.verify_log()) is not None:
+            self._damage_count += 1
+            self._last_damage = f"{type(error).__name__}: {error}"
+
     async def _handle_errors(self, errors: list[BaseException]) -> None:
         for error in errors:
             if isinstance(error, FormatVersionError):
