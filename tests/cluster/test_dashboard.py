@@ -6,16 +6,19 @@ import shutil
 import signal
 import socket
 import subprocess
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from bodega.client.session import Session
+from bodega.cluster.dashboard import takeovers
 from bodega.cluster.directory import Member
 from bodega.cluster.launcher import stop_cluster
 from bodega.node.supervisor import terminate_pids
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.shard_messages import ClaimTags
+from bodega.protocol.takeover_messages import TakeoverCounts
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime, split_address
 from tests.cluster.browser import open_page
@@ -69,7 +72,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
     crashed, successor = (
         cluster.add_member(name, tmp_path / name) for name in ("crashed\u202e", "successor")
     )
-    members = [Member(1, "Bibliothèque\u00a0de \u0645\u06cc\u200c\u062e"), *cluster.list_members()]
+    members = [Member(1, "Bibliothèque\u00a0de \u0645\u06cc\u200c\u062e Łódź"), *cluster.list_members()]
     cluster.write_members([*members, *(Member(n, f"library {n}") for n in range(2, 3998))])
 
     async def search_members(page, query):
@@ -87,6 +90,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
             assert "library 3997\tnever connected" in await search_members(page, "y 3997")
             for query in (
                 "bibliotheque de",
+                "lodz",
                 "BIBLIOTHE\u0300QUE\u00a0de",
                 "\u0645\u06cc\u200c\u062e",
                 "\u06cc\u062e",
@@ -133,3 +137,17 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
     with run_dashboard(cluster) as (dashboard, url):
         assert fetch_url(url, Host="example.org")[0] == 403
         asyncio.run(check_page(dashboard, url))
+
+
+def test_takeover_counts_that_the_shards_have_forgotten_are_not_current(monkeypatch):
+    replies = [{7: TakeoverCounts(40, 10)}, {7: TakeoverCounts(40, 20)}, {7: TakeoverCounts(15, 15)}, {}]
+    monkeypatch.setattr(takeovers, "_fetch_counts", mock.AsyncMock(side_effect=replies))
+    observation = mock.Mock(ledger=mock.Mock(lost_leases=[mock.Mock(session_id=7, time=0)]))
+    table = takeovers.TakeoverTable()
+    rows = [asyncio.run(table.list_lost_leases(None, observation))[0] for _ in replies]
+    assert [(row.counts.claimed_count, row.is_current) for row in rows] == [
+        (10, True),
+        (20, True),
+        (20, False),
+        (20, False),
+    ]

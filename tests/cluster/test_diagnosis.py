@@ -23,7 +23,7 @@ def describe_problems(create_cluster):
         poll = StatusPoll()
         for name, process in topology.processes.items():
             replica = {"role": "leader" if name == LEADER else "follower", "leader": LEADER}
-            replica["has_replayed_log"] = True
+            replica |= {"has_replayed_log": True, "voters": topology.replicas["ledger"]}
             metrics = {"has_read_ledger": 1} | (shard_metrics or {})
             groups = {
                 group: GroupStatus(

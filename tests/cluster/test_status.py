@@ -6,8 +6,9 @@ import shutil
 
 from bodega.cluster.launcher import launch_cluster, start_cluster, stop_cluster
 from bodega.cluster.status import fetch_status
+from bodega.node.supervisor import terminate_pids
 from bodega.transport.tls import TlsNetwork
-from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until
+from tests.cluster.commands import check_model, get_pids, get_status, run_command, train_texts, wait_until
 
 TEXTS = [f"record {number}" for number in range(700)]
 
@@ -49,3 +50,18 @@ def test_handshakes_that_outlast_a_poll_are_no_outage(start_new_cluster, monkeyp
     monkeypatch.setattr(TlsNetwork, "connect", connect_slowly)
     status = json.loads(run_command("status", cluster.path, "--json").stdout)
     assert (status["is_serving"], status["done_tag_count"]) == (True, 0)
+
+
+def test_silent_processes_mean_neither_a_lost_model_nor_a_current_count(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1)
+    pids = get_pids(cluster)
+    terminate_pids([pid for name, pid in pids.items() if name.endswith("-store")])
+    (problem,) = wait_until(
+        lambda: [p for p in get_status(cluster).problems if "newest model version" in p.description]
+    )
+    assert "new run" not in problem.action
+    terminate_pids([pid for name, pid in pids.items() if name.startswith("server-1-registry")])
+    wait_until(lambda: get_status(cluster).done_tag_count == 0)
+    terminate_pids([pid for name, pid in pids.items() if name.startswith("server-2-registry")])
+    status = get_status(cluster)
+    assert (status.done_tag_count, status.accepted_update_count) == (None, None)

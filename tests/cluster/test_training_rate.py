@@ -43,3 +43,22 @@ def test_rate_falls_when_updates_stop():
     for time in range(0, 400, 2):
         rate = estimator.add_summary(time, summarize_run([(100, 10, 0)], min(time, 100)))
     assert rate.records_per_second < 5
+
+
+def test_rate_is_unknown_until_the_slow_members_have_submitted():
+    estimator, members = RateEstimator(), [(250, 2, 0), *3 * [(50, 82, 0)]]
+    rates = [estimator.add_summary(time, summarize_run(members, time)) for time in range(0, 200, 2)]
+    assert rates[-1] is not None
+    assert all(rate.records_per_second == pytest.approx(400, rel=0.2) for rate in rates if rate)
+
+
+def test_a_member_that_has_left_adds_nothing_to_the_rate():
+    estimator = RateEstimator()
+    for time in range(0, 300, 2):
+        summary = summarize_run([(10, 100, 0), (2000, 1, 0)], time)
+        if time > 60:
+            summary.accepted_record_count -= 2000 * (time - 60)
+            del summary.sessions[1]
+        if (rate := estimator.add_summary(time, summary)) and time > 60:
+            assert rate.records_per_second == pytest.approx(10, rel=0.2)
+    assert rate is not None

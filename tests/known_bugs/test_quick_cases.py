@@ -12,7 +12,6 @@ import pytest
 from bodega import InputError
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import iter_texts
-from bodega.cluster.dashboard.training_rate import RateEstimator
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.revocation import collect_revocations, revoke_member
@@ -23,7 +22,6 @@ from bodega.protocol.tags import decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.simulation.deterministic.runner import run_seed
 from tests.client.simulated import create_texts, simulate
-from tests.cluster.test_training_rate import summarize_run
 from tests.ledger.mean_ledger import Ledger
 
 
@@ -41,14 +39,6 @@ async def test_claims_hide_the_order_of_the_source(harness):
     claim = max(harness.list_requests(client, ClaimTags), key=lambda request: len(request.tags))
     indexes = [source_indexes[tag.tobytes()] for tag in decode_tags(claim.tags)]
     assert indexes != sorted(indexes)
-
-
-@expect_failure("K110: the dashboard counts a member that has not submitted yet as idle")
-def test_rate_is_right_or_unknown_before_every_member_has_submitted():
-    estimator = RateEstimator()
-    for time in range(0, 60, 2):
-        rate = estimator.add_summary(time, summarize_run([(250, 16, 0), *3 * [(50, 82, 0)]], time))
-    assert rate is None or rate.records_per_second == pytest.approx(400, rel=0.2)
 
 
 @expect_failure("K136: a float16 column has another identity than its JSON form")

@@ -44,6 +44,10 @@ MISSING_MODEL_PROBLEM = Problem(
     "Bring the stores back with their disks. If every copy is lost, start a new run from an export or from a "
     "retained version (`bodega model list`).",
 )
+UNREACHABLE_MODEL_PROBLEM = Problem(
+    "No store that responds has the newest model version, so no task can start.",
+    "Bring the other stores back with their disks. If those are lost, start them empty and ask again.",
+)
 
 _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     "is_disk_failing": Problem(

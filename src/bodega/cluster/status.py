@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from bodega.cluster.diagnosis import MISSING_MODEL_PROBLEM, Diagnosis, Problem
+from bodega.cluster.diagnosis import MISSING_MODEL_PROBLEM, UNREACHABLE_MODEL_PROBLEM, Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import list_removed_peers
 from bodega.cluster.members import MemberReport, build_member_reports
@@ -56,7 +56,7 @@ class GroupReport(msgspec.Struct):
 
 
 class ClusterStatus(msgspec.Struct):
-    """A count is None unless a replica that has replayed its log has answered."""
+    """A count is None unless a majority of its group has answered, and one of them has replayed its log."""
 
     run_id: str
     # Every group has a leader, the shards match the ledger, a gateway responds and the model has a copy.
@@ -131,7 +131,8 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
     status = _build_status(cluster, router.topology, poll, summary, control)
     if is_model_missing:
         status.is_serving = status.is_healthy = False
-        status.problems.insert(0, MISSING_MODEL_PROBLEM)
+        is_model_lost = poll.statuses.keys() >= set(router.topology.get_process_names(ProcessRole.STORE))
+        status.problems.insert(0, MISSING_MODEL_PROBLEM if is_model_lost else UNREACHABLE_MODEL_PROBLEM)
     is_lost = control is not None and is_topology_lost(router.topology, control.topology)
     is_lost |= bool(list_removed_peers(router.topology, poll))
     return Observation(status, poll, summary, is_lost)

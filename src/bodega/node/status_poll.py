@@ -91,9 +91,13 @@ class StatusPoll:
         return status is not None and not status.metrics.get("is_disk_failing")
 
     def get_current_metric(self, group: str, name: str) -> int | None:
-        """Return a value of the group's replicated state, or None unless a replica has replayed its log."""
+        """Return a value of the group's replicated state, or None if the replicas that answer may lag."""
         replicas = [r for r in self.get_replicas(group) if r.status.has_replayed_log and name in r.metrics]
-        return int(max(replicas, key=lambda r: r.status.applied_index).metrics[name]) if replicas else None
+        newest = max(replicas, key=lambda r: r.status.applied_index, default=None)
+        if newest is None:
+            return None
+        voter_count = sum(self.is_caught_up(group, voter) for voter in newest.status.voters)
+        return int(newest.metrics[name]) if 2 * voter_count > len(newest.status.voters) else None
 
     def sum_current_metric(self, groups: Iterable[str], name: str) -> int | None:
         """Sum over the shards among `groups`. Return None if any value is unknown."""

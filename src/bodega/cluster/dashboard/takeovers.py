@@ -18,6 +18,7 @@ class LostLeaseRow(msgspec.Struct):
     member_number: int
     time: int  # Unix time.
     counts: TakeoverCounts | None  # None if no shard knows of records that the session freed.
+    is_current: bool  # Otherwise `counts` are the last that all shards knew.
 
 
 class TakeoverTable:
@@ -42,7 +43,7 @@ class TakeoverTable:
             # The shards forget at different times. A sum over only some of them has fewer freed records.
             if counts := max(candidates, key=lambda counts: counts.freed_count, default=None):
                 self._counts[key] = counts
-            rows.append(LostLeaseRow(lease.member_number, lease.time, counts))
+            rows.append(LostLeaseRow(lease.member_number, lease.time, counts, counts is totals.get(key)))
         return sorted(rows, key=lambda row: -row.time)
 
 

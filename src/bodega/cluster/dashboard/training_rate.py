@@ -14,7 +14,6 @@ _WINDOW_SECONDS = 60.0
 _MIN_RETAINED_STEP_COUNT = 4
 _LATE_STEP_FACTOR = 1.25  # The rate falls once a step has taken this multiple of the mean interval.
 _MAX_UNMEASURED_FRACTION = 0.1
-_MIN_TOTAL_STEP_COUNT = 20
 
 
 class TrainingRate(NamedTuple):
@@ -48,12 +47,10 @@ class _StepCounter:
 
 class RateEstimator:
     def __init__(self) -> None:
-        self._total = _StepCounter()
         self._members: dict[int, _StepCounter] = {}  # Of the members with a session.
 
     def add_summary(self, time: float, ledger: LedgerSummary) -> TrainingRate | None:
-        """Return None until most of the members that submit have done so twice."""
-        self._total.add_sample(time, ledger.accepted_record_count)
+        """Return None until most of the live members, by count and by update size, have submitted twice."""
         numbers = {session.member_number for session in ledger.sessions}
         self._members = {number: self._members.get(number) or _StepCounter() for number in numbers}
         if not numbers:
@@ -66,6 +63,9 @@ class RateEstimator:
                 rates.append(rate)
             else:
                 unmeasured_step_size += counter.last_step_size
-        if rates and unmeasured_step_size <= _MAX_UNMEASURED_FRACTION * step_size:
-            return TrainingRate(*map(sum, zip(*rates, strict=True)))
-        return self._total.estimate_rate(time) if len(self._total.steps) >= _MIN_TOTAL_STEP_COUNT else None
+        if (
+            len(numbers) - len(rates) > _MAX_UNMEASURED_FRACTION * len(numbers)
+            or unmeasured_step_size > _MAX_UNMEASURED_FRACTION * step_size
+        ):
+            return None
+        return TrainingRate(*map(sum, zip(*rates, strict=True)))

@@ -87,8 +87,8 @@ function renderGroups(groups) {
 
 function renderLostLeases(lostLeases, members) {
   const names = new Map(members.map((member) => [member.number, member.name]));
-  const formatTakeover = ([freedCount, claimedCount]) => `about ${formatCount(claimedCount)} of ${formatCount(freedCount)}`;
-  const rows = lostLeases?.map((lease) => [names.get(lease.member_number), formatTime(lease.time), lease.counts ? formatTakeover(lease.counts) : "–"]);
+  const formatTakeover = ([freedCount, claimedCount], isCurrent) => `${isCurrent ? "" : "unknown; earlier "}about ${formatCount(claimedCount)} of ${formatCount(freedCount)}`;
+  const rows = lostLeases?.map((lease) => [names.get(lease.member_number), formatTime(lease.time), lease.counts ? formatTakeover(lease.counts, lease.is_current) : "–"]);
   renderTable("lost-leases", ["Member", "Time", "Records taken over"], rows ?? [["unknown", "", ""]]);
 }
 

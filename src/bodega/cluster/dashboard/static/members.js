@@ -10,12 +10,17 @@ let members = [];
 let sortValues = new Map(); // By member number, as of the user's choice of the order.
 let pageIndex = 0;
 
+const collator = new Intl.Collator("en", { sensitivity: "base" });
+// For letters such as Ł and Ø, which have no decomposition.
+const getBaseLetter = (letter) => [..."abcdefghijklmnopqrstuvwxyz"].find((base) => !collator.compare(base, letter)) ?? letter;
+
 // Search ignores case, accents, spaces and the invisible characters that a name spells out as <U+200D>.
 const foldText = (text) =>
   text
     .replace(/<U\+[0-9A-F]{4,6}>/g, "")
     .normalize("NFKD")
     .replace(/[\p{M}\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, "")
+    .replace(/(?![A-Za-z])\p{Script=Latin}/gu, getBaseLetter)
     .toUpperCase();
 
 function formatRow(member) {
