@@ -7,4 +7,10 @@ A model testing the client trained another file than `link/../corpus.jsonl` name
 **Fix.** `..` follows a link first. Split words match in any case, except in titles, and directories are also compared alone. The ancestors of a
 partition or `data` directory are checked for a log.
 
-**Tests.** `test_source_paths.py`, with hand-written table layouts. **Cost.** A few `stat` calls per source.
+A second model still trained `wiki_Test.txt`, `Test_data/` and a link to a partition. Names in one directory that differ only in their split word, digits and separators
+are now splits in any spelling, and so is a capitalized word beside a lower-case `train`. Every directory that supplies a file is checked for a table's log.
+
+**Titles.** `The-Great-Train-Robbery.jsonl` beside `The-Turing-Test.jsonl` is refused, and that stays. The same two files could be a training and a test split, so the
+directory is ambiguous; the extension `.txt` or spaces in the names mark them as titles. Naming the files, as an unquoted shell glob does, reads them.
+
+**Tests.** `test_source_paths.py`, with hand-written table layouts. **Cost.** A few `stat` calls per directory.

@@ -14,3 +14,16 @@ quotation mark is read by RFC 4180, since every text with a line break would oth
 `test_ambiguous_files.py`.
 
 **Cost.** A table with quotation marks and no proof of quoting is parsed twice.
+
+## What no reader can fix
+
+```
+text
+"It begins here
+and ends here"
+```
+
+Python's `csv.writer` writes these bytes for one record with a line break. A program that joins lines writes the same bytes for two records with a quotation mark each.
+A reader is a function of the bytes, the name and the options, so without an option it misreads one of them or refuses both. Refusing both would refuse the default output of
+the common writers for any single column of multi-line texts without quotation marks. So a `.csv` file that is valid RFC 4180 and has no sign of another writer is read by that standard, and
+`--format tsv-unquoted` gives the other content. `test_both_contents_of_a_byte_identical_file_can_be_read` builds the file both ways.

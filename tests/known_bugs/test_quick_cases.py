@@ -5,12 +5,9 @@ import contextlib
 
 import msgspec
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from bodega import InputError
-from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import iter_texts
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import stop_cluster
@@ -39,15 +36,6 @@ async def test_claims_hide_the_order_of_the_source(harness):
     claim = max(harness.list_requests(client, ClaimTags), key=lambda request: len(request.tags))
     indexes = [source_indexes[tag.tobytes()] for tag in decode_tags(claim.tags)]
     assert indexes != sorted(indexes)
-
-
-@expect_failure("K136: a float16 column has another identity than its JSON form")
-def test_float16_field_keeps_its_identity_or_is_refused(tmp_path):
-    options, path = SourceOptions(text_field=["text", "score"]), tmp_path / "records.parquet"
-    pq.write_table(pa.table({"text": ["record"], "score": np.array([3.8], np.float16)}), path)
-    expected = list(iter_texts([{"text": "record", "score": 3.8}], options))
-    with contextlib.suppress(InputError):
-        assert list(iter_texts([path], options)) == expected
 
 
 @expect_failure("K50: an unquoted file that is also valid quoted CSV is read as quoted")
@@ -83,26 +71,6 @@ async def test_rows_of_a_declined_text_share_a_task(harness):
                 declined_indexes += batch.record_indexes
                 batch.mark_declined()
     assert task_count <= 2
-
-
-@expect_failure("K137: an explicit format also turns off the check for truncation")
-def test_truncated_stream_with_a_timestamp_is_refused(tmp_path):
-    table = pa.table({"text": ["record"], "time": pa.array([0], pa.timestamp("s"))})
-    path, texts = tmp_path / "records.arrow", None
-    with pa.ipc.new_stream(path, table.schema) as writer:
-        writer.write_table(table)
-    path.write_bytes(path.read_bytes()[:-8])  # The end marker.
-    with contextlib.suppress(InputError):
-        texts = list(iter_texts([path], SourceOptions(text_field=["text", "time"], format="arrow")))
-    assert texts is None
-
-
-@expect_failure("K138: a capitalized split name beside other words is not recognized")
-def test_capitalized_test_split_is_not_trained(tmp_path):
-    for split in ("Train", "Test"):
-        (tmp_path / f"wiki_{split}.txt").write_text(split)
-    with contextlib.suppress(InputError):
-        assert "Test" not in list(iter_texts([tmp_path]))
 
 
 @expect_failure("K107: an overlap verdict is not recorded")

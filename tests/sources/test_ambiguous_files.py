@@ -1,5 +1,7 @@
 """A file with two readings is refused with advice that works. One with a single reading is read."""
 
+import csv
+import io
 import json
 from contextlib import closing
 
@@ -127,3 +129,13 @@ def test_columns_with_one_name_all_reach_the_trainer(tmp_path, name):
         assert corpus.read_records(np.array([0])).rows == [
             {"text": "a", "label (column 2)": "b", "label": "c"}
         ]
+
+
+def test_both_contents_of_a_byte_identical_file_can_be_read(tmp_path):
+    unquoted_texts, quoted_text = ['"It begins here', 'and ends here"'], "It begins here\nand ends here"
+    buffer = io.StringIO()
+    csv.writer(buffer, lineterminator="\n").writerows([["text"], [quoted_text]])
+    assert buffer.getvalue() == "\n".join(["text", *unquoted_texts, ""])
+    path, data = tmp_path / "a.csv", buffer.getvalue().encode()
+    assert read_texts(path, data) == [quoted_text]
+    assert read_texts(path, data, format="tsv-unquoted") == unquoted_texts

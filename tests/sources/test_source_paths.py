@@ -31,6 +31,12 @@ def test_the_parent_of_a_link_is_that_of_its_target(source):
     [
         ("Train.txt", "Test.txt"),
         ("News_TRAIN.csv", "News_TEST.csv"),
+        ("wiki_Train.txt", "wiki_Test.txt"),
+        ("train.txt", "wiki_Test.txt"),
+        ("WikiTrain-1.txt", "WikiTest.csv"),
+        ("Train_data/a.txt", "Test_data/b.txt"),
+        ("train set/a.txt", "test set/b.txt"),
+        ("trainset.txt", "testset.txt"),
         ("Train/a.txt", "Test/a.txt"),
         ("train/dev-docs.txt", "test/dev-docs.txt"),
     ],
@@ -39,6 +45,7 @@ def test_splits_are_found_in_any_case_and_above_other_words(names):
     create_files(*names)
     with pytest.raises(InputError, match="holds the splits test, train"):
         list(iter_texts("."))
+    assert tuple(iter_texts(names)) == names
 
 
 def test_capitalized_titles_are_not_splits():
@@ -52,7 +59,9 @@ def test_capitalized_titles_are_not_splits():
 )
 def test_a_partition_of_a_table_is_refused(log, partition):
     create_files(f"table/{log}", name := f"table/{partition}/a.txt")
-    for source in (f"table/{partition}", f"table/{partition}/*"):
+    Path("links").mkdir()
+    Path("links/recent").symlink_to(f"../table/{partition}")
+    for source in (f"table/{partition}", f"table/{partition}/*", "links", "links/*", "links/**/*.txt"):
         with pytest.raises(InputError, match="may include deleted"):
             list(iter_texts(source))
     assert list(iter_texts(name)) == [name]

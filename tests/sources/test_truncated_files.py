@@ -1,6 +1,7 @@
 """Truncations that leave no partial structure."""
 
 import gzip
+import subprocess
 
 import pytest
 
@@ -10,11 +11,14 @@ from tests.sources.test_formats import read_texts
 from tests.sources.test_saved_files import encode_arrow
 
 
-def test_a_stream_without_its_end_marker_needs_a_declared_format(tmp_path):
-    data = encode_arrow("a") + encode_arrow("b")[:-8]
-    with pytest.raises(InputError, match=r"no end marker.*--format arrow"):
-        read_texts(tmp_path / "a.arrow", data)
-    assert read_texts(tmp_path / "a.arrow", data, format="arrow") == ["a", "b"]
+@pytest.mark.parametrize("source_format", [None, "arrow"])
+def test_a_stream_is_refused_until_it_has_its_end_marker(tmp_path, source_format):
+    path, data = tmp_path / "a.arrow", encode_arrow("a") + encode_arrow("b")[:-8]
+    with pytest.raises(InputError, match="no end marker") as refusal:
+        read_texts(path, data, format=source_format)
+    command = str(refusal.value).rpartition(": ")[2].replace("FILE", path.name)
+    subprocess.run(["sh", "-c", command], cwd=tmp_path, check=True)
+    assert list(iter_texts(path)) == ["a", "b"]
 
 
 @pytest.mark.parametrize("extension", ["gz", "zst", "bz2", "xz"])

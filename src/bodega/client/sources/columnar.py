@@ -13,10 +13,11 @@ import pyarrow
 import pyarrow.parquet
 
 from bodega.client.sources.file_content import FileContent
-from bodega.client.sources.identity import InvalidRecordError, encode_row, find_field
+from bodega.client.sources.identity import InvalidRecordError, LostSpellingError, encode_row, find_field
 from bodega.client.sources.json_columns import decode_json_values, has_json_type
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.payloads import BLOCK_BYTES, PayloadBlock
+from bodega.client.sources.spellings import SpellingCheck
 from bodega.client.sources.streams import InvalidFileError, RowEncoder, rename_repeated_columns
 from bodega.protocol.manifest import Normalization
 
@@ -32,10 +33,9 @@ _UNPARSED_JSON_REASON = (
     "unparsed, so records that are done would be trained again; train the file in a new run, or convert it "
     "to JSON Lines if no member has trained it in this run"
 )
-_MISSING_MARKER_REASON = "the stream has no end marker, so it may be truncated; if so, write it again"
-_SPELLING_REASON = (
-    "text_field selects a timestamp or an inexact float32, whose tag differs from that of the same value in "
-    "JSON or CSV; if members may hold the record in those formats, store the original string or a float64"
+_MISSING_MARKER_REASON = (
+    "the stream has no end marker, so it may be truncated; if so, write it again; otherwise append the "
+    r"marker to it or to a copy: printf '\377\377\377\377\0\0\0\0' >> FILE"
 )
 _END_MARKER_LENGTHS = (4, 8)  # Before and from Arrow 0.15.
 _MAX_SLICE_ROW_COUNT = 256  # Bounds the memory of the slice in which long rows follow short ones.
@@ -69,12 +69,7 @@ class _ColumnarReader:
         self._selected_indexes: set[int] = set()
         self._target_types: dict[int, Any] = {}  # By column index.
         self._json_types: dict[str, Any] = {}  # Of the columns that contain JSON, by name.
-        self._is_declared = content.source_file.is_dialect_declared
-        self._respelling_casts: dict[int, list[Any]] = {}  # By column index. See `_check_spellings`.
-
-    def _describe_declaration(self) -> str:
-        name = self._content.source_file.format
-        return f"; otherwise pass --format {name} for a file with the extension .{name}"
+        self._spelling_check: SpellingCheck | None = None
 
     def iter_parquet(self) -> Iterator[Any]:
         # With `buffer_size` and without `pre_buffer`, memory use is independent of the row group size.
@@ -127,8 +122,8 @@ class _ColumnarReader:
                     yield batch
                 if not file.peek():
                     has_marker = file.tell() - end_offset in _END_MARKER_LENGTHS
-                    if not (has_marker or self._is_declared or self._content.has_grown()):
-                        raise InvalidRecordError(_MISSING_MARKER_REASON + self._describe_declaration())
+                    if not (has_marker or self._content.source_file.is_rescan or self._content.has_grown()):
+                        raise InvalidRecordError(_MISSING_MARKER_REASON)
                     return
         except (pyarrow.ArrowException, OSError):
             if file.peek() or not self._content.has_grown():
@@ -171,11 +166,10 @@ class _ColumnarReader:
             for index, data_type in enumerate(schema.types)
             if _has_temporal_type(data_type)
         }
-        self._respelling_casts = {
-            index: casts
-            for index in self._selected_indexes
-            if not self._is_declared and (casts := _list_respelling_casts(schema.types[index]))
-        }
+        if not self._content.source_file.is_dialect_declared:
+            self._spelling_check = SpellingCheck(
+                dict(zip(self._names, schema.types, strict=True)), self._paths
+            )
 
     def encode_slices(self, slices: Iterator[Any]) -> Iterator[PayloadBlock]:
         encoder = RowEncoder()
@@ -200,27 +194,20 @@ class _ColumnarReader:
                 return [f"a value cannot be converted ({error})"]
             return [row for index in range(rows.num_rows) for row in self._convert_rows(rows.slice(index, 1))]
         converted_rows = self._join_columns(columns)
-        if self._respelling_casts:
-            self._check_spellings(rows, columns, converted_rows)
+        if (
+            self._spelling_check
+            and (index := self._spelling_check.find_affected_row(converted_rows)) is not None
+        ):
+            name = self._content.source_file.format
+            raise InvalidFileError(
+                self.row_count + index + 1,
+                f"{LostSpellingError()}; otherwise pass --format {name} for a file named *.{name}",
+            )
         return converted_rows
 
     def _join_columns(self, columns: list[Any]) -> list[dict[str, Any] | str]:
         converted_rows = map(dict, map(zip, repeat(self._names), zip(*columns, strict=True)))
         return list(map(self._decode_json_columns, converted_rows) if self._json_types else converted_rows)
-
-    def _check_spellings(self, rows: Any, columns: list[Any], converted_rows: list[Any]) -> None:
-        """Refuse a record whose identity depends on a spelling that the column's type has not kept."""
-        columns = columns.copy()
-        for index, (first_type, second_type) in self._respelling_casts.items():
-            column = rows.column(index).cast(first_type).cast(second_type)
-            columns[index] = column.to_pylist(maps_as_pydicts="strict")
-        for index, row in enumerate(self._join_columns(columns)):
-            if not isinstance(row, str) and self._encode_identity(row) != self._encode_identity(
-                converted_rows[index]
-            ):
-                raise InvalidFileError(
-                    self.row_count + index + 1, _SPELLING_REASON + self._describe_declaration()
-                )
 
     def _decode_json_columns(self, row: dict[str, Any]) -> dict[str, Any] | str:
         try:
@@ -306,20 +293,6 @@ def _replace_temporal_type(data_type: Any) -> Any:
     """Replace it with a string: Python's types hold neither nanoseconds nor every year."""
     # pyarrow's cast from null to null gives a nested array the wrong length.
     return pyarrow.string() if _is_temporal(data_type) or pyarrow.types.is_null(data_type) else data_type
-
-
-def _list_respelling_casts(data_type: Any) -> list[Any]:
-    """Return two casts that make timestamps integers and float32 its shortest decimal, if there are any."""
-
-    def replace_types(float_type: Any) -> Any:
-        replacements = {pyarrow.timestamp("s").id: pyarrow.int64(), pyarrow.float32().id: float_type}
-        return _replace_leaf_types(
-            data_type, lambda leaf: replacements.get(leaf.id, _replace_temporal_type(leaf))
-        )
-
-    casts = [replace_types(pyarrow.string()), replace_types(pyarrow.float64())]
-    is_unaffected = casts[0] == _replace_leaf_types(data_type, _replace_temporal_type)
-    return [] if is_unaffected or _has_temporal_type(casts[0]) else casts
 
 
 def _replace_leaf_types(data_type: Any, replace_type: Callable[[Any], Any]) -> Any:

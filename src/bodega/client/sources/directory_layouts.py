@@ -27,9 +27,11 @@ _TEMPORARY_FILE_NAME = re.compile(r"tmp[a-z0-9_]{8}")  # From the tempfile modul
 # Hugging Face `datasets` takes a repository's splits from its README's front matter, or else from names.
 _FRONT_MATTER = re.compile(r"---\n(.*?)\n---", re.DOTALL)
 _DECLARED_SPLIT = re.compile(r"^[ -]*split: *[\"']?([\w.]+)", re.MULTILINE)
-_SPLIT_IN_PATH = re.compile(
-    r"(?<![^-._/\d])(train|training|validation|valid|val|dev|test|testing|eval|evaluation)(?=[-._/\d])"
-)
+_SPLIT_WORDS = "training|train|validation|valid|val|dev|testing|test|evaluation|eval"
+_SPLIT_IN_PATH = re.compile(rf"(?<![^-._/\d])({_SPLIT_WORDS})(?=[-._/\d])")
+_SPLIT_IN_NAME = re.compile(rf"(?i:{_SPLIT_WORDS})(?=[^a-z]|set|data)")
+_NAME_END = re.compile(r"[./]")
+_NON_LETTERS = re.compile(r"[-_ \d]")
 # A name of one word, or that of a file other than .txt. Elsewhere a capitalized word is part of a title.
 _CASELESS_NAME = re.compile(r"/[A-Za-z]+\d*(?=[./])|/(?![^/]*\.txt)[^/]*$")
 _GLOB_REMEDY = "name the files to train, or pass one glob for each split to train"
@@ -47,20 +49,37 @@ class _DatasetMetadata(msgspec.Struct):
     dataset_name: str | None = None
 
 
-def check_split_names(directory: str, relative_paths: Iterable[str]) -> None:
+def check_split_names(directory: str, relative_paths: Sequence[str]) -> None:
     """Refuse a directory that has both training and held-out files."""
     paths = [_CASELESS_NAME.sub(lambda match: match[0].lower(), path) for path in relative_paths]
+    if any(split.startswith("train") for split in _find_splits(_SPLIT_IN_PATH, relative_paths)):
+        paths = list(map(str.lower, paths))  # Beside a conventional training split, no word is a title.
     # Directories are also checked alone, since a word in a file's name would hide theirs.
-    for candidates in (paths, {os.path.dirname(path) + os.sep for path in paths}):
-        splits = _find_splits(_SPLIT_IN_PATH, candidates)
+    directories = {os.path.dirname(path) + os.sep for path in paths}
+    for splits in (
+        _find_splits(_SPLIT_IN_PATH, paths),
+        _find_splits(_SPLIT_IN_PATH, directories),
+        *_group_sibling_splits(relative_paths),
+    ):
         if len({split.startswith("train") for split in splits}) > 1:
             _check_single_split(directory, splits, _GLOB_REMEDY)
 
 
-def check_table_ancestors(directory: str) -> None:
+def _group_sibling_splits(paths: Iterable[str]) -> Iterable[list[str]]:
+    """Group the split words of names that are otherwise equal, such as `Train data` and `Test data`."""
+    groups: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
+    for path in paths:
+        for match in _SPLIT_IN_NAME.finditer(path):
+            directory, prefix = os.path.split(path[: match.start()])
+            suffix = _NAME_END.split(path[match.end() :])[0]
+            groups[directory, _NON_LETTERS.sub("", prefix + suffix).lower()].add(match[0].lower())
+    return map(sorted, groups.values())
+
+
+def check_table_ancestors(directories: Iterable[str]) -> None:
     """Refuse a partition or the data directory of a table that has a log."""
-    path = Path(directory).resolve()
-    for child in (path, *path.parents):
+    paths = {Path(directory).resolve() for directory in directories}
+    for child in sorted(paths.union(*(path.parents for path in paths))):
         # Only Hudi's partitions may have any name.
         if "=" in child.name or child.name == "data" or os.path.exists(child.parent / ".hoodie"):
             names = [name for name in (*_TABLE_LOGS, "metadata") if os.path.exists(child.parent / name)]

@@ -67,6 +67,7 @@ class SourceFile(msgspec.Struct, frozen=True, gc=False):
     # `format` says how to read an ambiguous table only if the file's extension did not require it anyway.
     is_dialect_declared: bool = False
     tail_digest: int | None = None  # See `add_tail_digest`.
+    is_rescan: bool = False  # Its records are compared with tagged ones, which also detects a truncation.
 
 
 def compute_signature(status: os.stat_result) -> int:
@@ -113,8 +114,6 @@ class FileFinder:
     def _expand_pattern(self, pattern: str) -> Iterator[str]:
         is_literal = os.path.lexists(pattern)
         root, components = (normalize_path(pattern), []) if is_literal else split_glob(pattern)
-        if os.path.isdir(root):
-            check_table_ancestors(root)
         has_excluded_path = False
 
         def is_included(path: str) -> bool:
@@ -141,8 +140,10 @@ class FileFinder:
         paths: list[str] = []
         for path in matches:
             paths += self._walk_directory(path, root) if os.path.isdir(path) else [path]
+        if os.path.isdir(root):  # Any directory below it may be a link into a table.
+            check_table_ancestors({root, *map(os.path.dirname, paths)})
         split_paths = list(map(self._get_split_part, paths))
-        check_split_names(root if is_literal else pattern, (path[len(root) :] for path in split_paths))
+        check_split_names(root if is_literal else pattern, [path[len(root) :] for path in split_paths])
         if not is_literal:
             check_declared_splits(pattern, root, split_paths)
         yield from paths

@@ -6,6 +6,7 @@ key order, null members (Parquet adds them) and the type of a selected scalar (C
 """
 
 import contextlib
+import functools
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
@@ -13,11 +14,13 @@ from itertools import chain
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from bodega.protocol.manifest import Normalization
 from bodega.tagging.normalization import normalize_text, normalize_texts
 
 STRUCTURE_PREFIX = b"\xff"
+LOST_SPELLING = object()  # Replaces a value, such as a timestamp, that has many spellings in JSON.
 
 _MAX_DEPTH = 100
 _encode_json = msgspec.json.Encoder(order="sorted").encode
@@ -25,6 +28,17 @@ _encode_json = msgspec.json.Encoder(order="sorted").encode
 
 class InvalidRecordError(Exception):
     """One record is unusable. The caller adds its file and line."""
+
+
+class LostSpellingError(InvalidRecordError):
+    """The record's identity would differ from that of the text that it was converted from."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "text_field selects a timestamp, time, duration, decimal or inexact float32 or float16, whose "
+            "tag differs from that of the same value in JSON or CSV; if members may hold the record in "
+            "those formats, store the original string or a float64"
+        )
 
 
 def find_field(field_names: Iterable[Any], path: str) -> tuple[str, str | None]:
@@ -170,8 +184,24 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
     if isinstance(value, bytes):
         return normalize_text(value.decode(), normalization)
     if hasattr(value, "tolist"):  # NumPy and PyTorch.
+        _check_float_spellings(value)
         return _canonicalize_value(value.tolist(), normalization, depth + 1)
+    if value is LOST_SPELLING:
+        raise LostSpellingError
     raise InvalidRecordError(f"the selected field contains a {type(value).__name__}, which JSON cannot hold")
+
+
+def _check_float_spellings(array: Any) -> None:
+    """A float32 of 3.8 may have been 3.8 or 3.799999952316284 in JSON."""
+    if (float_type := _get_narrow_float_type(getattr(array, "dtype", None))) is not None:
+        values = np.array(array.tolist())
+        if not np.array_equal(values.astype(float_type).astype(str).astype(float), values, equal_nan=True):
+            raise LostSpellingError
+
+
+@functools.cache
+def _get_narrow_float_type(dtype: Any) -> str | None:
+    return next((name for name in ("float16", "float32") if str(dtype).endswith(name)), None)
 
 
 def format_scalar(value: bool | float) -> str:

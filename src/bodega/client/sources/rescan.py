@@ -34,7 +34,9 @@ class Rescan:
         self._digests = self._compute_digests(list(range(byte_count // _SEGMENT_BYTES + 1)))
         self._block_segments: list[range] = []
         parts = [np.empty(0, np.uint64)]
-        file = msgspec.structs.replace(file, change_time_ns=status.st_ctime_ns, is_dialect_declared=True)
+        file = msgspec.structs.replace(
+            file, change_time_ns=status.st_ctime_ns, is_dialect_declared=True, is_rescan=True
+        )
         start_offset = previous_offset = 0
         with contextlib.suppress(InputError):  # The records after an error are reported as changed.
             for block in iter_payload_blocks(file, options, byte_count=byte_count):

@@ -7,7 +7,12 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.sources.identity import InvalidRecordError, decode_identities, encode_identities
+from bodega.client.sources.identity import (
+    InvalidRecordError,
+    LostSpellingError,
+    decode_identities,
+    encode_identities,
+)
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.payloads import MAX_RECORD_BYTES, OVERSIZED_REASON
 from bodega.client.sources.records import (
@@ -55,6 +60,15 @@ class SequenceSource:
         self._normalization = normalization
         self._options = options
         self._record_count = self._count_records()
+        self._spelling_check = None
+        schema = getattr(getattr(records, "features", None), "arrow_schema", None)
+        # With another format, a dataset's values have their own types, which need not be the schema's.
+        if schema and getattr(records, "format", {}).get("type") is None:
+            from bodega.client.sources.spellings import SpellingCheck  # It imports pyarrow.
+
+            self._spelling_check = SpellingCheck(
+                dict(zip(schema.names, schema.types, strict=True)), self._paths
+            )
 
     def _count_records(self) -> int:
         return len(self._records.texts if isinstance(self._records, Texts) else self._records)
@@ -103,9 +117,16 @@ class SequenceSource:
         """Return the identities and lines of the valid rows, and the line and reason of the others."""
         try:
             texts = self._encode_rows(rows)
+            if self._spelling_check and self._spelling_check.find_affected_row(rows) is not None:
+                raise LostSpellingError
             if max(map(len, texts)) > MAX_RECORD_BYTES:
                 raise InvalidRecordError(OVERSIZED_REASON)
         except InvalidRecordError as error:
+            if len(rows) == 1 and isinstance(error, LostSpellingError):
+                raise InputError(
+                    f"{self.get_name(0)}:{first_line}: {error}; otherwise cast the values to float64 or "
+                    "strings. A Dataset's numpy and torch formats give float32 unless they are passed a dtype"
+                ) from None
             if len(rows) == 1:
                 return [], [], [(first_line, str(error))]
             middle = len(rows) // 2
