@@ -89,8 +89,8 @@ def test_overlap_verdict_is_repeated_after_the_session_ends(tmp_path):
 
 
 # Not strict, since any change of the source may change a seed's schedule.
-@pytest.mark.xfail(raises=AssertionError, reason="K146: a late takeover; K147: an image without run markers")
-@pytest.mark.parametrize(("seed", "symptom"), [(71000399, "P4: a live client"), (71000357, "no file run-id")])
+@pytest.mark.xfail(raises=AssertionError, reason="K147: an image without run markers")
+@pytest.mark.parametrize(("seed", "symptom"), [(71000357, "no file run-id")])
 def test_seed_passes(seed, symptom):
     failures = run_seed(seed).failures
     if failures and symptom not in failures[0]:

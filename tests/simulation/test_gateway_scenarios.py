@@ -209,6 +209,31 @@ def test_takeover_is_noticed_although_the_gateway_cannot_reach_the_shard():
     check_scenario(run_faults)
 
 
+def test_busy_client_takes_over_in_time_although_a_notice_and_the_repeated_poll_are_lost():
+    async def run_faults(cluster):
+        pending_losses = [b"ended_claim_ids", b"WatchRecords"]
+
+        def filter_frame(source, destination, frame):
+            is_lost = pending_losses and waiter.name in (source, destination) and pending_losses[0] in frame
+            if is_lost:
+                del pending_losses[0]
+            return not is_lost
+
+        await asyncio.sleep(10)
+        holder = await ScriptedMember(cluster).open_session()
+        await holder.claim_texts(TEXTS)
+        async with holder.keep_renewing():
+            waiter = start_client(cluster, [*TEXTS, "own"], batch_size=1, delay_seconds_per_record=1000)
+            await asyncio.sleep(10)
+        cluster.network.filter_frame = filter_frame
+        await asyncio.sleep(cluster.shape.lease_seconds + 30)
+        assert await holder.look_up_texts(TEXTS) == {TagState.CONTESTED}
+        assert not pending_losses
+        waiter.kill()
+
+    check_scenario(run_faults)
+
+
 def test_claims_that_wait_for_the_feed_delay_no_other_claim():
     async def run_faults(cluster):
         await asyncio.sleep(5)

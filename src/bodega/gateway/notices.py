@@ -86,8 +86,8 @@ class Notices:
         self._freed_tag_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 15.0)
         # For a watcher that may have waited that long already: at another gateway, or for a failed read.
         self._overdue_wakeups = StagedWakeups(_report_freed_tags, 0.5, 1, 4.0)
-        # Any reply carries the pending hints. Wake-ups for hints alone are spread over a poll's duration,
-        # so in a crowd they cause about as many replies as the polls' timeouts would.
+        # Any reply carries the pending hints. Wake-ups for hints alone are spread over several polls,
+        # so in a crowd they cause fewer replies than the polls' timeouts.
         self._hint_wakeups = StagedWakeups(_report_hints, _HINT_INTERVAL_SECONDS, 1, 25.0)
         self._idle_poll_end_time = -math.inf
         self._unsorted_hints: list[bytes] = []

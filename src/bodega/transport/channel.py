@@ -29,6 +29,7 @@ from bodega.transport.call_times import encode_times
 from bodega.transport.framing import (
     CONNECTION_CALL_ID,
     PROTOCOL_VERSION,
+    SLOW_TRANSFER_SECONDS,
     FramedConnection,
     FrameKind,
     join_frame,
@@ -39,6 +40,7 @@ _MAX_QUEUED_NOTIFICATION_BYTES = 64 * 2**20
 _MAX_NOTIFICATIONS_BEFORE_CONNECT = 64
 # Replaces MAX_UNCREDITED_BYTES for a request with slack. Below it, asking costs more than the request.
 _MAX_UNCREDITED_BYTES_WITH_SLACK = 2**13
+_MAX_TRANSFER_PAUSE_SECONDS = 9.0
 
 _encode_request = msgspec.msgpack.Encoder().encode
 _decode_error_body = msgspec.msgpack.Decoder(ErrorBody).decode
@@ -129,6 +131,7 @@ class Channel(FramedConnection):
         self.report = HealthReport()
         self._on_change = on_change
         self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
+        self._transfer_start_time = math.inf  # Of the slow transfer since the last reply.
         self._calls: dict[int, PendingCall] = {}
         # By the id of a bulk call: that of its request for credit, or its size if it needed none.
         self._credit_call_ids: dict[int, int] = {}
@@ -143,6 +146,12 @@ class Channel(FramedConnection):
     @property
     def has_calls(self) -> bool:
         return bool(self._calls)
+
+    @property
+    def transfer_due_time(self) -> float:
+        """A slow transfer may pause for as long as it has run, since repeating it would take as long."""
+        seconds = max(0.0, self.slow_transfer_time - self._transfer_start_time)
+        return self.slow_transfer_time + min(seconds, _MAX_TRANSFER_PAUSE_SECONDS)
 
     def start_call(
         self,
@@ -259,8 +268,11 @@ class Channel(FramedConnection):
 
     def handle_slow_transfer(self) -> None:
         self.slow_transfer_time = self.receive_time
+        self._transfer_start_time = min(self._transfer_start_time, self.receive_time - SLOW_TRANSFER_SECONDS)
 
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
+        if kind in (FrameKind.RESPONSE, FrameKind.ERROR):
+            self._transfer_start_time = math.inf
         try:
             if kind == FrameKind.PROGRESS:
                 self._record_progress(_decode_progress(body))

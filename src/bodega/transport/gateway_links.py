@@ -1,7 +1,8 @@
 """A member's connections to gateways, and the choice of the one that it uses.
 
 The member stays with a gateway until that one fails, reports a defect, or is silent while another answers.
-Silence alone moves nothing, because on a slow or lossy link every gateway is silent.
+Silence alone moves nothing, because on a slow or lossy link every gateway is silent. Each connection is
+judged by its own bytes: a middlebox may drop only one, and a load balancer leads each to any gateway.
 
 A failure moves thousands of members at once, and a TLS handshake costs as much as 15 claims. So each member
 keeps idle *standby* connections to two other gateways, and a failover needs no handshake. The handshakes
@@ -23,6 +24,7 @@ from bodega.runtime.environment import Runtime
 from bodega.transport.channel import Channel
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 from bodega.transport.peer_authentication import PeerConnector
+from bodega.transport.peer_monitor import MAX_SILENCE_SECONDS
 
 _SILENCE_SECONDS = 1.0  # A working gateway answers a call, or reports progress on it, within 0.75 s.
 _MAINTENANCE_DELAY_RANGE_SECONDS = (2.0, 15.0)
@@ -32,6 +34,14 @@ _STANDBY_COUNT = 2  # If two zones are cut off from each other, only the third r
 _MAX_HANDSHAKE_COUNT = 2  # The loser of two becomes the standby, so neither is wasted.
 # Optional handshakes wait up to this multiple of the time for which the first one queued at the gateway.
 _HANDSHAKE_BACKOFF_FACTOR = 40
+# A connection to a load balancer is replaced at an age of this fraction of the time for which a defect has
+# lasted, so that a defect of all gateways causes few handshakes.
+_REBALANCE_BACKOFF_FRACTION = 0.25
+_MAX_REBALANCE_BACKOFF_SECONDS = 30.0
+
+
+def _has_transfer(channel: Channel, now: float) -> bool:
+    return now - channel.transfer_due_time < _SILENCE_SECONDS
 
 
 class GatewayLink:
@@ -47,15 +57,12 @@ class GatewayLink:
         self.process = process
         self.name = name  # In the health table.
         self.channels: dict[bool, Channel] = {}  # By `is_bulk`.
+        self.is_balanced = False  # Several gateways have its address.
         self.report = HealthReport()
         self.ping: asyncio.Future[HealthReport] | None = None  # The newest one.
         self.ping_time = -math.inf  # Of the first ping since the last answer.
         self._connector = connector
         self._on_change = functools.partial(on_change, self)
-
-    @property
-    def receive_time(self) -> float:
-        return max((channel.receive_time for channel in self.channels.values()), default=-math.inf)
 
     @property
     def is_connected(self) -> bool:
@@ -70,6 +77,12 @@ class GatewayLink:
             and not channel.is_closed
             and channel.accept_time < channel.connect_time == math.inf
         )
+
+    def choose_report(self) -> HealthReport:
+        """Return the newest one. Behind a load balancer, a defect of either connection's gateway counts."""
+        channels = [channel for channel in self.channels.values() if not channel.is_closed]
+        channels.sort(key=lambda c: (self.is_balanced and bool(c.report.defects), c.receive_time))
+        return channels[-1].report if channels else HealthReport()
 
     def get_channel(self, is_bulk: bool) -> Channel:
         channel = self.channels.get(is_bulk)
@@ -108,6 +121,7 @@ class GatewayLinks:
         self._standby_time = -math.inf  # Until then, no standby is opened.
         self._handshake_backoff_fraction = runtime.random.random()
         self._sharing_end_time = -math.inf  # Until then, no bulk connection is opened.
+        self._defect_time = math.inf  # Since when the gateway in use has reported a defect.
         self.update_topology(topology)
         self._first_link = next(iter(self.links), None)
 
@@ -130,6 +144,9 @@ class GatewayLinks:
         if len(self.links) == 1:  # A second connection to a load balancer may reach another gateway.
             process, name = self.current.process, f"{self.current.name} (second connection)"
             self.links.append(GatewayLink(self._connector, process, name, self._handle_change))
+        gateway_counts = collections.Counter(process.address for process in topology.list_member_gateways())
+        for link in self.links:
+            link.is_balanced = gateway_counts[link.process.address] > 1
 
     def get_link(self, index: int) -> GatewayLink:
         """Index 0 is the gateway in use. Higher ones cycle through it and the best few others."""
@@ -180,13 +197,17 @@ class GatewayLinks:
         if channel.transport is None:
             # TCP needs one round trip, and a TLS handshake the gateway's CPU, for which it may queue.
             max_seconds = _SILENCE_SECONDS if self._has_connected else CHECK_INTERVAL_SECONDS
-            is_silent = now - max(channel.open_time, link.receive_time) >= max_seconds
+            if link.is_connected:  # The main connection has measured that round trip, with any proxy's delay.
+                main = link.channels[False]
+                max_seconds += min(2 * (main.accept_time - main.open_time), MAX_SILENCE_SECONDS)
+            is_silent = now - channel.open_time >= max_seconds
         else:
-            is_silent = now - max(due_time, link.receive_time) >= _SILENCE_SECONDS
+            is_overdue = now - max(due_time, channel.receive_time) >= _SILENCE_SECONDS
+            is_silent = is_overdue and not _has_transfer(channel, now)
         if is_silent and link is self.current:
-            self._start_search(is_silent=True)
+            self._start_search(channel)
         elif is_silent:
-            self._abandon_link(link, "does not respond")
+            self._abandon_link(link, "does not respond", keeps_transfers=True)
 
     def close(self, error: BodegaError) -> None:
         """A later call opens connections again."""
@@ -212,11 +233,10 @@ class GatewayLinks:
         """`channel` has received a report, or is about to close."""
         if channel not in link.channels.values():
             return
-        if not channel.is_closed:
-            self._record_report(link, channel.report)
-            return
         has_connected = channel.receive_time > -math.inf
-        if has_connected and channel is not link.channels.get(False):  # A gateway closes idle bulk ones.
+        # A gateway closes idle bulk connections.
+        if not channel.is_closed or (has_connected and channel is not link.channels.get(False)):
+            self._record_report(link, link.choose_report())
             return
         self._record_report(link, HealthReport())
         self._schedule_maintenance()
@@ -240,14 +260,22 @@ class GatewayLinks:
     def _apply_report(self) -> None:
         self._health.record_gateway_suspects("current", self.current.report.suspects)
         if self.current.report.defects:
-            self._start_search(is_silent=False)
+            self._defect_time = min(self._defect_time, asyncio.get_running_loop().time())
+            self._start_search()
+        else:
+            self._defect_time = math.inf
 
-    def _abandon_link(self, link: GatewayLink, reason: str) -> None:
+    def _abandon_link(self, link: GatewayLink, reason: str, keeps_transfers: bool = False) -> None:
         """Fail its calls, so that they are repeated elsewhere. The main connection may serve as a standby."""
         error = OutcomeUnknownError(f"{link.process.name} {reason}")
-        link.close_channel(True, error)  # Its send buffer would compete with the repeated transfers.
-        if (channel := link.channels.get(False)) is not None and not channel.is_closed:
-            channel.fail_calls(error)
+        for is_bulk, channel in list(link.channels.items()):
+            if keeps_transfers and _has_transfer(channel, channel.loop.time()):
+                continue
+            if is_bulk:  # Its send buffer would compete with the repeated transfers.
+                link.close_channel(is_bulk, error)
+            elif not channel.is_closed:
+                channel.fail_calls(error)
+        self._record_report(link, link.choose_report())
 
     def _start_sharing(self) -> None:
         """Put bulk transfers on the main connection for a while, unless they would delay it for long."""
@@ -263,7 +291,7 @@ class GatewayLinks:
         def record_answer(ping: asyncio.Future[HealthReport]) -> None:
             if not ping.cancelled() and ping.exception() is None and not channel.is_closed:
                 self._health.record_reply(link.name, channel.receive_time - send_time)
-                self._record_report(link, channel.report)  # A pushed report may be newer than the answer.
+                self._record_report(link, link.choose_report())  # A pushed one may be newer than the answer.
 
         channel = link.get_channel(is_bulk=False)
         send_time = channel.loop.time()
@@ -273,34 +301,47 @@ class GatewayLinks:
         link.ping.add_done_callback(record_answer)
         return link.ping
 
-    def _start_search(self, is_silent: bool) -> None:
+    def _start_search(self, silent_channel: Channel | None = None) -> None:
+        """Without `silent_channel`, the reason is a defect."""
         if self._search is None or self._search.done():
-            self._search = asyncio.create_task(self._search_gateways(is_silent))
+            self._search = asyncio.create_task(self._search_gateways(self.current, silent_channel))
             self._schedule_maintenance()
 
-    async def _search_gateways(self, is_silent: bool) -> None:
-        old_link = self.current
-        if (link := await self._find_better_link(is_silent)) is not None:
+    async def _search_gateways(self, old_link: GatewayLink, silent_channel: Channel | None) -> None:
+        loop, is_silent = asyncio.get_running_loop(), silent_channel is not None
+        receive_time = silent_channel.receive_time if silent_channel else math.inf
+
+        def is_search_needed() -> bool:
+            if silent_channel is None:
+                return old_link is self.current and bool(old_link.report.defects)
+            is_unchanged = silent_channel.receive_time == receive_time and not silent_channel.is_closed
+            return old_link is self.current and is_unchanged
+
+        if (link := await self._find_better_link(is_silent, is_search_needed)) is not None:
             if is_silent:
                 self._health.record_failure(old_link.name)
             self._search = None
             self.select_link(link)
-            self._abandon_link(old_link, "does not respond" if is_silent else "reports a defect")
+            if receive_time == -math.inf:  # The next bulk connection may be as slow to open.
+                self._sharing_end_time = max(self._sharing_end_time, loop.time())
+            reason = "does not respond" if is_silent else "reports a defect"
+            self._abandon_link(old_link, reason, keeps_transfers=is_silent)
+        elif is_search_needed() and -math.inf < receive_time <= loop.time() - MAX_SILENCE_SECONDS:
+            # A middlebox that has dropped this idle connection has also dropped the standbys.
+            error = OutcomeUnknownError(f"{old_link.process.name} does not respond")
+            old_link.close_channel(silent_channel is old_link.channels.get(True), error)
 
-    async def _find_better_link(self, is_silent: bool) -> GatewayLink | None:
+    async def _find_better_link(
+        self, is_silent: bool, is_search_needed: Callable[[], bool]
+    ) -> GatewayLink | None:
         """Ping the others in staggered, overlapping attempts (RFC 8305), and return the first that is fit."""
-        loop, old_link = asyncio.get_running_loop(), self.current
+        loop = asyncio.get_running_loop()
         candidates = self._rank_other_links()[: None if is_silent else _MAX_ASKED_GATEWAY_COUNT - 1]
         standbys = [link for link in candidates if link.is_connected]
         stagger_seconds = min(CHECK_INTERVAL_SECONDS, _SILENCE_SECONDS / len(self.links))
-        start_time, last_receive_time = loop.time(), old_link.receive_time
+        start_time = loop.time()
         end_time = start_time + _SILENCE_SECONDS
         pings: dict[asyncio.Future[HealthReport], GatewayLink] = {}
-
-        def is_search_needed() -> bool:
-            is_unfit = old_link.receive_time <= last_receive_time if is_silent else old_link.report.defects
-            return old_link is self.current and bool(is_unfit)
-
         while is_search_needed() and (candidates or loop.time() < end_time):
             # A standby that is slow to answer is probably busy with the members who have just moved to it.
             is_standby_awaited = loop.time() - start_time < _SILENCE_SECONDS and any(
@@ -318,7 +359,7 @@ class GatewayLinks:
             for ping in [ping for ping in pings if ping.done()]:
                 link = pings.pop(ping)
                 has_answered = not ping.cancelled() and ping.exception() is None
-                if has_answered and (is_silent or not ping.result().defects) and is_search_needed():
+                if has_answered and (is_silent or not link.report.defects) and is_search_needed():
                     return link
         return None
 
@@ -366,6 +407,8 @@ class GatewayLinks:
             self._schedule_maintenance()
             return
         for link in self.links[1:]:
+            if self._is_rebalance_due(link, now):
+                link.close(OutcomeUnknownError(f"{link.process.name} reports a defect"))
             # TCP may back off for minutes after a partition. A handshake has its own timeout.
             if (
                 link.ping is not None
@@ -386,12 +429,19 @@ class GatewayLinks:
                     self._ping_link(standby)
                 self._schedule_maintenance()
         if self.current.report.defects:
-            self._start_search(is_silent=False)
+            self._start_search()
             self._schedule_maintenance()
         else:
             for link in self._rank_other_links()[_STANDBY_COUNT:]:
                 if link is not first_link and not any(c.has_calls for c in link.channels.values()):
                     link.close(OutcomeUnknownError(f"the connection to {link.process.name} is not needed"))
+
+    def _is_rebalance_due(self, link: GatewayLink, now: float) -> bool:
+        """Only a new connection to a load balancer can lead to a gateway without a defect."""
+        if not (link.is_balanced and link.is_connected and link.report.defects and self._defect_time <= now):
+            return False
+        backoff_seconds = _REBALANCE_BACKOFF_FRACTION * (now - self._defect_time)
+        return now - link.channels[False].connect_time >= min(backoff_seconds, _MAX_REBALANCE_BACKOFF_SECONDS)
 
     def _return_to_link(self, link: GatewayLink, ping: asyncio.Future[HealthReport]) -> None:
         if (

@@ -358,11 +358,14 @@ class Router:
         self._check_timer = None
         link_time = self._get_link_transfer_time()
         for call, attempt in list(self._attempts.items()):
-            transfer_time = max(link_time, attempt.channel.slow_transfer_time)
-            progress_time = max(attempt.due_time, call.progress_time, transfer_time)
+            progress_time = max(attempt.due_time, call.progress_time, attempt.channel.transfer_due_time)
+            # A transfer on another connection delays this one, but does not show that this one works.
+            is_delayed = (
+                now - link_time < attempt.timeout_seconds and now - progress_time < MAX_SILENCE_SECONDS
+            )
             if attempt.store and not attempt.was_store_reported and self.health.is_reported(attempt.store):
                 call.fail(OutcomeUnknownError(f"{attempt.store} has failed or reports a defect"))
-            elif now - progress_time >= attempt.timeout_seconds:
+            elif now - progress_time >= attempt.timeout_seconds and not is_delayed:
                 error = OutcomeUnknownError(
                     f"{attempt.channel.process.name} did not answer within {attempt.timeout_seconds:g} s"
                 )

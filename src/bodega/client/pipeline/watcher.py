@@ -21,9 +21,9 @@ from bodega.protocol.shard_messages import FreedTags
 from bodega.protocol.tags import FINGERPRINT_DTYPE, SHARING_HINT_DTYPE
 from bodega.transport.member_router import MemberRouter
 
-_WAIT_SECONDS = 25.0
-# A tag may be done long before the rest of its claim is, so an idle client claims again after this long.
-_IDLE_WAIT_SECONDS = 8.0
+# A lost poll is noticed only when it is due, and the takeover must still fit in 30 s. An idle client also
+# claims again after this long, since a tag may be done long before the rest of its claim is.
+_WAIT_SECONDS = 8.0
 _MIN_POLL_SECONDS = 0.5  # A poll that lacks newer claims is replaced no sooner than this.
 _MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer may be on its way.
 # A search reads a shard's whole queue of unique records, so it waits until the hints name this share of them.
@@ -122,7 +122,7 @@ class ClaimWatcher:
             _encode_difference(self._watched_ids, previous_ids),
             self._is_client_idle,
             self._freed_positions.tobytes() if self._has_unasked_records() else b"",
-            _IDLE_WAIT_SECONDS if self._is_client_idle or not remaining_count else _WAIT_SECONDS,
+            _WAIT_SECONDS,
             self._poll_number,
             _encode_difference(previous_ids, self._watched_ids) if previous_ids else None,
         )

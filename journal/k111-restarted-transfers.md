@@ -1,0 +1,13 @@
+# K111: Behind a slow proxy or on a lossy link, transfers started again and again
+
+A model testing the network found both. With a proxy that connects in 1.5 s, a download of 4 MiB took 127 s and 110 connections. At 1 Mbit/s with 2% loss, members had no model after receiving it twice over.
+
+**Cause.** One second without bytes counted as the gateway's silence, even while a bulk connection was opening or TCP was retransmitting. A standby answered, and the move discarded the connection and its partial chunk.
+
+**Fix.** A slow chunk may pause for as long as it has run, up to 9 s, since repeating it would take as long. A move for silence leaves such a chunk running. A bulk connection may take as long to open as the main one's round trips suggest.
+If it takes longer, the member moves once, and shares the main connection until the next bulk connection is open.
+
+**Tests.** `test_download_finishes_although_connections_open_slowly`, `test_pause_in_a_slow_transfer_repeats_no_chunk` and `test_slow_transfer_leaves_a_dead_gateway`.
+On real processes the first download took 8 s and 4 connections, and on the lossy link all 8 members finished after receiving 1.0 to 1.2 times the model's size (one run each).
+
+**Cost.** If its gateway dies silently, a chunk on a slow link is repeated up to 9 s later than before.

@@ -1,0 +1,226 @@
+"""A member's choice of connections, against three minimal gateways in virtual time."""
+
+import asyncio
+import itertools
+import math
+import random
+
+import pytest
+
+from bodega.protocol.errors import RetryableError
+from bodega.protocol.health_messages import Defect, HealthReport, Ping
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
+from bodega.runtime.environment import Runtime
+from bodega.runtime.tasks import cancel_tasks
+from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
+from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.transport.framing import HEADER, FrameKind, encode_frame
+from bodega.transport.member_router import MemberRouter
+from bodega.transport.server import RpcServer
+from tests.transport.slow_links import ReceiveThrottle
+
+CUT_OFF = HealthReport(defects=(Defect.NO_ROUTE,))
+MEGABIT_BYTES = 125_000
+
+
+class Deployment:
+    """Also the member's network, and the gateways' forwarder, which answers every read with one chunk."""
+
+    def __init__(self, network, loop, is_balanced):
+        self.connect_seconds = 0.0
+        self.bytes_per_second = math.inf
+        self.backend_indexes = itertools.cycle(range(3))  # The load balancer's choices.
+        self.throttles = {}  # By the member's channel.
+        self.dial_count = 0
+        self.loop = loop
+        member_address = "balancer:1" if is_balanced else ""
+        self.gateways = [
+            ProcessInfo(name, name, ProcessRole.GATEWAY, f"{name}:1", member_address=member_address)
+            for name in "abc"
+        ]
+        store = ProcessInfo("store", "store", ProcessRole.STORE, "store:1")
+        topology = Topology(1, {process.name: process for process in [*self.gateways, store]}, {})
+
+        async def get_topology(peer, request):
+            return topology
+
+        self.servers = [
+            RpcServer(Endpoint(network, loop, Peer(Role.GATEWAY, gateway.name)), {GetTopology: get_topology})
+            for gateway in self.gateways
+        ]
+        for server in self.servers:
+            server.forwarder = self
+        self._endpoint = Endpoint(network, loop, Peer(Role.MEMBER, "member", 1))
+        self.router = MemberRouter(Runtime(self, None, random.Random(1)), topology)
+        self.links = self.router.gateways
+
+    async def connect(self, process, protocol_factory):
+        self.dial_count += 1
+        backend = self.gateways[next(self.backend_indexes)] if process.member_address else process
+        await asyncio.sleep(self.connect_seconds)
+        channel = protocol_factory()
+        await self._endpoint.connect(backend, lambda: channel)
+        self.throttles[channel] = ReceiveThrottle(channel.transport, self.bytes_per_second)
+
+    def forward_request(self, connection, kind, call_id, frame):
+        if is_read := kind == FrameKind.ADDRESSED_REQUEST:
+            chunk = BlobChunk(data=bytes(MAX_BLOB_CHUNK_BYTES), byte_count=2**30)
+            connection.finish_call(len(frame), encode_frame(FrameKind.RESPONSE, call_id, chunk))
+        return is_read
+
+    def drop_connections(self, channels):
+        for channel in channels:
+            self.throttles[channel].resume_time = math.inf
+
+    async def open_standbys(self):
+        await self.router.call_gateway(Ping())
+        await asyncio.sleep(60)
+        assert all(link.is_connected for link in self.links.links)
+
+    async def download_chunks(self, chunk_count):
+        """Return how many chunks the member has received meanwhile, repeated parts included."""
+        index, byte_count = 0, self._count_received_bytes()
+        while index < chunk_count:
+            try:
+                await self.router.call_process("store", ReadChunk("blob", b"", index * MAX_BLOB_CHUNK_BYTES))
+                index += 1
+            except RetryableError:
+                await asyncio.sleep(0.01)
+        return (self._count_received_bytes() - byte_count) / MAX_BLOB_CHUNK_BYTES
+
+    def _count_received_bytes(self):
+        return sum(throttle.byte_count for throttle in self.throttles.values())
+
+
+def check_deployment(run_scenario, is_balanced=False):
+    async def run_with_gateways():
+        deployment = Deployment(VirtualNetwork(scheduler), loop, is_balanced)
+        pairs = zip(deployment.servers, deployment.gateways, strict=True)
+        tasks = [asyncio.create_task(server.run(gateway.address)) for server, gateway in pairs]
+        try:
+            await asyncio.wait_for(run_scenario(deployment), 3600)
+        finally:
+            await deployment.router.close()
+            await cancel_tasks(tasks)
+
+    scheduler = Scheduler(random.Random(0))
+    loop = ProcessLoop(scheduler, "test")
+    scheduler.run_until_done(task := loop.create_task(run_with_gateways()))
+    task.result()
+    assert not scheduler.failures
+
+
+@pytest.mark.parametrize("backend_indexes", [[0, 0, 0, 0], [1, 0, 0], [0, 0, 1]])
+def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes):
+    async def run_scenario(deployment):
+        # Of the main connection, the standby, the bulk connection and the later ones.
+        deployment.backend_indexes = itertools.chain(backend_indexes, itertools.repeat(2))
+        await deployment.open_standbys()
+        await deployment.download_chunks(2)
+        deployment.servers[0].publish_report(CUT_OFF)
+        await asyncio.sleep(35)
+        await deployment.download_chunks(2)
+        assert not any(channel.report.defects for channel in deployment.links.current.channels.values())
+
+    check_deployment(run_scenario, is_balanced=True)
+
+
+@pytest.mark.parametrize(("is_balanced", "max_dial_count"), [(True, 30), (False, 0)])
+def test_defect_of_all_gateways_causes_few_handshakes(is_balanced, max_dial_count):
+    async def run_scenario(deployment):
+        await deployment.open_standbys()
+        deployment.dial_count = 0
+        for server in deployment.servers:
+            server.publish_report(CUT_OFF)
+        await asyncio.sleep(600)
+        assert deployment.dial_count <= max_dial_count
+
+    check_deployment(run_scenario, is_balanced)
+
+
+def test_report_that_arrives_with_the_reply_to_a_ping_is_kept():
+    async def run_scenario(deployment):
+        await deployment.open_standbys()
+        link, frames = deployment.links.links[1], []
+        channel = link.channels[False]
+        channel.transport.receive_frame = frames.append
+        ping = deployment.links._ping_link(link)
+        await asyncio.sleep(0.1)
+        deployment.servers["abc".index(link.name)].publish_report(CUT_OFF)
+        await asyncio.sleep(0.1)
+        assert [HEADER.unpack_from(frame)[2] for frame in frames] == [FrameKind.RESPONSE, FrameKind.HEALTH]
+        channel.data_received(b"".join(frames))
+        await asyncio.sleep(0.1)
+        assert (ping.result(), link.report) == (HealthReport(), CUT_OFF)
+
+    check_deployment(run_scenario)
+
+
+@pytest.mark.parametrize("is_balanced", [False, True])
+def test_call_is_answered_soon_after_all_idle_connections_were_dropped(is_balanced):
+    async def run_scenario(deployment):
+        await deployment.open_standbys()
+        deployment.drop_connections(deployment.throttles)
+        await asyncio.wait_for(deployment.router.call_gateway(Ping()), 3.5)
+
+    check_deployment(run_scenario, is_balanced)
+
+
+@pytest.mark.parametrize(("drops_standbys", "max_seconds"), [(False, 2), (True, 17)])
+def test_slow_download_does_not_hide_a_dropped_main_connection(drops_standbys, max_seconds):
+    async def run_scenario(deployment):
+        deployment.bytes_per_second = MEGABIT_BYTES
+        await deployment.open_standbys()
+        async with asyncio.TaskGroup() as tasks:
+            download = tasks.create_task(deployment.download_chunks(8))
+            await asyncio.sleep(12)
+            links = deployment.links.links[: None if drops_standbys else 1]
+            deployment.drop_connections(link.channels[False] for link in links)
+            await asyncio.wait_for(deployment.router.call_gateway(Ping()), max_seconds)
+        assert download.result() < 8.1
+
+    check_deployment(run_scenario)
+
+
+@pytest.mark.parametrize("initial_connect_seconds", [0.0, 3.0])
+def test_download_finishes_although_connections_open_slowly(initial_connect_seconds):
+    async def run_scenario(deployment):
+        deployment.bytes_per_second, deployment.connect_seconds = 10 * MEGABIT_BYTES, initial_connect_seconds
+        await deployment.open_standbys()
+        deployment.connect_seconds, deployment.dial_count = 3.0, 0
+        await asyncio.wait_for(deployment.download_chunks(4), 8)
+        assert deployment.dial_count <= 2
+
+    check_deployment(run_scenario)
+
+
+@pytest.mark.parametrize(("start_seconds", "pause_seconds"), [(3, 2), (12, 2), (16, 6)])
+def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds):
+    async def run_scenario(deployment):
+        deployment.bytes_per_second = MEGABIT_BYTES
+        await deployment.open_standbys()
+        download = asyncio.create_task(deployment.download_chunks(3))
+        await asyncio.sleep(start_seconds)
+        (channel,) = (channel for channel in deployment.throttles if channel.incomplete_byte_count)
+        deployment.throttles[channel].resume_time = deployment.loop.time() + pause_seconds
+        assert await download < 3.1
+
+    check_deployment(run_scenario)
+
+
+def test_slow_transfer_leaves_a_dead_gateway():
+    async def run_scenario(deployment):
+        deployment.bytes_per_second = MEGABIT_BYTES / 4
+        await deployment.open_standbys()
+        download, link = asyncio.create_task(deployment.download_chunks(1)), deployment.links.current
+        await asyncio.sleep(30)
+        deployment.drop_connections(link.channels.values())
+        await asyncio.sleep(11)
+        assert deployment.links.current is not link
+        await download
+
+    check_deployment(run_scenario)
