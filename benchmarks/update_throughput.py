@@ -63,9 +63,13 @@ async def run_members(arguments, paths, training_paths, barrier):
 
     async def run_member(path):
         source = bodega.Texts([f"{path} {index}" for index in range(2000)])
-        end_time = None
+        end_time = model = None
         async with bodega.AsyncClient(path, source, state_directory=path.with_suffix("")) as client:
             async for task in client.iter_tasks(max_records=1):
+                task._state.model = model  # Only the first task downloads it.
+                if model is None:
+                    await task.load_model()
+                    model = task._state.model
                 async for _ in task.iter_batches(1):
                     pass
                 start_time = time.monotonic()

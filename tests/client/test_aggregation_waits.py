@@ -1,6 +1,7 @@
 """Tasks and exports while the aggregator is down or slow."""
 
 import asyncio
+import contextlib
 
 import numpy as np
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.model_export import export_model
-from bodega.protocol.errors import NotFoundError
+from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import DiscardUpdate, ListUpdates
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.shard_messages import TagState
@@ -123,13 +124,16 @@ async def test_export_counts_skipped_updates_apart(harness, tmp_path):
     assert [model.skipped_update_count for model in models] == [1, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A task without load_model counts as stale")
 @simulate(aggregation=Aggregation.MEAN, node_count=1)
-async def test_member_alone_that_keeps_its_own_weights_gets_full_shares(harness):
-    weights = None
+async def test_task_without_load_model_is_refused_and_its_records_get_a_full_share_later(harness):
     async with harness.create_client(create_texts(12)) as client:
-        async for task in client.iter_tasks(4):
-            weights = weights or await task.load_model()
+        tasks = client.iter_tasks(4)
+        for is_loaded in (True, False, True, True):
+            task = await anext(tasks)
+            if is_loaded:
+                delta = {name: np.ones_like(values) for name, values in (await task.load_model()).items()}
             await harness.train_task(task)
-            await task.submit({name: np.ones_like(values) for name, values in weights.items()})
+            with contextlib.nullcontext() if is_loaded else pytest.raises(InputError, match="load_model"):
+                await task.submit(delta)
+        assert await anext(tasks, None) is None
     assert [weight.share for weight in await list_weights(harness)] == [1, 1, 1]

@@ -190,3 +190,26 @@ async def test_trainer_that_reads_ahead_prefetches_only_if_it_overlaps_uploads(
             change = WeightChange(harness.compute_delta(batch.texts), None, may_change=is_overlapped)
             await (task._state.start_submission if is_overlapped else task._state.submit)(change)
     assert np.mean(version_ages[2:]) == pytest.approx(expected_age_seconds, abs=0.25)
+
+
+@pytest.mark.parametrize("is_overlapped", [False, True])
+@simulate(lease_seconds=120.0)
+async def test_task_after_a_blocked_submission_starts_from_the_newest_version(harness, is_overlapped):
+    network = harness.cluster.network
+    network.conditions = NetworkConditions(member_delay_seconds=0.04)
+    async with harness.create_client(create_texts(8)) as client, asyncio.TaskGroup() as submissions:
+        task = await anext(tasks := client.iter_tasks(4))
+        await task.load_model()
+        delta = harness.compute_delta(await harness.train_task(task))
+        network.filter_frame = lambda source, destination, frame: task.update_id.encode() not in frame
+        submission = submissions.create_task(task.submit(delta))
+        await asyncio.sleep(10.0)
+        async with harness.create_client(create_texts(12, "other")) as other_client:
+            await harness.train_all(other_client, max_records=4)
+        newest = await harness.cluster.router.call_leader(GetModelVersion(3, wait_seconds=10.0))
+        assert not submission.done()
+        network.filter_frame = lambda *_: True
+        if not is_overlapped:
+            await submission
+        await (next_task := await anext(tasks)).load_model()
+        assert next_task.model_version >= newest.version > 0

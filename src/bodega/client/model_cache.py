@@ -22,6 +22,8 @@ _PREFETCH_LEAD_SECONDS = 2.0
 _MAX_OVERLAPPED_LEAD_FRACTION = 0.03
 _MIN_PREFETCH_TASK_SECONDS = 10.0
 _MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more asks for the version again.
+# A submission that exceeds that delay plus this multiple of a download's duration was blocked by an outage.
+_MAX_SUBMISSION_DURATION_RATIO = 10
 
 
 class ModelCache:
@@ -41,6 +43,7 @@ class ModelCache:
         self._directory = directory
         self._is_model_reused = False  # A task got it because a prefetch was late.
         self._download_seconds = 0.0
+        self._min_download_seconds = 0.0  # Of the last two downloads, since one may include an outage.
         self._task_start_time = math.inf
         self._task_fraction = 1.0  # Of `max_records`.
         self._was_task_full = True  # Otherwise the previous task's duration predicts this one's.
@@ -74,7 +77,7 @@ class ModelCache:
         """Overlap the download's round trips with those of the submission.
 
         The result serves a task that starts within the submission's own duration after it, or within the
-        batch interval, for which the claim of its records may wait.
+        batch interval, for which the claim of its records may wait. A blocked submission outlasts it.
         """
         loop = asyncio.get_running_loop()
         start_time = loop.time()
@@ -84,12 +87,15 @@ class ModelCache:
             return
         self.cancel_scheduled_prefetch()
         self._start_prefetch(expected_time=math.inf)
-        prefetch = self._prefetch
+        self._expiry_time = max_expiry_time = (
+            start_time + _MAX_TASK_DELAY_SECONDS + _MAX_SUBMISSION_DURATION_RATIO * self._min_download_seconds
+        )
         try:
             yield
         finally:
-            if self._prefetch is prefetch and self._expiry_time == math.inf:
-                self._expiry_time = loop.time() + max(loop.time() - start_time, BATCH_INTERVAL_SECONDS)
+            if self._expiry_time == max_expiry_time:
+                validity_seconds = max(loop.time() - start_time, BATCH_INTERVAL_SECONDS)
+                self._expiry_time = min(max_expiry_time, loop.time() + validity_seconds)
 
     def record_verdict(self, verdict: Verdict) -> None:
         if verdict.accepted:
@@ -151,6 +157,8 @@ class ModelCache:
         if version is None and (version := await self._router.call_leader(GetModelVersion())) is None:
             raise NotFoundError("the client was stopped before the aggregator published the initial model")
         self.model = model = await fetch_version(self._router, self._directory, version, self.model)
-        self._download_seconds = asyncio.get_running_loop().time() - start_time
+        download_seconds = asyncio.get_running_loop().time() - start_time
+        self._min_download_seconds = min(download_seconds, self._download_seconds or math.inf)
+        self._download_seconds = download_seconds
         self._is_model_reused = False
         return model

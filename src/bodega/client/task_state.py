@@ -24,7 +24,7 @@ from bodega.client.work import create_outlier_error, round_work
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import Rejection, Verdict
-from bodega.protocol.manifest import WorkUnit
+from bodega.protocol.manifest import Aggregation, WorkUnit
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.executors import run_in_thread
 
@@ -307,6 +307,11 @@ class TaskState:
         engine = self._engine
         if self._claims.is_lost or self._is_model_outdated:
             return _EXPIRED_VERDICT
+        if self.model is None and self.manifest.aggregation == Aggregation.MEAN:
+            raise InputError(
+                f"task {self.update_id} did not call load_model, so the base version of its delta is "
+                "unknown, and a `mean` run cannot weight it; start every task from task.load_model()"
+            )
         model = self.model or engine.models.model
         model = model or await engine.models.fetch_newest_model()
         update = await run_in_thread(encode_change, change, model, self.manifest)
