@@ -4,25 +4,33 @@ A model testing the connectors found it with three usual collators: one that dro
 
 **Cause.** A batch's indexes were taken before the member's collator ran.
 
-**Fix.** `integrations/collation.py` counts an item whose tokens are in the batch, or whose batch has a row per item. For any other item it collates again without it: an equal batch means that it was left out.
-Such an item is declined if it is also left out at the start of a batch, and otherwise trained later. A collator that is not repeatable, and loses tokens or rows, is refused.
-Comparing only the counts of rows and tokens was rejected, because it refuses collators that pack and truncate.
+**Fix.** `integrations/collation.py` counts an item whose tokens are in the batch, or whose batch has a row per item. Any other item is left out only if the batch does not depend on it.
+That is tested by collating again with the same random numbers, from the global generators and from those that the collator refers to (`integrations/random_state.py`).
+
+| Probe | Shows |
+|---|---|
+| The item is removed | A filter, or a packer without room. The item is declined only if it is also dropped alone. |
+| Its tokens are replaced, and then its other fields | A filler row, or a packer that shuffles. A value of an unknown type is replaced by one that raises when it is read. |
+| Items with equal rows are replaced by each other | Which of them the collator has replaced by a copy of the other. |
+| An empty batch's items are repeated up to 2^17 tokens | Whether they are filtered, and so declined, or fill no block, and so offered again. |
+| A collator that is still not repeatable is called without each doubtful item | It is accepted if its batch shrinks each time, and refused otherwise. |
+
+**Attempts that failed.** Models testing each version found these faults.
+
+- Comparing the counts of rows and tokens refused collators that pack and truncate, and missed filler rows and flat tensors.
+- Replacing only `input_ids` took an item whose prompt was truncated for a dropped one: 9 of 45 records were trained two or three times. Refusing such items covered only strings and nested tokens.
+  Completions held as bytes, a `uint16` array or an object were still trained twice.
+- Restoring only the global generators refused collators that mask or crop with their own, and lost records with a packer that shuffles with its own.
+- Declining an empty batch unless its pass had trained something declined a packer's valid first batch. With `batch_size=1` it offered filtered records again: 92 and 105 tasks instead of about 32.
+
+**What remains** (`tests/integrations/test_known_gaps.py`). The client sees a collator only as a function of its items.
+
+- `value if value > 0 else 0.0` is both a placeholder for a bad record and a correct clamp. A tokenizer that maps an empty text to one token is likewise a filter with a filler row.
+  The two programs are the same function, so no fix exists. Such an item counts, unless the attention mask shows that its row is empty.
+- A packer that tokenizes, shuffles and drops tokens loses records. No text is known to have as many tokens as another, so neither probe keeps the batch. That is not a proof that no fix exists.
+- A collator that creates a generator in each call, and returns a size that its items do not determine, is refused. One that keeps tokens between calls can return the same batches.
 
 **Tests.** `tests/integrations/test_collation.py`, and `test_records_that_the_collator_drops_are_declined`.
 
-**Cost.** None for the default collator, and a search for each item's tokens for one that pads or flattens. A collator that tokenizes and packs runs once more per item.
-
-**After a review.** A model testing the fix lost records with a flat tensor whose length was a multiple of the batch size, with filler rows, and with a packer that shuffles.
-A row now stands for a tokenized item only if most of their tokens agree. A second probe replaces an item's tokens, which keeps a shuffle's permutation; a doubtful item thus costs two calls.
-Valid records were declined by a packer that sorts, and in a last batch that filled no block. An item is now declined only if the collator also drops it alone, or if its batch is empty before the pass has trained anything.
-Labels masked by the collator's own generator were refused; then only the tokens are compared. `tests/integrations/test_known_gaps.py` has what remains.
-
-The second probe at first replaced only `input_ids`. A model testing it joined prompts and completions and truncated them from the left: 9 of 45 records had lost their whole prompt, were taken as left out, and were trained two or three times.
-The probe now replaces the tokens of every field but masks (`test_item_counts_if_only_its_prompt_is_truncated`).
-
-The same 9 records were still trained again if the completion was a string that the collator tokenizes. Before an item is taken as left out, a third probe now changes its strings and nested fields.
-If the batch's arrays then change, and still do not depend on its `input_ids`, the batch is refused before it is trained (`test_item_of_which_only_a_string_is_collated_is_refused`).
-Counting the item instead was rejected: a changed string may also pass a filter, which would make an untrained record done. The probe costs up to three calls per such item, and refuses a correct collator.
-
-Two more finds are expected failures. A collator that crops with its own generator and returns [time, batch] is refused, because a packer with state can return the same shape.
-With `batch_size=1`, a filtered record is offered again (92 and 105 tasks instead of about 32), because its empty batch equals that of a valid record that fills no block.
+**Cost.** None for the default collator. Otherwise a search for generators and for each item's tokens, a hash of each row of an untokenized batch, and two to six calls per doubtful item.
+For batches of 16 on a shared machine, a collator that pads took 2.1 ms instead of 0.9 ms, one that tokenizes and flattens 78 ms instead of 3.7 ms, and an empty batch of texts 84 ms instead of 4.3 ms.

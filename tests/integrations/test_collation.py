@@ -1,9 +1,14 @@
 """Which items a collator has put into its batch."""
 
 # ruff: noqa: E402
+import functools
 import itertools
+import operator
+import pathlib
 import random
+import types
 
+import numpy as np
 import pytest
 
 from tests.integrations.extras import require_modules
@@ -19,7 +24,7 @@ from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
-from tests.integrations.test_pytorch import start_task, train_remaining_records
+from tests.integrations.test_pytorch import compute_gradients, start_task, train_remaining_records
 
 
 def pad_items(items):
@@ -98,13 +103,13 @@ def test_batch_has_the_indexes_of_exactly_its_items(collate_items):
         batch = collate_batch(collate_items, items, indexes)
         present = set(batch.data["input_ids"].flatten().tolist()) - {0} if batch.data else set()
         assert batch.indexes == sorted(present)
-        is_rejected = present and collate_items in (
+        is_rejected = collate_items in (
             drop_long_items,
             filter_and_fill_rows,
             filter_and_split_items,
         )
         assert batch.rejected_indexes == (sorted(set(indexes) - present) if is_rejected else [])
-        assert batch.unused_indexes == ([] if present else indexes)
+        assert batch.unused_indexes == ([] if present or is_rejected else indexes)
 
 
 def test_labels_may_be_masked_with_a_private_generator():
@@ -118,20 +123,52 @@ def test_labels_may_be_masked_with_a_private_generator():
     assert collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2]).indexes == [0, 1, 2]
 
 
-def test_records_that_fill_no_block_are_trained_later(counting_run):
-    def collate_ids(ids):
-        return torch.tensor(ids[: len(ids) // 10 * 10])
+def train_first_task(client, collate_ids, **options):
+    """Return the counts of trained and of declined records."""
+    dataset, optimizer = start_task(task := next(client.iter_tasks()), model := CountingModel())
+    for batches in iter_steps(dataset, optimizer, collate_fn=collate_ids, **options):
+        if any(map(len, batches)):
+            compute_gradients(model, filter(len, batches))
+            optimizer.step()
+    return submit_weights(task, model).record_count, client.get_statistics().declined_record_count
 
-    model = CountingModel()
+
+def pack_ids(ids):
+    return torch.tensor(ids[: len(ids) // 10 * 10])
+
+
+def test_records_that_fill_no_block_are_trained_later(counting_run):
     with counting_run.create_client() as client:
-        dataset, optimizer = start_task(task := next(client.iter_tasks()), model)
-        for (ids,) in iter_steps(dataset, optimizer, batch_size=10, collate_fn=collate_ids):
-            if len(ids):
-                model(ids)["loss"].backward()
-                optimizer.step()
-        assert submit_weights(task, model).record_count == 40
+        assert train_first_task(client, pack_ids, batch_size=10) == (40, 0)
         train_remaining_records(client)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def test_first_batch_that_fills_no_block_is_not_declined(counting_run):
+    first_ids = []
+
+    def collate_ids(ids):
+        first_ids[:] = first_ids or ids
+        token_count = sum(1 if record_id in first_ids else 4 for record_id in ids)
+        return torch.tensor(ids if token_count >= 8 else [])
+
+    with counting_run.create_client() as client:
+        assert train_first_task(client, collate_ids, batch_size=3) == (42, 0)
+
+
+def test_task_that_fills_no_block_is_declined(counting_run):
+    with counting_run.create_client() as client:
+        assert train_first_task(client, pack_ids, batch_size=9) == (0, RECORD_COUNT)
+
+
+@pytest.mark.parametrize("accumulation_steps", [1, 8])
+def test_record_that_is_filtered_from_a_batch_of_one_is_declined(counting_run, accumulation_steps):
+    def filter_ids(ids):
+        return torch.tensor([record_id for record_id in ids if record_id % 3])
+
+    with counting_run.create_client() as client:
+        counts = train_first_task(client, filter_ids, batch_size=1, accumulation_steps=accumulation_steps)
+    assert counts == (30, 15)
 
 
 @pytest.mark.parametrize("convert_ids", [list, torch.tensor])
@@ -147,27 +184,126 @@ def test_item_counts_if_only_its_prompt_is_truncated(convert_ids):
 
 
 def join_and_truncate_items(items):
-    texts = [item.get("completion") or item["messages"][0]["content"] for item in items]
+    texts = [item["completion"] for item in items]
     return truncate_items(
         [{"input_ids": [*item["input_ids"], *text.encode()]} for item, text in zip(items, texts, strict=True)]
     )
 
 
-@pytest.mark.parametrize("fields", [{"completion": "long"}, {"messages": [{"content": "long"}]}])
-def test_item_of_which_only_a_string_is_collated_is_refused(fields):
-    items = [{"input_ids": [1], "completion": "x"}, {"input_ids": [3], **fields}]
-    with pytest.raises(bodega.InputError, match="tokenize the strings in transform"):
-        collate_batch(join_and_truncate_items, items, [0, 1])
+@pytest.mark.parametrize(
+    ("wrap_bytes", "unwrap_bytes"),
+    [
+        (bytes, bytes),
+        (bytes.decode, str.encode),
+        (lambda data: [{"content": data.decode()}], lambda messages: messages[0]["content"].encode()),
+        (lambda data: [list(data)], operator.itemgetter(0)),
+        (lambda data: [torch.tensor(list(data))], operator.itemgetter(0)),
+        (lambda data: np.array(list(data), np.uint16), np.ndarray.tolist),
+        (lambda data: types.SimpleNamespace(data=data), operator.attrgetter("data")),
+        (lambda data: pathlib.PurePath(data.decode()), lambda path: str(path).encode()),
+    ],
+)
+def test_item_of_which_only_the_completion_is_collated_is_trained_once(
+    counting_run, wrap_bytes, unwrap_bytes
+):
+    def encode_row(row):
+        return {
+            "input_ids": [100 + row["id"]],
+            "completion": wrap_bytes(bytes([row["id"]] * (1 + row["id"] % 5))),
+        }
 
-
-@pytest.mark.parametrize("convert_ids", [list, torch.tensor])
-def test_item_of_which_only_nested_tokens_are_collated_is_refused(convert_ids):
     def collate_items(items):
-        return truncate_items([{"input_ids": [*item["input_ids"], *item["turns"][0]]} for item in items])
+        rows = [{"input_ids": [*item["input_ids"], *unwrap_bytes(item["completion"])][-3:]} for item in items]
+        return pad_items(rows)["input_ids"]
 
-    items = [{"input_ids": [1], "turns": [[2]]}, {"input_ids": [3], "turns": [convert_ids([4, 5, 6])]}]
-    with pytest.raises(bodega.InputError, match="put all tokens in input_ids"):
-        collate_batch(collate_items, items, [0, 1])
+    model = CountingModel()
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model)
+        optimizer, dataset = torch.optim.SGD(model.parameters(), lr=1), TaskDataset(task, encode_row)
+        for (ids,) in iter_steps(dataset, optimizer, batch_size=5, collate_fn=collate_items):
+            model(ids[:, 1])["loss"].backward()
+            optimizer.step()
+        submit_weights(task, model)
+        train_remaining_records(client)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def test_shuffling_packer_may_read_a_custom_object():
+    def collate_items(items):
+        return shuffle_and_pack_items(
+            [{"input_ids": item["input_ids"] + item["suffix"].ids} for item in items]
+        )
+
+    random.seed(0)
+    items = [
+        {"input_ids": [index] * 2, "suffix": types.SimpleNamespace(ids=[index])} for index in range(1, 6)
+    ]
+    for _ in range(20):
+        batch = collate_batch(collate_items, items, list(range(1, 6)))
+        assert batch.indexes == sorted(set(batch.data["input_ids"].flatten().tolist()) - {0})
+
+
+def mask_flattened_items(generator, items):
+    ids = torch.cat(items)[None]
+    return ids.masked_fill(torch.tensor(generator.random(ids.shape) < 0.5), 0)
+
+
+def crop_time_major(generator, items):
+    length = generator.integers(5, 10)
+    return torch.stack([item[generator.integers(20) :][:length] for item in items], 1)
+
+
+def crop_and_flatten(generator, items):
+    return torch.cat([item[generator.integers(20) :][:7] for item in items])
+
+
+@pytest.mark.parametrize("is_seeded", [False, True])
+@pytest.mark.parametrize("is_tokenized", [False, True])
+@pytest.mark.parametrize("collate_tokens", [mask_flattened_items, crop_time_major, crop_and_flatten])
+def test_collator_may_have_its_own_random_numbers(collate_tokens, is_tokenized, is_seeded):
+    generator, seeds = np.random.default_rng(0), itertools.count()
+
+    def encode_text(text):
+        return 100 * int(text) + torch.arange(30)
+
+    def collate_items(items):
+        return collate_tokens(
+            generator if is_seeded else np.random.default_rng(next(seeds)),
+            items if is_tokenized else list(map(encode_text, items)),
+        )
+
+    items = list(map(encode_text, "0123") if is_tokenized else "0123")
+    for _ in range(20):
+        assert collate_batch(collate_items, items, [0, 1, 2, 3]).indexes == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("create_generator", [random.Random, np.random.RandomState, np.random.default_rng])
+def test_packer_with_a_seeded_generator_is_exact_and_draws_the_same_numbers(create_generator):
+    def collate_items(generator, items):
+        generator.shuffle(items)
+        return pack_items(items)
+
+    collator, reference = (functools.partial(collate_items, create_generator(0)) for _ in range(2))
+    items = [{"input_ids": [index] * 3} for index in range(1, 6)]
+    for _ in range(20):
+        batch = collate_batch(collator, items, list(range(1, 6)))
+        assert batch.data["input_ids"].equal(reference(list(items))["input_ids"])
+        assert batch.indexes == sorted(set(batch.data["input_ids"].flatten().tolist()) - {0})
+
+
+def test_untokenized_item_that_another_replaces_is_left_out():
+    def collate_values(values):
+        return torch.tensor([value if value > 0 else max(values) for value in values])
+
+    batch = collate_batch(collate_values, [1.0, -1.0, 2.0, -2.0], [0, 1, 2, 3])
+    assert (batch.indexes, batch.rejected_indexes) == ([0, 2], [1, 3])
+
+
+def test_texts_that_are_equal_after_truncation_all_count():
+    def collate_texts(texts):
+        return truncate_items([{"input_ids": list(text.encode())} for text in texts])
+
+    assert collate_batch(collate_texts, ["a end", "x", "b end"], [0, 1, 2]).indexes == [0, 1, 2]
 
 
 def test_item_with_a_string_counts_if_a_part_of_its_prompt_remains():

@@ -8,7 +8,6 @@ import pytest
 
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.extras import REPOSITORY_PATH, require_modules
-from tests.integrations.known_gap import check_gap, expect_gap
 
 require_modules("torch", "transformers", "accelerate")
 
@@ -24,12 +23,11 @@ def get_credentials_path(counting_cluster):
     return counting_cluster.cluster.path.parent / "member.toml"
 
 
-@expect_gap
 def test_check_untrained_refuses_a_withdrawn_record_on_every_rank(counting_cluster, tmp_path):
     (records_path := tmp_path / "records.jsonl").write_text('{"text": "withdrawn from two ranks"}\n')
     output = run_ranks("withdrawing_member", get_credentials_path(counting_cluster), records_path, tmp_path)
     assert "rank 0 refused" in output
-    check_gap("rank 1 refused" in output, "rank 1 may train a record that has left the source")
+    assert "rank 1 refused" in output
 
 
 @pytest.mark.parametrize("framework", ["pytorch", "huggingface"])

@@ -3,6 +3,7 @@
 # ruff: noqa: E402
 import contextlib
 import itertools
+import random
 
 import pytest
 
@@ -14,9 +15,8 @@ import torch
 
 import bodega
 from bodega.integrations.collation import collate_batch
-from bodega.integrations.pytorch import iter_steps, load_weights, submit_weights
+from bodega.integrations.pytorch import load_weights, submit_weights
 from tests.integrations.known_gap import check_gap, expect_gap
-from tests.integrations.test_collation import join_and_truncate_items
 from tests.integrations.test_plain_loops import Learner, skip_while_another_thread_steps
 from tests.integrations.test_step_account import Loop, prefetch_steps
 
@@ -122,31 +122,6 @@ def test_iter_steps_covers_exactly_the_trained_records(counting_run, client, tra
     check_done_count(counting_run, submit_update)
 
 
-def test_untokenized_item_that_the_collator_replaces_is_left_out():
-    def collate_values(values):
-        return torch.tensor([value if value > 0 else values[0] for value in values])
-
-    batch = collate_batch(collate_values, [1.0, -1.0, 2.0], [0, 1, 2])
-    check_gap(batch.indexes == [0, 2], f"indexes={batch.indexes}")
-
-
-def test_first_batch_that_fills_no_block_is_not_declined(client):
-    loop = Loop(client)
-
-    def collate_ids(ids):
-        token_count = sum(1 if record_id == loop.dataset[0] else 4 for record_id in ids)
-        return torch.tensor(ids if token_count >= 8 else [])
-
-    for (ids,) in iter_steps(
-        loop.dataset, loop.optimizer, batch_size=2, sampler=range(4), collate_fn=collate_ids
-    ):
-        if len(ids):
-            loop.train_steps([[ids]])
-    assert loop.submit_and_finish() == 2
-    declined_count = client.get_statistics().declined_record_count
-    check_gap(declined_count == 0, f"{declined_count} valid records are declined")
-
-
 def test_constant_loss_is_accepted(client):
     task, learner = next(client.iter_tasks()), Learner()
     for step, batch in enumerate(task.iter_batches(4)):
@@ -187,35 +162,6 @@ def test_training_can_continue_after_a_baseline_evaluation(client):
         submit_weights(loop.task, loop.model)
 
 
-def test_flattened_tokens_may_be_masked_with_a_private_generator():
-    generator = torch.Generator().manual_seed(0)
-
-    def collate_texts(texts):
-        ids = torch.tensor([list("".join(texts).encode())])
-        return ids.masked_fill(torch.rand(ids.shape, generator=generator) < 0.5, 0)
-
-    with expect_no_refusal("unknown which records it left out"):
-        collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2])
-
-
-def test_string_completion_whose_prompt_is_truncated_is_accepted():
-    items = [{"input_ids": [1], "completion": "x"}, {"input_ids": [3], "completion": "long"}]
-    with expect_no_refusal("tokenize the strings in transform"):
-        assert collate_batch(join_and_truncate_items, items, [0, 1]).indexes == [0, 1]
-
-
-def test_time_major_batch_may_be_cropped_with_a_private_generator():
-    generator = torch.Generator().manual_seed(0)
-
-    def crop_items(items):
-        starts = torch.randint(20, [len(items)], generator=generator)
-        return torch.stack([item[start : start + 7] for item, start in zip(items, starts, strict=True)], 1)
-
-    items = [100 * index + torch.arange(30) for index in range(4)]
-    with expect_no_refusal("unknown which records it left out"):
-        assert collate_batch(crop_items, items, [0, 1, 2, 3]).indexes == [0, 1, 2, 3]
-
-
 def backpropagate_copies(model, batches):
     copies = [ids.to("cpu") for ids in batches]
     sum(model(ids)["loss"] for ids in copies).backward()
@@ -250,16 +196,20 @@ def test_first_step_of_a_device_wrapper_may_be_skipped(client):
         loop.train_steps(itertools.islice(move_steps(loop.iter_steps(2)), 1, None))
 
 
-def test_record_that_is_filtered_from_a_batch_of_one_is_not_offered_again(client):
-    loop = Loop(client)
+def test_untokenized_item_that_a_placeholder_replaces_is_left_out():
+    def collate_values(values):
+        return torch.tensor([value if value > 0 else 0.0 for value in values])
 
-    def filter_ids(ids):
-        return torch.tensor([record_id for record_id in ids if record_id != loop.dataset[1]])
+    batch = collate_batch(collate_values, [1.0, -1.0, 2.0], [0, 1, 2])
+    check_gap(batch.indexes == [0, 2], f"indexes={batch.indexes}")
 
-    steps = iter_steps(loop.dataset, loop.optimizer, batch_size=1, collate_fn=filter_ids)
-    for (ids,) in steps:
-        if len(ids):
-            loop.train_steps([[ids]])
-    assert submit_weights(loop.task, loop.model).record_count == len(loop.dataset) - 1
-    declined_count = client.get_statistics().declined_record_count
-    check_gap(declined_count == 1, f"{declined_count} records are declined, expected 1")
+
+def test_text_that_a_shuffling_packer_has_no_room_for_is_left_out():
+    def collate_texts(texts):
+        random.shuffle(texts)
+        return torch.tensor([list("".join(texts).encode())[:4]])
+
+    random.seed(0)
+    for _ in range(20):
+        batch = collate_batch(collate_texts, list("abcdef"), list(b"abcdef"))
+        check_gap(batch.indexes == sorted(batch.data[0].tolist()), f"indexes={batch.indexes}")

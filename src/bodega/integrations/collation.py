@@ -5,21 +5,32 @@ further calls, so it is tested only for the items whose presence the batch itsel
 """
 
 import contextlib
-import copy
 import io
+import math
 import pickle
-import random
-from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import torch
-from torch.utils._pytree import tree_map
 
+from bodega.integrations.batch_fields import (
+    copy_containers,
+    find_tokens,
+    iter_fields,
+    replace_other_fields,
+    replace_tokens,
+)
 from bodega.integrations.model_tensors import hash_tensors
+from bodega.integrations.random_state import find_generators, save_random_state
 from bodega.protocol.errors import InputError
 
 Collator: TypeAlias = Callable[[list[Any]], Any]
+
+# They bound the copies of an empty batch. A size is in tokens, or in bytes for an item without tokens.
+_MAX_BLOCK_SIZE = 2**17
+_MIN_ITEM_SIZE = 32
+_MIN_COPY_COUNT = 8
 
 
 class CollatedBatch(NamedTuple):
@@ -35,16 +46,12 @@ def collate_batch(collate_items: Collator, items: list[Any], indexes: list[int])
     if collate_items is torch.utils.data.default_collate:
         return CollatedBatch(collate_items(items), indexes, [], [])
     probe = _CollatorProbe(collate_items, items)
-    data = collate_items(_copy_containers(items))
+    data = collate_items(copy_containers(items))
     positions = [position for position, item in enumerate(items) if item is not None]
-    kept, deferred = (
-        probe.find_kept_positions(data, positions) if positions and not _is_empty(data) else ([], [])
-    )
-    unused = [] if kept else positions
-    rejected = sorted(set(range(len(items))).difference(kept, deferred, unused))
-    return CollatedBatch(
-        data, *([indexes[position] for position in group] for group in (kept, rejected, unused))
-    )
+    kept, deferred = probe.find_kept_positions(data, positions) if positions else ([], [])
+    rejected = sorted(set(range(len(items))).difference(kept, deferred))
+    groups = kept, rejected, [] if kept else deferred
+    return CollatedBatch(data, *([indexes[position] for position in group] for group in groups))
 
 
 class _CollatorProbe:
@@ -53,60 +60,60 @@ class _CollatorProbe:
     def __init__(self, collate_items: Collator, items: list[Any]) -> None:
         self._collate_items = collate_items
         self._items = items
-        self._restore_random_state = _save_random_state()
+        self._generators = find_generators(collate_items)
+        self._restore_random_state = save_random_state(self._generators)
         self._compares_only_tokens = False
 
     def find_kept_positions(self, data: Any, positions: list[int]) -> tuple[list[int], list[int]]:
         """Return the positions of the items in `data`, and of those that only lacked room in it."""
-        tokens = {position: _find_tokens(self._items[position]) for position in positions}
-        batch_tokens = _find_tokens(data)
-        suspects = _list_unmatched_positions(tokens, batch_tokens)
+        if _is_empty(data):
+            return [], positions if self._accepts_copies(self._select_items(positions)) else []
+        tokens = {position: find_tokens(self._items[position]) for position in positions}
+        batch_tokens = find_tokens(data)
+        if not (suspects := _list_unmatched_positions(tokens, batch_tokens)):
+            return positions, []
         row_counts = set(_iter_row_counts(data))
         has_row_per_item = any(count and count % len(positions) == 0 for count in row_counts)
-        if not suspects or (has_row_per_item and batch_tokens is None):
-            return positions, []
-        item_tokens = [ids for ids in tokens.values() if ids is not None]
-        rows = _list_unpadded_rows(data, batch_tokens)
-        token_count = sum(map(np.size, rows))
-        if len(positions) in row_counts and self._has_item_in_each_row(data, rows, tokens):
-            return positions, []
+        if (has_row_per_item and batch_tokens is None) or (
+            len(positions) in row_counts and self._has_item_in_each_row(data, tokens)
+        ):
+            return self._remove_replaced_positions(data, positions), []
         if (digest := _serialize_batch(data)) is None:
             return positions, []
         if batch_tokens is not None and self._compute_digest(self._items) != digest:
-            self._compares_only_tokens = True  # The labels may come from the collator's own generator.
+            self._compares_only_tokens = True  # Only the labels may be random.
             digest = _serialize_batch(batch_tokens)
-        kept = positions
+        kept, token_count = positions, _count_tokens(data)
         for position in reversed(suspects):
             others = [other for other in kept if other != position]
             if self._compute_digest(self._select_items(others)) == digest:
                 kept = others
         # A collator that shuffles returns another batch without any item, even one that it leaves out.
         absent = {
-            position for position in suspects if position in kept and self._ignores_tokens(position, digest)
+            position for position in suspects if position in kept and self._ignores_item(position, digest)
         }
-        kept = [position for position in kept if position not in absent] or kept
+        if len(absent) < len(kept) or (batch_tokens is not None and not token_count):
+            kept = [position for position in kept if position not in absent]
         if self._compute_digest(self._items) != digest:
+            item_tokens = [ids for ids in tokens.values() if ids is not None]
             has_all_tokens = item_tokens and token_count >= sum(map(np.size, item_tokens))
             is_flat = item_tokens and np.ndim(batch_tokens) == 1
-            if (has_row_per_item and not is_flat) or has_all_tokens or not row_counts:
-                return positions, []
-            raise InputError(
-                f"the collator turned {len(positions)} items into {min(row_counts)} rows, and returns "
-                "another batch for the same items, so it is unknown which records it left out; use a "
-                "collator that keeps no state, and draws from the global random generators"
-            )
+            if row_counts and not has_all_tokens and (is_flat or not has_row_per_item):
+                self._check_size_depends_on_items(data, positions, suspects)
+            return positions, []
         left_out = [position for position in positions if position not in kept]
         return kept, [
             position
             for position in left_out
             if self._compute_digest(self._select_items([position, *kept])) != digest
-            or self._accepts_alone(position, token_count)
+            or self._accepts_alone(self._items[position], token_count)
         ]
 
-    def _has_item_in_each_row(self, data: Any, rows: list[Any], tokens: dict[int, Any]) -> bool:
+    def _has_item_in_each_row(self, data: Any, tokens: dict[int, Any]) -> bool:
         """`data` has as many rows as items, which filler rows or a packer's blocks may also cause."""
-        if (batch_tokens := _find_tokens(data)).ndim < 2:
+        if (batch_tokens := find_tokens(data)).ndim < 2:
             return True
+        rows = _list_unpadded_rows(data)
         if all(ids is not None for ids in tokens.values()):
             return all(map(_is_row_of_item, rows, tokens.values()))
         if not all(map(np.size, rows)):
@@ -115,58 +122,121 @@ class _CollatorProbe:
             return True
         return self._compute_digest(self._select_items(list(tokens)[:-1])) != _serialize_batch(data)
 
-    def _ignores_tokens(self, position: int, digest: bytes | None) -> bool:
-        """Return whether the batch stays the same if each token of this item is replaced by another."""
-        items = list(self._items)
-        items[position] = _replace_tokens(items[position])
-        if items[position] is None or self._compute_digest(items) != digest:
-            return False
-        self._check_other_fields_unused(position)
-        return True
+    def _remove_replaced_positions(self, data: Any, positions: list[int]) -> list[int]:
+        """Of two items with equal rows, one was replaced by the other if only the other gives both rows."""
+        fields = list(iter_fields(data))
+        if not fields or len(fields[0]) != len(positions):
+            return positions
+        groups: dict[bytes | None, list[int]] = {}
+        for row, position in enumerate(positions):
+            key = _serialize_batch([field[row] for field in fields if len(field) == len(positions)])
+            groups.setdefault(key, []).append(position)
+        if len(groups) == len(positions) or (digest := _serialize_batch(fields)) is None:
+            return positions
 
-    def _check_other_fields_unused(self, position: int) -> None:
-        """Raise InputError if the batch lacks this item's tokens, but may have those of its other fields."""
-        item = self._items[position]
-        if not isinstance(item, MutableMapping) or not (fields := _perturb_other_fields(item)):
-            return
+        def gives_all_rows(source: int, group: list[int]) -> bool:
+            items = self._replace_items(group, self._items[source])
+            return self._compute_digest(items, compares_only_arrays=True) == digest
 
-        def compute_array_digest(replacement: Any) -> bytes | None:
-            items = [*self._items[:position], replacement, *self._items[position + 1 :]]
-            return self._compute_digest(items, compares_only_arrays=True)
+        replaced: set[int] = set()
+        for group in groups.values():
+            if len(group) > 1 and (sources := {source for source in group if gives_all_rows(source, group)}):
+                replaced |= set(group) - sources
+        return [position for position in positions if position not in replaced]
 
-        perturbed = copy.copy(item)
-        perturbed.update(fields)
-        # Longer strings cannot undo a truncation, so if they restore the tokens, a filter had removed those.
-        if (
-            compute_array_digest(item)
-            != compute_array_digest(perturbed)
-            == compute_array_digest(_replace_tokens(perturbed))
+    def _check_size_depends_on_items(self, data: Any, positions: list[int], suspects: list[int]) -> None:
+        """Raise InputError unless a collator that is not repeatable returns less without each suspect."""
+        shape = _get_shape(data)
+        shapes = [
+            _get_shape(
+                self._try_collator(self._select_items([other for other in positions if other != suspect]))
+            )
+            for suspect in suspects
+        ]
+        has_item_axis = any(
+            length == len(positions)
+            and all(other[axis : axis + 1] in ((length - 1,), ()) for other in shapes)
+            for axis, length in enumerate(shape)
+        )
+        is_always_smaller = all(not other or math.prod(other) < math.prod(shape) for other in shapes)
+        if not has_item_axis and not (
+            is_always_smaller and _get_shape(self._try_collator(self._items)) == shape
         ):
             raise InputError(
-                f"the collator uses strings or nested fields of item {position} of a batch but none of its "
-                "input_ids, so it is unknown whether the record is trained; tokenize the strings in "
-                "transform or split_row, and put all tokens in input_ids"
+                f"the collator returns another batch for the same {len(positions)} items, and its shape "
+                f"{shape} does not follow from them, so it is unknown which records it left out; use a "
+                "collator that keeps no tokens between calls, and creates no random generator in a call"
             )
 
-    def _accepts_alone(self, position: int, token_count: int) -> bool:
+    def _ignores_item(self, position: int, digest: bytes | None) -> bool:
+        """Return whether the batch has neither this item's tokens nor those of its other fields."""
+        item = self._items[position]
+        replacement = replace_tokens(item)
+        if (
+            replacement is None
+            or self._compute_digest(self._replace_items([position], replacement)) != digest
+        ):
+            return False
+
+        def compute_array_digest(replacement: Any) -> bytes | None:
+            return self._compute_digest(
+                self._replace_items([position], replacement), compares_only_arrays=True
+            )
+
+        changed = replace_other_fields(item)
+        if (changed_digest := compute_array_digest(changed)) is None:
+            # The collator reads an object. It truncates the tokens if copies give a batch without them.
+            copies, replaced_copies = ([value] * len(self._items) for value in (item, replacement))
+            return not _count_tokens(self._try_collator(copies)) or (
+                self._compute_digest(copies) != self._compute_digest(replaced_copies)
+            )
+        # Longer strings cannot undo a truncation, so if they restore the tokens, a filter had removed those.
+        return changed_digest == compute_array_digest(item) or (
+            changed_digest != compute_array_digest(replace_tokens(changed))
+        )
+
+    def _accepts_alone(self, item: Any, token_count: int) -> bool:
         """Return whether the collator uses the item alone, or copies of it that have `token_count` tokens."""
-        ids = _find_tokens(item := self._items[position])
+        ids = find_tokens(item)
         copy_count = token_count // ids.size + 1 if ids is not None and ids.size else len(self._items)
         empty_digests = (None, self._compute_digest([]))
         return any(self._compute_digest([item] * count) not in empty_digests for count in (1, copy_count))
 
+    def _accepts_copies(self, items: list[Any]) -> bool:
+        """Enough copies of an empty batch's items fill a packer's block, but never pass a filter."""
+        sizes = (
+            len(_serialize_batch(item) or b"") if (ids := find_tokens(item)) is None else ids.size
+            for item in items
+        )
+        copy_count = max(_MIN_COPY_COUNT, _MAX_BLOCK_SIZE // sum(max(size, _MIN_ITEM_SIZE) for size in sizes))
+        with contextlib.suppress(Exception):
+            return not _is_empty(self._call_collator(items * copy_count))
+        return True
+
     def _select_items(self, positions: list[int]) -> list[Any]:
         return [self._items[position] for position in positions]
 
+    def _replace_items(self, positions: list[int], replacement: Any) -> list[Any]:
+        return [replacement if position in positions else item for position, item in enumerate(self._items)]
+
     def _compute_digest(self, items: list[Any], *, compares_only_arrays: bool = False) -> bytes | None:
-        """Return None if the batch of `items` is empty or the collator fails, as it may for fewer items."""
-        with contextlib.ExitStack() as cleanup, contextlib.suppress(Exception):
-            cleanup.callback(_save_random_state())
-            self._restore_random_state()
-            if not _is_empty(data := self._collate_items(_copy_containers(items))):
-                data = list(_iter_fields(data)) if compares_only_arrays else data
-                return _serialize_batch(_find_tokens(data) if self._compares_only_tokens else data)
+        """Return None if the batch of `items` is empty or the collator fails."""
+        if _is_empty(data := self._try_collator(items)):
+            return None
+        data = list(iter_fields(data)) if compares_only_arrays else data
+        return _serialize_batch(find_tokens(data) if self._compares_only_tokens else data)
+
+    def _try_collator(self, items: list[Any]) -> Any:
+        """Return None if the collator fails, as it may for fewer items."""
+        with contextlib.suppress(Exception):
+            return self._call_collator(items)
         return None
+
+    def _call_collator(self, items: list[Any]) -> Any:
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(save_random_state(self._generators))
+            self._restore_random_state()
+            return self._collate_items(copy_containers(items))
 
 
 class _BatchPickler(pickle.Pickler):
@@ -185,100 +255,29 @@ def _serialize_batch(data: Any) -> bytes | None:
     return None
 
 
-def _save_random_state() -> Callable[[], None]:
-    """Return a function that restores the global generators."""
-    python_state, numpy_state, torch_state = random.getstate(), np.random.get_state(), torch.get_rng_state()
-
-    def restore_state() -> None:
-        random.setstate(python_state)
-        np.random.set_state(numpy_state)
-        torch.set_rng_state(torch_state)
-
-    return restore_state
-
-
-def _copy_containers(value: Any) -> Any:
-    """Collators pop fields, pad lists and sort their items in place."""
-    if isinstance(value, MutableMapping):
-        value = copy.copy(value)
-        value.update({name: _copy_containers(field) for name, field in value.items()})
-    elif type(value) in (list, tuple):
-        value = type(value)(value if _is_token_list(value) else map(_copy_containers, value))
-    return value
-
-
-def _is_token_list(value: object) -> bool:
-    return isinstance(value, list) and set(map(type, value)) == {int}
-
-
-def _iter_fields(value: Any) -> Iterator[Any]:
-    """Yield the arrays and the lists of integers in an item or batch, `input_ids` first."""
-    if isinstance(value, Mapping):
-        for name in sorted(value, key=lambda name: name != "input_ids"):
-            yield from _iter_fields(value[name])
-    elif isinstance(value, torch.Tensor):
-        if value.ndim and value.layout == torch.strided and not value.is_nested:
-            yield value
-    elif (isinstance(value, np.ndarray) and value.ndim) or _is_token_list(value):
-        yield np.asarray(value)
-    elif isinstance(value, list | tuple):
-        for field in value:
-            yield from _iter_fields(field)
-
-
 def _iter_row_counts(data: Any) -> Iterator[int]:
     """Yield the length of the batch's first field, and that of a list of items."""
-    if (field := next(_iter_fields(data), None)) is not None:
+    if (field := next(iter_fields(data), None)) is not None:
         yield len(field)
     if isinstance(data, list) and (field is None or field.ndim < 2):
         yield len(data)
 
 
 def _is_empty(data: Any) -> bool:
-    field = next(_iter_fields(data), None)
-    return data is None or (field is not None and all(0 in other.shape for other in _iter_fields(data)))
+    field = next(iter_fields(data), None)
+    return data is None or (field is not None and all(0 in other.shape for other in iter_fields(data)))
 
 
-def _find_tokens(value: Any) -> Any:
-    """Return the first field as an int64 array, or None unless it has integers."""
-    field = next(_iter_fields(value), None)
-    if isinstance(field, torch.Tensor):
-        field = None if field.is_floating_point() else field.numpy(force=True)
-    return field.astype(np.int64) if field is not None and field.dtype.kind == "i" else None
+def _get_shape(data: Any) -> tuple[int, ...]:
+    return next((tuple(field.shape) for field in iter_fields(data)), ())
 
 
-def _replace_tokens(item: Any) -> Any:
-    """Return a copy of `item` in which every token differs, or None if its tokens are unknown."""
-    if isinstance(item, MutableMapping) and _replace_tokens(item.get("input_ids")) is not None:
-        item = copy.copy(item)
-        for name, field in list(item.items()):  # Truncation may leave only a completion, as in `labels`.
-            if not str(name).endswith("mask") and (ids := _replace_tokens(field)) is not None:
-                item[name] = ids
-        return item
-    if isinstance(item, torch.Tensor | np.ndarray) and _find_tokens(item) is not None:
-        return item ^ (item >= 0)  # A negative label is not a token.
-    return [token ^ (token >= 0) for token in item] if _is_token_list(item) else None
+def _count_tokens(data: Any) -> int:
+    return sum(map(np.size, _list_unpadded_rows(data)))
 
 
-def _perturb_other_fields(item: Mapping[Any, Any]) -> dict[Any, Any]:
-    """Return other values for the strings and nested fields of `item`, which `_replace_tokens` skips."""
-
-    def perturb_value(value: Any) -> Any:
-        if isinstance(value, str):
-            return f"a {value} b"
-        if type(value) is int:
-            return value ^ (value >= 0)
-        return value if (ids := _replace_tokens(value)) is None else ids
-
-    return {
-        name: tree_map(perturb_value, field)
-        for name, field in item.items()
-        if isinstance(field, str | list | tuple | dict) and _replace_tokens(field) is None
-    }
-
-
-def _list_unpadded_rows(data: Any, batch_tokens: Any) -> list[Any]:
-    if batch_tokens is None:
+def _list_unpadded_rows(data: Any) -> list[Any]:
+    if (batch_tokens := find_tokens(data)) is None:
         return []
     mask = data.get("attention_mask") if isinstance(data, Mapping) else None
     rows = np.atleast_2d(batch_tokens)

@@ -205,7 +205,7 @@ class _TaskTrainer(Trainer):
 
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
         indexes, rejected_indexes = inputs.pop(_INDEX_KEY).tolist(), inputs.pop(_REJECTED_INDEX_KEY).tolist()
-        rejected_indexes += self._dataset.select_unusable_items(inputs.pop(_UNUSED_INDEX_KEY).tolist())
+        self._dataset.defer_items(inputs.pop(_UNUSED_INDEX_KEY).tolist())
         self._step_callback.add_batch(
             indexes, rejected_indexes, self._count_tokens(inputs) if indexes else None
         )
@@ -243,7 +243,7 @@ class _StepCallback(TrainerCallback):
     def add_batch(self, indexes: list[int], rejected_indexes: list[int], token_count: int | None) -> None:
         self._batches.append((indexes, token_count))
         self._rejected_indexes += rejected_indexes
-        self._dataset.check_on_all_ranks(indexes)
+        self._dataset.check_untrained(indexes)
 
     def mark_step(self) -> None:
         # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.

@@ -125,12 +125,9 @@ class StepTracker:
         self, dataset: TaskDataset, batches: list[CollatedBatch], count_tokens: TokenCounter
     ) -> Iterator[list[Any]]:
         """Clear the gradients, yield the data of `batches`, and allow one optimizer step on them."""
-        dataset.check_on_all_ranks([index for batch in batches for index in batch.indexes])
-        rejected_indexes = [index for batch in batches for index in batch.rejected_indexes]
-        if not any(batch.indexes for batch in batches):
-            unused_indexes = [index for batch in batches for index in batch.unused_indexes]
-            rejected_indexes += dataset.select_unusable_items(unused_indexes)
-        dataset.reject_items(rejected_indexes)
+        dataset.check_untrained([index for batch in batches for index in batch.indexes])
+        dataset.reject_items([index for batch in batches for index in batch.rejected_indexes])
+        dataset.defer_items([index for batch in batches for index in batch.unused_indexes])
         counted = [(batch.indexes, count_tokens(batch.data) if batch.indexes else None) for batch in batches]
         self._optimizer.zero_grad()
         number = self._prefetch_detector.start_iteration()

@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import itertools
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeAlias
@@ -62,6 +61,7 @@ class TaskDataset(Dataset[Any]):
         self._started_task_indexes: set[int] = set()  # With both trained and untrained windows.
         self.trained_item_count = 0
         self._count_before_pass = 0  # `trained_item_count` at the start of the current pass.
+        self._deferred_indexes: list[int] = []
 
     def __len__(self) -> int:
         return len(self._windows)
@@ -88,25 +88,26 @@ class TaskDataset(Dataset[Any]):
         return sorted(set().union(*map(self._untrained_indexes.__getitem__, self._started_task_indexes)))
 
     def check_untrained(self, indexes: Sequence[int]) -> None:
-        """Raise InputError if a step on these items would repeat a record, or one has left the source."""
+        """Raise InputError if a step on these items would repeat a record, or one has left the source.
+
+        Every rank calls it with its own items, and every rank raises. Only rank 0 has the source.
+        """
         self._check_attempt()
-        if len(set(indexes)) < len(indexes) or any(self._is_trained[index] for index in indexes):
+        steps = self.ranks.gather_values([int(index) for index in indexes])
+        all_indexes = set[int]().union(*steps)
+        if any(len(set(step)) < len(step) for step in steps) or any(
+            self._is_trained[index] for index in all_indexes
+        ):
             raise InputError(
                 f"a step of task {self.task.update_id} would train a record a second time; "
                 "train one epoch, and sample without replacement"
             )
-        if self._task.local_task is not None:
-            get_records(self._task.local_task).steps.context_id = get_context_id()
-            self._check_source(indexes)
 
-    def check_on_all_ranks(self, indexes: Sequence[int]) -> None:
-        """Like `check_untrained`, on each rank for its own items. Only rank 0 has the source."""
-        self.ranks.call_on_all(lambda: self.check_untrained(indexes))
-        other_indexes = itertools.chain(*self.ranks.gather_values(indexes)[1:])
-        self.ranks.call_on_first(lambda: self._check_source(other_indexes))
+        def check_source(task: Task) -> None:
+            get_records(task).steps.context_id = get_context_id()
+            self._account.check_source({self._task_indexes[index] for index in all_indexes})
 
-    def _check_source(self, indexes: Iterable[int]) -> None:
-        self._account.check_source({self._task_indexes[index] for index in indexes})
+        self._task.call_task(check_source)
 
     def mark_trained(self, indexes: Sequence[int], token_count: int | None = None) -> None:
         """State that an optimizer step has applied the gradients of these items, on each rank its own.
@@ -161,9 +162,17 @@ class TaskDataset(Dataset[Any]):
         if finished:
             self._task.call_task(mark_records)
 
-    def select_unusable_items(self, unused_indexes: list[int]) -> list[int]:
-        """Return the items of empty batches to reject. A retry needs a trained item, so retries end."""
-        return [] if self.trained_item_count > self._count_before_pass else unused_indexes
+    def defer_items(self, indexes: Sequence[int]) -> None:
+        """Note this rank's items that filled no block of a packer. See `_finish_pass`."""
+        self._deferred_indexes += indexes
+
+    def _finish_pass(self) -> bool:
+        """Return whether the pass has trained an item. If not, a retry would defer the same items again."""
+        self._check_attempt()
+        has_trained = self.trained_item_count > self._count_before_pass
+        self.reject_items([] if has_trained else self._deferred_indexes)
+        self._count_before_pass, self._deferred_indexes = self.trained_item_count, []
+        return has_trained
 
     def _check_attempt(self) -> None:
         """Follow a `load_weights` that has discarded the steps so far."""
@@ -183,6 +192,7 @@ class TaskDataset(Dataset[Any]):
         """Yield the required indexes, for the caller to train, until there are none or the lease is lost."""
         if self._task.local_task is not None:
             get_records(self._task.local_task).steps.observe_weights()
+        self._finish_pass()
         attempt_count = 0
         while (indexes := self.list_required_indexes()) and self.wait_for_lease():
             if attempt_count == MAX_PASS_ATTEMPTS:
@@ -190,9 +200,8 @@ class TaskDataset(Dataset[Any]):
                     f"no optimizer step was applied in {attempt_count} passes over the last {len(indexes)} "
                     f"windows of task {self.task.update_id}"
                 )
-            self._count_before_pass = self.trained_item_count
             yield indexes
-            attempt_count = attempt_count + 1 if self.trained_item_count == self._count_before_pass else 0
+            attempt_count = 0 if self._finish_pass() else attempt_count + 1
 
     def derive_seed(self, seed: int) -> int:
         """Return 32 bits that all ranks agree on, and that differ between tasks."""
