@@ -8,6 +8,7 @@ import pytest
 import bodega
 from bodega.client.fake_trainer import compute_fake_delta
 from tests.client.real_processes import expect_trained_once
+from tests.cluster.commands import wait_until
 
 
 def test_trainers_may_occupy_every_thread_of_the_default_executor(cluster, create_member):
@@ -31,9 +32,47 @@ def test_trainers_may_occupy_every_thread_of_the_default_executor(cluster, creat
 def test_blocking_call_on_the_event_loop_thread_is_refused(create_member):
     async def call_blocking_task():
         async with bodega.AsyncClient(credentials, data) as client:
-            task = await anext(client.iter_tasks())
+            task = (await anext(client.iter_tasks())).create_blocking_task()
             with pytest.raises(bodega.InputError, match="event loop thread"):
-                task.create_blocking_task().load_model()
+                asyncio.run_coroutine_threadsafe(load_model(task), task._loop).result()
+
+    async def load_model(task):
+        task.load_model()
 
     credentials, data = create_member("a", range(10))
     asyncio.run(call_blocking_task())
+
+
+def test_records_are_taken_over_while_a_step_blocks_the_event_loop(create_member):
+    async def block_event_loop():
+        async with bodega.AsyncClient(*create_member("waiter", range(60))) as waiter:
+            task = await anext(waiter.iter_tasks())
+            await anext(task.iter_batches(10))
+            while waiter.get_statistics().contested_record_count < 50:
+                await asyncio.sleep(0.01)
+            holder.close()
+            wait_until(lambda: waiter.get_statistics().contested_record_count == 0)
+            wait_until(lambda: waiter.get_statistics().taken_over_record_count == 50)
+
+    with bodega.Client(*create_member("holder", range(50))) as holder:
+        assert sum(map(len, next(holder.iter_tasks()).iter_batches(auto_mark=False))) == 50
+        asyncio.run(block_event_loop())
+
+
+def test_submission_that_is_cancelled_at_once_is_still_sent(cluster, create_member):
+    credentials, data = create_member("a", range(10))
+
+    async def cancel_submissions():
+        async with bodega.AsyncClient(credentials, data) as client:
+            async for task in client.iter_tasks():
+                texts = [text async for batch in task.iter_batches() for text in batch.texts]
+                delta = compute_fake_delta(client.credentials.fake_trainer_seed, texts)
+                submission = asyncio.create_task(task.submit(delta))
+                await asyncio.sleep(0)
+                submission.cancel()
+                trained_texts.extend(texts)
+
+    trained_texts = []
+    with expect_trained_once(cluster, data):
+        asyncio.run(cancel_submissions())
+    assert len(trained_texts) == 10

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import inspect
 import random
+from unittest import mock
 import subprocess
 import sys
 
@@ -12,6 +13,7 @@ import pytest
 
 import bodega
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, compute_fake_delta, create_fake_model
+from bodega.client.pipeline import record_queue
 from bodega.client.pipeline.backlog import create_entries, split_by_shard
 from bodega.client.pipeline.freed_tags import create_fingerprint_matcher
 from bodega.client.pipeline.offset_filter import OffsetFilter
@@ -52,8 +54,9 @@ def test_record_queues_match_deques_whatever_spills(tmp_path, max_memory_bytes):
 @pytest.mark.parametrize("max_memory_bytes", [0, 2**30])
 @pytest.mark.parametrize("pop_count", [0, 700, 40_000])
 def test_search_leaves_no_match_and_loses_nothing_while_the_queue_is_used(
-    tmp_path, max_memory_bytes, pop_count
+    tmp_path, monkeypatch, max_memory_bytes, pop_count
 ):
+    monkeypatch.setattr(record_queue, "_SEARCH_STEP_BLOCK_COUNT", 256)
     entries = create_random_entries(200_000)
     freed_indexes = [150, 2047, 2048, 9000, 9001, *range(20_000, 200_000, 7000), 199_999]
     matcher = create_fingerprint_matcher(compute_fingerprints(entries["tag"][freed_indexes]).tobytes())
@@ -69,6 +72,20 @@ def test_search_leaves_no_match_and_loses_nothing_while_the_queue_is_used(
         remaining = queue.pop_entries(len(queue))["record_index"].tolist()
     assert set(removed) == set(freed_indexes) - set(popped)
     assert sorted(popped + removed + remaining) == list(range(record_count))
+
+
+def test_search_of_a_spilled_queue_makes_few_calls_that_release_the_gil(tmp_path):
+    entries = create_random_entries(1_000_000)
+    matcher = mock.Mock(
+        wraps=create_fingerprint_matcher(compute_fingerprints(entries["tag"][::500]).tobytes())
+    )
+    with contextlib.closing(BlockStore(tmp_path, 0)) as store:
+        queue = RecordQueue(store, random.Random(0))
+        queue.append_entries(entries)
+        store._file = mock.Mock(wraps=store._file)
+        removed = np.concatenate(list(queue.remove_matching_entries(matcher)))
+        assert len(store._file.mock_calls) + matcher.call_count < 10
+    assert set(removed["record_index"].tolist()) >= set(range(0, len(entries), 500))
 
 
 @pytest.mark.parametrize("shard_count", [1, 7, 256, 300])

@@ -90,6 +90,7 @@ def train_records(
     with _redirect_stdout_to_stderr():
         record_filter = _load_function("--record-filter", filter_name, "row") if filter_name else None
         client = AsyncClient(source=list(data), record_filter=record_filter, **client_options)
+        client._needs_thread = False  # No step blocks this command's event loop.
         trainer = _load_function("--trainer", trainer_name, "weights", "batches") if trainer_name else None
 
         async def train() -> None:

@@ -24,7 +24,7 @@ from bodega.client.sources.source import Source
 from bodega.client.state_directory import compute_slot_id
 from bodega.client.statistics import Statistics
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
-from bodega.client.task import AsyncTask, check_positive_integer
+from bodega.client.task import AsyncTask, await_on_loop, check_positive_integer
 from bodega.client.task_state import TaskState
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, check_argument_type
@@ -32,6 +32,7 @@ from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.runtime.executors import run_in_thread
+from bodega.runtime.loop_thread import LoopThread
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
@@ -99,6 +100,9 @@ class AsyncClient:
         self._resources = contextlib.AsyncExitStack()
         self._resources_lock = asyncio.Lock()
         self._engine: Engine | None = None
+        self._thread: LoopThread | None = None
+        self._needs_thread = True
+        self._pid = os.getpid()
         self._is_opened = False
         self.is_stopping = False
         self._excluded_entries = decode_entries(
@@ -123,7 +127,7 @@ class AsyncClient:
     ) -> Self:
         """Build a client for records that are already tagged, on any Runtime. The caller closes `corpus`.
 
-        By default the event loop alone renews the lease, so it must never be blocked. The client then
+        It runs on the caller's event loop, which must never be blocked. By default it
         starts no process, and takes time from the loop and randomness from `runtime`.
         """
 
@@ -142,7 +146,7 @@ class AsyncClient:
             )
 
         client = cls(credentials, source=[])
-        client._create_engine = create_engine
+        client._create_engine, client._needs_thread = create_engine, False
         return client
 
     async def __aenter__(self) -> Self:
@@ -156,6 +160,25 @@ class AsyncClient:
         """Start tagging, and wait for a session. An unreachable service is logged and retried for ever."""
         if self._is_opened:
             return
+        if self._needs_thread:
+            self._start_thread()
+        try:
+            await await_on_loop(self._get_loop(), self._pid, self._open_engine())
+        except BaseException:
+            await self.close()
+            raise
+
+    def _start_thread(self) -> LoopThread:
+        """Give the client its own event loop, so that takeovers go on while a step blocks the caller's."""
+        self._thread = self._thread or LoopThread("bodega-client", self._close_engine)
+        return self._thread
+
+    def _get_loop(self) -> asyncio.AbstractEventLoop:
+        return self._thread.loop if self._thread else asyncio.get_running_loop()
+
+    async def _open_engine(self) -> None:
+        if self._is_opened:
+            return
         self._is_opened = True
         try:
             async with self._resources_lock:
@@ -167,11 +190,21 @@ class AsyncClient:
                 engine.request_stop()
             await engine.wait_until_connected()
         except BaseException:
-            await self.close()
+            await self._close_engine()
             raise
 
     async def close(self) -> None:
         """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
+        if self._thread is None:
+            await self._close_engine()
+        elif os.getpid() == self._pid:
+            try:
+                await asyncio.sleep(0)  # Lets a submission that was passed to create_task start.
+            finally:
+                self._thread.request_stop()
+                await asyncio.wrap_future(self._thread.completion)
+
+    async def _close_engine(self) -> None:
         self._is_opened = True
         if self._task is not None:
             remove_step_listener(self._task.records.steps)
@@ -186,52 +219,57 @@ class AsyncClient:
 
         A client has one open task: asking for the next abandons one whose `submit` has not been called.
         """
-        check_positive_integer("max_records", max_records)
-        if max_records > MAX_UPDATE_RECORDS:
-            raise InputError(f"{max_records=} exceeds the limit of {MAX_UPDATE_RECORDS} records per update")
+        _check_max_records(max_records)
         await self.open()
-        engine = self._get_engine()
+        loop = self._get_loop()
         while True:
             await asyncio.sleep(0)  # Lets a submission that was passed to create_task seal its task.
-            expected_count = max_records = int(max_records)
-            if self._task is not None:
-                self._task.abandon()
-                expected_count = self._task.predict_next_count(max_records)
-                self._task = None
-            if engine.unproductive_task_count >= _MAX_UNPRODUCTIVE_TASK_COUNT:
-                engine.record_failure(
-                    InputError(
-                        f"the last {engine.unproductive_task_count} tasks trained and declined no record, or "
-                        "were abandoned or failed in submit, so the run would never end; leave out records "
-                        "with the client's record_filter, or decline them with mark_declined"
-                    )
-                )
-            claimer = await engine.wait_for_work(expected_count)
-            if claimer is None:
+            if (state := await await_on_loop(loop, self._pid, self._start_next_task(max_records))) is None:
                 return
-            if not self._task_count:
-                self._initial_step_count = count_optimizer_steps()
-            self._task_count += 1
-            update_id = f"{claimer.session.session_id}-{self._task_count}"
-            self._task = TaskState(
-                engine, claimer, update_id, max_records, expected_count, self._initial_step_count
+            yield AsyncTask(state, loop)
+
+    async def _start_next_task(self, max_records: int) -> TaskState | None:
+        _check_max_records(max_records)
+        await self._open_engine()
+        engine = self._get_engine()
+        expected_count = max_records = int(max_records)
+        if self._task is not None:
+            self._task.abandon()
+            expected_count = self._task.predict_next_count(max_records)
+            self._task = None
+        if engine.unproductive_task_count >= _MAX_UNPRODUCTIVE_TASK_COUNT:
+            engine.record_failure(
+                InputError(
+                    f"the last {engine.unproductive_task_count} tasks trained and declined no record, or "
+                    "were abandoned or failed in submit, so the run would never end; leave out records "
+                    "with the client's record_filter, or decline them with mark_declined"
+                )
             )
-            yield AsyncTask(self._task)
+        claimer = await engine.wait_for_work(expected_count)
+        if claimer is None:
+            return None
+        if not self._task_count:
+            self._initial_step_count = count_optimizer_steps()
+        self._task_count += 1
+        update_id = f"{claimer.session.session_id}-{self._task_count}"
+        self._task = TaskState(
+            engine, claimer, update_id, max_records, expected_count, self._initial_step_count
+        )
+        return self._task
 
     def stop(self) -> None:
         """End `iter_batches` after the current batch and `iter_tasks` after the current task."""
         self.is_stopping = True
-        if self._engine is not None:
-            self._engine.request_stop()
+        if (engine := self._engine) is None:
+            return
+        if self._thread is None:
+            engine.request_stop()
+        elif not self._thread.loop.is_closed():
+            engine.is_stopping = True  # The trainer's thread sees this at once.
+            self._thread.loop.call_soon_threadsafe(engine.request_stop)
 
     def _is_blocked_by_outage(self) -> bool:
         return self._engine is not None and self._engine.is_blocked_by_outage
-
-    def _set_stop_flags(self) -> None:
-        """The part of `stop` that needs no event loop, so that the trainer's thread sees it at once."""
-        self.is_stopping = True
-        if self._engine is not None:
-            self._engine.is_stopping = True
 
     async def download_model(
         self, output_path: PathArgument, *, allow_incomplete: bool = False
@@ -265,10 +303,16 @@ class AsyncClient:
     async def count_distinct_records(self) -> int:
         """Wait until every record is tagged, and count the distinct ones."""
         engine = self._get_engine()
-        await engine.wait_until_tagged()
+        await await_on_loop(self._get_loop(), self._pid, engine.wait_until_tagged())
         return await run_in_thread(engine.corpus.count_distinct_records)
 
     def _get_engine(self) -> Engine:
         if self._engine is None:
             raise InputError("the client is not open")
         return self._engine
+
+
+def _check_max_records(max_records: int) -> None:
+    check_positive_integer("max_records", max_records)
+    if max_records > MAX_UPDATE_RECORDS:
+        raise InputError(f"{max_records=} exceeds the limit of {MAX_UPDATE_RECORDS} records per update")

@@ -1,14 +1,10 @@
 """The synchronous client: an AsyncClient whose event loop runs on a background thread."""
 
-import asyncio
 import contextlib
 import inspect
 import os
-import threading
 from collections.abc import Callable, Iterator
 from typing import Any, Concatenate, ParamSpec, Self
-
-import uvloop
 
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.model_export import ExportedModel
@@ -39,15 +35,13 @@ class Client:
     def __init__(self, *arguments: Any, **options: Any) -> None:
         self._client = AsyncClient(*arguments, **options)
         self.credentials = self._client.credentials
-        self._loop = uvloop.new_event_loop()
+        self._thread = self._client._start_thread()
+        self._loop = self._thread.loop
         self._pid = os.getpid()
-        self._closing = asyncio.Event()
-        self._thread = threading.Thread(target=self._run_loop, name="bodega-client", daemon=True)
-        self._thread.start()
 
     def __enter__(self) -> Self:
         try:
-            call_on_loop(self._loop, self._pid, self._client.open())
+            call_on_loop(self._loop, self._pid, self._client._open_engine())
         except BaseException:
             self.close()
             raise
@@ -58,26 +52,18 @@ class Client:
 
     def close(self) -> None:
         """Wait a bounded time for pending verdicts, then close the session, which frees its claims."""
-        if not self._loop.is_closed():
-            self._loop.call_soon_threadsafe(self._closing.set)
+        if not self._loop.is_closed() and os.getpid() == self._pid:
+            self._thread.request_stop()
             self._thread.join()
 
     def iter_tasks(self, max_records: int = DEFAULT_MAX_RECORDS) -> Iterator[Task]:
         """See `AsyncClient.iter_tasks`."""
-        tasks = self._client.iter_tasks(max_records)
-
-        async def get_next_task() -> Task | None:
-            task = await anext(tasks, None)
-            return Task(task._state, self._loop) if task else None
-
-        while task := call_on_loop(self._loop, self._pid, get_next_task()):
-            yield task
+        while state := call_on_loop(self._loop, self._pid, self._client._start_next_task(max_records)):
+            yield Task(state, self._loop)
 
     def stop(self) -> None:
         """See `AsyncClient.stop`. Safe on any thread and in a signal handler."""
-        if not self._loop.is_closed():
-            self._client._set_stop_flags()
-            self._loop.call_soon_threadsafe(self._client.stop)
+        self._client.stop()
 
     def download_model(self, output_path: PathArgument, *, allow_incomplete: bool = False) -> ExportedModel:
         """See `AsyncClient.download_model`."""
@@ -92,14 +78,6 @@ class Client:
     def count_distinct_records(self) -> int:
         """Wait until every record is tagged, and count the distinct ones."""
         return call_on_loop(self._loop, self._pid, self._client.count_distinct_records())
-
-    def _run_loop(self) -> None:
-        async def close_when_asked() -> None:
-            await self._closing.wait()
-            await self._client.close()
-
-        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
-            runner.run(close_when_asked())
 
 
 def download_model(

@@ -38,6 +38,24 @@ def call_on_loop(
     loop: asyncio.AbstractEventLoop, owner_pid: int, coroutine: Coroutine[Any, Any, ResultT]
 ) -> ResultT:
     """Run `coroutine` on another thread's event loop. KeyboardInterrupt cancels it."""
+    future = _start_on_loop(loop, owner_pid, coroutine)
+    try:
+        return future.result()
+    finally:
+        future.cancel()
+
+
+async def await_on_loop(
+    loop: asyncio.AbstractEventLoop, owner_pid: int, coroutine: Coroutine[Any, Any, ResultT]
+) -> ResultT:
+    if _is_running_loop(loop):
+        return await coroutine
+    return await asyncio.wrap_future(_start_on_loop(loop, owner_pid, coroutine))
+
+
+def _start_on_loop(
+    loop: asyncio.AbstractEventLoop, owner_pid: int, coroutine: Coroutine[Any, Any, ResultT]
+) -> concurrent.futures.Future[ResultT]:
     if loop.is_closed() or os.getpid() != owner_pid:
         coroutine.close()
         check_owner_process(owner_pid)
@@ -48,11 +66,7 @@ def call_on_loop(
             "a blocking call on the client's event loop thread, as in a callback of submit_in_background's "
             "Future, would deadlock; make the call from another thread"
         )
-    future = asyncio.run_coroutine_threadsafe(coroutine, loop)
-    try:
-        return future.result()
-    finally:
-        future.cancel()
+    return asyncio.run_coroutine_threadsafe(coroutine, loop)
 
 
 def check_positive_integer(name: str, value: int) -> None:
@@ -61,8 +75,9 @@ def check_positive_integer(name: str, value: int) -> None:
 
 
 class _BaseTask:
-    def __init__(self, state: TaskState) -> None:
+    def __init__(self, state: TaskState, loop: asyncio.AbstractEventLoop) -> None:
         self._state = state
+        self._loop = loop  # The client's.
 
     def __reduce__(self) -> NoReturn:
         raise create_process_error()
@@ -156,10 +171,6 @@ class _BaseTask:
 class Task(_BaseTask):
     """One future update. It is abandoned if the next task is requested before `submit`."""
 
-    def __init__(self, state: TaskState, loop: asyncio.AbstractEventLoop) -> None:
-        super().__init__(state)
-        self._loop = loop
-
     def _call_on_loop(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return call_on_loop(self._loop, self._state.records.owner_pid, coroutine)
 
@@ -236,9 +247,12 @@ class Task(_BaseTask):
 class AsyncTask(_BaseTask):
     """Task for asyncio. To overlap a submission with the next task, pass it to `asyncio.create_task`."""
 
+    async def _await_on_loop(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+        return await await_on_loop(self._loop, self._state.records.owner_pid, coroutine)
+
     async def load_model(self) -> Tensors:
         """See `Task.load_model`."""
-        return await self._state.load_model()
+        return await self._await_on_loop(self._state.load_model())
 
     async def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
@@ -246,8 +260,8 @@ class AsyncTask(_BaseTask):
         """See `Task.iter_batches`."""
         check_positive_integer("batch_size", batch_size)
         state, loop = self._state, asyncio.get_running_loop()
-        while batch := state.take_buffered_batch(batch_size, auto_mark) or await state.wait_for_batch(
-            batch_size, auto_mark
+        while batch := state.take_buffered_batch(batch_size, auto_mark) or await self._await_on_loop(
+            state.wait_for_batch(batch_size, auto_mark)
         ):
             start_time = loop.time()
             yield batch
@@ -264,11 +278,14 @@ class AsyncTask(_BaseTask):
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
         self._check_unambiguous(delta, buffer_names)
         self._check_not_weights(delta)
-        return await self._state.submit(
-            WeightChange(delta, buffer_names, may_change=False, buffer_values=buffer_values)
-        )
+        change = WeightChange(delta, buffer_names, may_change=False, buffer_values=buffer_values)
+        submission = self._state.submit(change)
+        if _is_running_loop(self._loop):
+            return await submission
+        future = _start_on_loop(self._loop, self._state.records.owner_pid, submission)
+        return await asyncio.shield(asyncio.wrap_future(future))  # It may not have started yet.
 
     def create_blocking_task(self) -> Task:
         """Return this task for a synchronous trainer on another thread, as with `asyncio.to_thread`."""
         use_private_executor()
-        return Task(self._state, asyncio.get_running_loop())
+        return Task(self._state, self._loop)

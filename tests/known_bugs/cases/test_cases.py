@@ -15,8 +15,6 @@ import pytest
 # The bug, its script, and whether the script shows it in every run.
 CASES = [
     ("K69", "moved_key_node_forgets_its_limits", True),
-    ("K84", "blocking_step_delays_takeover", True),
-    ("K84", "takeover_is_late_beside_python_trainer", False),
     ("K85", "mass_reconnection_loses_leases", False),
     ("K88", "snapshots_never_finish_on_a_slow_link", True),
     ("K99", "downloads_collapse_on_gateway_link", True),

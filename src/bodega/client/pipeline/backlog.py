@@ -3,12 +3,12 @@
 import asyncio
 import enum
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 import numpy as np
 import numpy.typing as npt
 
-from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
+from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, EntryMatcher, RecordQueue
 from bodega.client.pipeline.record_states import RecordState, RecordStates, StateArray
 from bodega.protocol.errors import InputError
 from bodega.protocol.tags import FINGERPRINT_DTYPE, TagArray, compute_fingerprints, compute_shards
@@ -151,9 +151,7 @@ class Backlog:
         self._add_count(stage, shard, -len(entries))
         return entries
 
-    async def free_matching_entries(
-        self, shard: int, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
-    ) -> None:
+    async def free_matching_entries(self, shard: int, match_entries: EntryMatcher) -> None:
         """UNIQUE is searched too, because the hint that another member has registered a tag may be lost."""
         for stage in _UNASKED_STAGES:
             for entries in self._queues[stage][shard].remove_matching_entries(match_entries):
@@ -167,17 +165,16 @@ class Backlog:
         """Yield the entries in short steps, and leave them queued. No other search may run meanwhile."""
         visited_entries: list[Entries] = []
 
-        def match_nothing(entries: Entries) -> npt.NDArray[np.bool_]:
+        def match_nothing(entries: Entries) -> list[int]:
             visited_entries.append(entries.copy())
-            return np.zeros(len(entries), np.bool_)
+            return []
 
         for stage in _UNASKED_STAGES:
             for _ in self._queues[stage][shard].remove_matching_entries(match_nothing):
-                yield visited_entries.pop()
+                yield np.concatenate(visited_entries)
+                visited_entries.clear()
 
-    async def demote_matching_entries(
-        self, shard: int, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
-    ) -> None:
+    async def demote_matching_entries(self, shard: int, match_entries: EntryMatcher) -> None:
         """Move entries from UNIQUE to SHARED. No other search may run meanwhile."""
         for entries in self._queues[Stage.UNIQUE][shard].remove_matching_entries(match_entries):
             if len(entries):

@@ -1,13 +1,11 @@
 """The unasked part of the cold queue: finds the queued records whose holder's session has expired."""
 
 import asyncio
-from collections.abc import Callable
 
 import numpy as np
-import numpy.typing as npt
 
 from bodega.client.pipeline.backlog import Backlog, sort_by_tag
-from bodega.client.pipeline.record_queue import ENTRY_DTYPE, Entries
+from bodega.client.pipeline.record_queue import ENTRY_DTYPE, Entries, EntryMatcher
 from bodega.protocol.limits import MAX_CLAIM_TAGS
 from bodega.protocol.shard_messages import LookUpTags
 from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
@@ -17,21 +15,20 @@ _PREFIX_BITS = 21
 _LOOKUP_TIMEOUT_SECONDS = 5.0  # The notices of the other shards wait meanwhile.
 
 
-def create_fingerprint_matcher(data: bytes | bytearray) -> Callable[[Entries], npt.NDArray[np.bool_]]:
+def create_fingerprint_matcher(data: bytes | bytearray) -> EntryMatcher:
     """Return a function that tells which entries have one of the fingerprints, of which there are some."""
     fingerprints = np.sort(np.frombuffer(data, FINGERPRINT_DTYPE))
     prefix_shift = 8 * FINGERPRINT_DTYPE.itemsize - _PREFIX_BITS
     has_prefix = np.zeros(2**_PREFIX_BITS, np.bool_)  # Spares most entries the binary search.
     has_prefix[fingerprints >> prefix_shift] = True
 
-    def match_entries(entries: Entries) -> npt.NDArray[np.bool_]:
-        values = compute_fingerprints(entries["tag"])
-        is_match = has_prefix.take(values >> prefix_shift)
-        candidates = values[is_match]
-        is_match[is_match.nonzero()] = (
-            fingerprints.take(fingerprints.searchsorted(candidates), mode="clip") == candidates
-        )
-        return is_match
+    def match_entries(entries: Entries) -> list[int]:
+        values = entries["tag"].view(FINGERPRINT_DTYPE)[:, 0]
+        indexes = np.flatnonzero(has_prefix[values >> prefix_shift])
+        candidates = values[indexes]
+        is_match = fingerprints.take(fingerprints.searchsorted(candidates), mode="clip") == candidates
+        matching_indexes: list[int] = indexes[is_match].tolist()
+        return matching_indexes
 
     return match_entries
 

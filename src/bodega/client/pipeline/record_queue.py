@@ -1,7 +1,12 @@
-"""Queues of packed entries that spill to disk."""
+"""Queues of packed entries that spill to disk.
+
+A search maps the file, and makes few NumPy calls on large arrays. Each system call or NumPy call releases the
+GIL, which beside a trainer that runs Python code costs at least the switch interval of 5 ms.
+"""
 
 import collections
 import itertools
+import mmap
 import os
 import random
 import tempfile
@@ -17,10 +22,12 @@ ENTRY_DTYPE = np.dtype([("tag", "<u8", 2), ("record_index", "<u4"), ("offset", "
 UNCLAIMED_OFFSET = 2**32 - 1  # In a task: the record was declined, and its claim has ended since.
 ENTRY_BYTES = ENTRY_DTYPE.itemsize
 Entries: TypeAlias = npt.NDArray[np.void]
+EntryMatcher: TypeAlias = Callable[[Entries], list[int]]  # Returns ascending indexes.
 
 _BLOCK_ENTRY_COUNT = 128  # Also the unit of shuffling (journal/client-shuffle.md).
 _BLOCK_BYTES = _BLOCK_ENTRY_COUNT * ENTRY_BYTES
-_SEARCH_STEP_BLOCK_COUNT = 256
+_SEARCH_STEP_BLOCK_COUNT = 8192
+_MAX_MAPPED_BLOCK_COUNT = 256  # Linux maps 64 KiB around each, and counts them as resident.
 
 _Block: TypeAlias = bytearray | int  # The bytes, or their position in the spill file.
 
@@ -39,25 +46,26 @@ class BlockStore:
         self._directory = directory
         self._free_memory_bytes = max_memory_bytes
         self._file: IO[bytes] | None = None
+        self._mapping: mmap.mmap | None = None
+        self._mapped_block_count = 0
         self._free_positions: list[int] = []
 
     def store_block(self, data: bytearray) -> _Block:
         if self._free_memory_bytes >= _BLOCK_BYTES:
             self._free_memory_bytes -= _BLOCK_BYTES
             return data
-        file = self._get_file()
-        position = (
-            file.seek(self._free_positions.pop()) if self._free_positions else file.seek(0, os.SEEK_END)
-        )
-        file.write(data)
+        if self._free_positions:
+            position = self._free_positions.pop()
+            self._map_block(position)[position : position + _BLOCK_BYTES] = data
+        else:  # Not through the mapping, where a full disk would raise SIGBUS.
+            position = self._get_file().seek(0, os.SEEK_END)
+            self._get_file().write(data)
         return position
 
     def read_block(self, block: _Block) -> bytes | bytearray:
         if isinstance(block, bytearray):
             return block
-        file = self._get_file()
-        file.seek(block)
-        return file.read(_BLOCK_BYTES)
+        return self._map_block(block)[block : block + _BLOCK_BYTES]
 
     def remove_block(self, block: _Block) -> bytes | bytearray:
         if isinstance(block, bytearray):
@@ -67,8 +75,19 @@ class BlockStore:
         return self.read_block(block)
 
     def close(self) -> None:
-        if self._file is not None:
-            self._file.close()
+        for resource in (self._mapping, self._file):
+            if resource is not None:
+                resource.close()
+
+    def _map_block(self, position: int) -> mmap.mmap:
+        """Return a mapping of the file that includes the block at `position`."""
+        if self._mapping is None or position >= len(self._mapping):
+            self._get_file().flush()
+            self._mapping = mmap.mmap(self._get_file().fileno(), 0)
+        self._mapped_block_count += 1
+        if self._mapped_block_count % _MAX_MAPPED_BLOCK_COUNT == 0:
+            self._mapping.madvise(mmap.MADV_DONTNEED)  # The page cache keeps what was written.
+        return self._mapping
 
     def _get_file(self) -> IO[bytes]:
         if self._file is None:
@@ -92,7 +111,10 @@ class RecordQueue:
         return (len(self._head) + len(self._tail)) // ENTRY_BYTES + block_count * _BLOCK_ENTRY_COUNT
 
     def append_entries(self, entries: Entries) -> None:
-        self._tail += entries.tobytes()
+        self._append_bytes(entries.tobytes())
+
+    def _append_bytes(self, data: bytes | bytearray) -> None:
+        self._tail += data
         blocks, byte_count = self._blocks, len(self._tail) // _BLOCK_BYTES * _BLOCK_BYTES
         for start in range(0, byte_count, _BLOCK_BYTES):
             blocks.append(self._store.store_block(self._tail[start : start + _BLOCK_BYTES]))
@@ -116,34 +138,38 @@ class RecordQueue:
         del self._head[:byte_count]
         return decode_entries(data)
 
-    def remove_matching_entries(
-        self, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
-    ) -> Iterator[Entries]:
+    def remove_matching_entries(self, match_entries: EntryMatcher) -> Iterator[Entries]:
         """Yield the removed entries in short steps. Entries may be popped and appended in between.
 
         Only a block with a match is rewritten.
         """
         self._unsearched_blocks, self._blocks = self._unsearched_blocks + self._blocks, collections.deque()
-        self._tail, matches = _split_matches(self._tail, match_entries)
-        yield matches
+        matches = bytearray()
+        self._tail = _move_entries(self._tail, match_entries(decode_entries(self._tail)), matches)
         while count := min(len(self._unsearched_blocks), _SEARCH_STEP_BLOCK_COUNT):
-            blocks = [self._unsearched_blocks.popleft() for _ in range(count)]
-            entries = decode_entries(b"".join(map(self._store.read_block, blocks)))
-            is_match = match_entries(entries)
-            has_match = np.logical_or.reduce(is_match.reshape(count, -1), axis=1)
-            self._blocks.extend(itertools.compress(blocks, (~has_match).tolist()))
-            for block in itertools.compress(blocks, has_match.tolist()):
-                self._store.remove_block(block)
-            self.append_entries(entries.compress(has_match.repeat(_BLOCK_ENTRY_COUNT) & ~is_match))
-            yield entries.compress(is_match)
-        self._head, matches = _split_matches(self._head, match_entries)
-        yield matches
+            self._search_blocks(count, match_entries, matches)
+            if self._unsearched_blocks:
+                yield decode_entries(matches)
+                matches = bytearray()
+        self._head = _move_entries(self._head, match_entries(decode_entries(self._head)), matches)
+        yield decode_entries(matches)
+
+    def _search_blocks(self, count: int, match_entries: EntryMatcher, matches: bytearray) -> None:
+        blocks = {number: self._unsearched_blocks.popleft() for number in range(count)}
+        indexes = match_entries(decode_entries(b"".join(map(self._store.read_block, blocks.values()))))
+        others = bytearray()
+        for number, group in itertools.groupby(indexes, lambda index: index // _BLOCK_ENTRY_COUNT):
+            data = self._store.remove_block(blocks.pop(number))
+            others += _move_entries(data, [index % _BLOCK_ENTRY_COUNT for index in group], matches)
+        self._blocks.extend(blocks.values())
+        self._append_bytes(others)
 
 
-def _split_matches(
-    data: bytes | bytearray, match_entries: Callable[[Entries], npt.NDArray[np.bool_]]
-) -> tuple[bytearray, Entries]:
-    """Return the other entries, encoded, and the matching ones."""
-    entries = decode_entries(data)
-    is_match = match_entries(entries)
-    return bytearray(entries.compress(~is_match).tobytes()), entries.compress(is_match)
+def _move_entries(data: bytes | bytearray, indexes: list[int], destination: bytearray) -> bytearray:
+    """Append the entries at `indexes` to `destination`, and return the others."""
+    others, start = bytearray(), 0
+    for index in indexes:
+        others += data[start : index * ENTRY_BYTES]
+        start = (index + 1) * ENTRY_BYTES
+        destination += data[start - ENTRY_BYTES : start]
+    return others + data[start:]
