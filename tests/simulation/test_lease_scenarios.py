@@ -5,7 +5,7 @@ import asyncio
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport.member_router import MemberRouter
-from tests.simulation.scripting import count_lost_leases, create_texts, start_client
+from tests.simulation.scripting import ScriptedMember, count_lost_leases, create_texts, start_client
 from tests.simulation.test_consensus_scenarios import check_scenario
 
 TEXTS = create_texts("record", 20)
@@ -59,3 +59,49 @@ def test_lost_reply_to_an_opening_leaves_no_second_session():
         assert (summary.sessions, summary.lost_leases) == ([], [])
 
     check_scenario(run_faults, lease_seconds=10.0)
+
+
+def test_leases_do_not_run_while_every_gateway_is_down():
+    async def run_faults(cluster):
+        client = start_client(cluster, TEXTS, delay_seconds_per_record=1.0)
+        await asyncio.sleep(5)
+        gateways = [server for name, server in cluster.servers.items() if "gateway" in name]
+        for gateway in gateways:
+            gateway.kill()
+        await asyncio.sleep(60)
+        for gateway in gateways:
+            gateway.start()
+        await cluster.wait_until(lambda: client.has_settled)
+        assert await count_lost_leases(cluster) == 0
+
+    check_scenario(run_faults, lease_seconds=30.0)
+
+
+def test_members_that_queue_for_longer_than_a_lease_keep_it_and_a_dead_one_does_not():
+    async def run_faults(cluster):
+        members = await asyncio.gather(*(ScriptedMember(cluster).open_session() for _ in range(161)))
+
+        async def renew_after(member, delay_seconds):
+            await asyncio.sleep(delay_seconds)
+            await member.renew_session()
+
+        await asyncio.gather(*(renew_after(m, 22 + index / 10) for index, m in enumerate(members[1:])))
+        await asyncio.sleep(10)
+        assert await count_lost_leases(cluster) == 1
+
+    check_scenario(run_faults, lease_seconds=30.0)
+
+
+def test_one_members_overdue_sessions_do_not_delay_an_expiry():
+    async def run_faults(cluster):
+        member = ScriptedMember(cluster)
+        session_ids = [(await member.open_session()).session_id for _ in range(30)]
+        await ScriptedMember(cluster).open_session()
+        expiry_time = cluster.scheduler.now + 30
+        await asyncio.sleep(16)
+        for session_id in session_ids:
+            await member.router.call_leader(RenewSession(session_id, 1))
+        await asyncio.sleep(expiry_time + 0.6 - cluster.scheduler.now)
+        assert await count_lost_leases(cluster) == 1
+
+    check_scenario(run_faults, lease_seconds=30.0)

@@ -1,9 +1,17 @@
-"""Converts a leader's elapsed time into advances of ledger time. Running slow never shortens a lease."""
+"""Converts a leader's elapsed time into advances of ledger time. Running slow never shortens a lease.
+
+A member's silence counts only while the servers could have heard it. So the clock stands still while no
+gateway reaches the leader, and while overdue renewals keep arriving, since more are queued behind them.
+"""
 
 from bodega.ledger.settings import LedgerSettings
 
 # One tick advances time by at most this much of a lease, so a stalled or paused leader expires nobody.
 _MAX_TICK_ADVANCE_LEASE_FRACTION = 0.1
+_GATEWAY_SILENCE_SECONDS = 2.0  # A gateway polls each registry at least once per second.
+_OVERDUE_LEASE_FRACTION = 0.5  # Clients renew at 0.2 or 0.3.
+_PAUSE_PER_MEMBER_LEASE_FRACTION = 1 / 300
+_MAX_PAUSE_LEASE_FRACTION = 0.2  # After the last overdue renewal.
 
 
 class LedgerClock:
@@ -12,10 +20,26 @@ class LedgerClock:
         self._max_advance_seconds = max(
             2 * settings.tick_seconds, _MAX_TICK_ADVANCE_LEASE_FRACTION * lease_seconds
         )
+        self._lease_seconds = lease_seconds
+        self._pause_end_time = start_time
+        self._next_count_ms: dict[int, float] = {}  # By member, in ledger time.
         self._pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead.
 
-    def take_elapsed_ms(self, now: float) -> int:
-        elapsed_seconds = now - self.last_tick_time
+    def record_renewal(self, member_number: int, ledger_time_ms: int, deadline_ms: int, now: float) -> None:
+        """A member counts once per half lease, so its many sessions cannot stop the clock."""
+        overdue_ms = 1000 * _OVERDUE_LEASE_FRACTION * self._lease_seconds
+        if deadline_ms - ledger_time_ms < overdue_ms and ledger_time_ms >= self._next_count_ms.get(
+            member_number, 0
+        ):
+            self._next_count_ms[member_number] = ledger_time_ms + overdue_ms
+            self._pause_end_time = min(
+                max(now, self._pause_end_time) + _PAUSE_PER_MEMBER_LEASE_FRACTION * self._lease_seconds,
+                now + _MAX_PAUSE_LEASE_FRACTION * self._lease_seconds,
+            )
+
+    def take_elapsed_ms(self, now: float, gateway_poll_time: float) -> int:
+        end_time = min(now, gateway_poll_time + _GATEWAY_SILENCE_SECONDS)
+        elapsed_seconds = max(0.0, end_time - max(self.last_tick_time, self._pause_end_time))
         self.last_tick_time = now
         self._pending_ms += 1000 * min(elapsed_seconds, self._max_advance_seconds)
         elapsed_ms = int(self._pending_ms)

@@ -60,6 +60,7 @@ class LedgerLeader:
         leadership: Leadership,
     ) -> None:
         self._config = context.config
+        self._gateway_contact = context.gateway_contact
         self._network = context.runtime.network
         self._admitted_members: set[Peer] = set()  # Their certificates have been checked.
         self._get_unix_time = context.runtime.get_unix_time
@@ -97,7 +98,7 @@ class LedgerLeader:
             while True:
                 await asyncio.sleep(self._clock.last_tick_time + self._settings.tick_seconds - loop.time())
                 await self._commit_configured_revocations()
-                elapsed_ms += self._clock.take_elapsed_ms(loop.time())
+                elapsed_ms += self._clock.take_elapsed_ms(loop.time(), self._gateway_contact.poll_time)
                 self._dequeue_lease_requests()
                 if not self._live.sessions and not self._lease_requests:
                     elapsed_ms = 0  # No lease is running. No renewal will carry the feed's cursors either.
@@ -158,6 +159,9 @@ class LedgerLeader:
                 del pending[key]
 
     async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
+        if session := self._live.sessions.get(request.session_id):
+            now = asyncio.get_running_loop().time()
+            self._clock.record_renewal(peer.member_number, self._live.time_ms, session.deadline_ms, now)
         return await self._request_lease(
             commands.Renewal(request.session_id, peer.member_number, request.progress, request.send_time_ms)
         )

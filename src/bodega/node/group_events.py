@@ -1,19 +1,20 @@
 """Answers a gateway's subscription: which groups this process leads, and what has happened to claims."""
 
+import asyncio
 from typing import cast
 
 from bodega.protocol.gateway_messages import GroupEvents, WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group, parse_shard_group
 from bodega.raft.host import ReplicaHost
-from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.service import ShardService
-from bodega.transport.service import GroupService
+from bodega.transport.service import GroupService, ServiceContext
 
 
 async def watch_groups(
-    host: ReplicaHost, changed: ChangeSignal, peer: Peer, request: WatchGroups
+    host: ReplicaHost, context: ServiceContext, peer: Peer, request: WatchGroups
 ) -> GroupEvents:
+    context.gateway_contact.poll_time = asyncio.get_running_loop().time()
     events = GroupEvents({}, {})
 
     def collect_events() -> bool:
@@ -29,7 +30,7 @@ async def watch_groups(
                     )
         return events.terms != request.known_terms or any(s.expired_claim_ids for s in events.shards.values())
 
-    await changed.wait_until(collect_events, request.wait_seconds)
+    await context.groups_changed.wait_until(collect_events, request.wait_seconds)
     for shard, shard_events in events.shards.items():
         group = format_shard_group(shard)
         cursor = request.cursors.get(shard)

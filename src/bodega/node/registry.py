@@ -88,7 +88,7 @@ class RegistryService:
         return {
             **dict.fromkeys(ledger_service.REQUEST_TYPES, self._call_group),
             **dict.fromkeys(shard_service.REQUEST_TYPES, self._call_group),
-            WatchGroups: functools.partial(watch_groups, self.host, self._context.groups_changed),
+            WatchGroups: functools.partial(watch_groups, self.host, self._context),
             ClaimTags: self._claim_tags,
             ReadEvents: self._read_events,
             RelayLedgerRequest: self._relay_request,

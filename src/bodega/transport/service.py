@@ -1,6 +1,7 @@
 """What a server process gives to the service that it runs, and expects from it."""
 
 import dataclasses
+import math
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -17,6 +18,11 @@ from bodega.transport.server import Handlers
 INITIAL_MODEL_FILE_NAME = "initial-model.safetensors"  # In the directory of each node with an aggregator.
 
 
+@dataclasses.dataclass
+class GatewayContact:
+    poll_time: float = -math.inf  # When any gateway last polled this registry, on the event loop's clock.
+
+
 @dataclasses.dataclass(frozen=True)
 class ServiceContext:
     process_name: str
@@ -28,6 +34,7 @@ class ServiceContext:
     # Notified when a group's service starts or stops leading, and when a shard's leader applies an expiry.
     groups_changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
     credits: CreditPool = dataclasses.field(default_factory=CreditPool)
+    gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
 
     @property
     def scheduler(self) -> Scheduler:
