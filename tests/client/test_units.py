@@ -4,9 +4,9 @@ import collections
 import contextlib
 import inspect
 import random
-from unittest import mock
 import subprocess
 import sys
+from unittest import mock
 
 import numpy as np
 import pytest
