@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 
-import msgspec
-import numpy as np
 import pytest
 
 from bodega import InputError
@@ -12,14 +10,11 @@ from bodega.client.sources.source import iter_texts
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.revocation import collect_revocations, revoke_member
-from bodega.ledger.commands import CloseCommand
-from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.tags import decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.simulation.deterministic.runner import run_seed
 from tests.client.simulated import create_texts, simulate
-from tests.ledger.mean_ledger import Ledger
 
 
 def expect_failure(reason):
@@ -71,21 +66,6 @@ async def test_rows_of_a_declined_text_share_a_task(harness):
                 declined_indexes += batch.record_indexes
                 batch.mark_declined()
     assert task_count <= 2
-
-
-@expect_failure("K107: an overlap verdict is not recorded")
-def test_overlap_verdict_is_repeated_after_the_session_ends(tmp_path):
-    with contextlib.closing(Ledger(tmp_path)) as ledger:
-        ledger.open_sessions(1)
-        first = ledger.create_acceptance(1)
-        first = msgspec.structs.replace(first, shard_ranges={0: np.array([0, 5], "<u4").tobytes()})
-        ledger.apply_command(first)
-        overlapping = msgspec.structs.replace(first, update_id="overlapping")
-        rejection = ledger.apply_command(overlapping).rejection
-        if rejection != Rejection.OFFSETS_ALREADY_ACCEPTED:
-            pytest.fail(f"{rejection=} is not an overlap")
-        ledger.apply_command(CloseCommand(first.session_id, 1))
-        assert ledger.apply_command(overlapping).rejection == rejection
 
 
 # Not strict, since any change of the source may change a seed's schedule.

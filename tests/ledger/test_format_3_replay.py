@@ -34,3 +34,12 @@ def test_entries_of_format_3_get_the_released_verdicts_and_weights(ledger):
     assert hashlib.sha256(results).hexdigest()[:12] == RELEASED_DIGEST
     live = ledger.live
     assert not any((live.weighting.member_sizes, live.weighting.statements, live.outliers.largest_accepted))
+
+
+def test_upgrade_ends_the_running_tasks_and_an_election_does_not(ledger):
+    ledger.apply_command(commands.TimelineCommand(2, 3))
+    ledger.start_tasks([1, 2])
+    ledger.apply_command(commands.TimelineCommand(3, 4))
+    ledger.start_tasks([3, 4])
+    ledger.apply_command(commands.TimelineCommand(4, 4))
+    assert ledger.submit_update(3).share == 0.5

@@ -24,7 +24,15 @@ async def iter_slices(values: SequenceT, slice_length: int) -> AsyncIterator[Seq
 async def encode_parts(live: LiveState) -> object:
     """Return a value that encodes as `live` does at the call, with its sessions and feeds already encoded."""
     state: Any = copy.copy(live)
-    for name in ("members", "weighting", "deferred_updates", "outliers", "refusals"):
+    for name in (
+        "members",
+        "weighting",
+        "deferred_updates",
+        "outliers",
+        "refusals",
+        "overlaps",
+        "closed_opening_ids",
+    ):
         setattr(state, name, msgspec.Raw(msgspec.msgpack.encode(getattr(live, name))))
     session_ids = list(live.sessions)
     sessions = list(map(msgspec.structs.replace, live.sessions.values()))

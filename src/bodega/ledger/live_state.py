@@ -76,6 +76,9 @@ class LiveState(msgspec.Struct):
     rule_version: int = 2  # Of the last TimelineCommand.
     outliers: OutlierState = msgspec.field(default_factory=OutlierState)
     refusals: dict[int, tuple[Refusal, ...]] = {}  # By member number, oldest first.
+    # Likewise: the session and update ids of its last overlapping updates, and its last closed opening ids.
+    overlaps: dict[int, tuple[tuple[int, str], ...]] = {}
+    closed_opening_ids: dict[int, tuple[int, ...]] = {}
 
     @property
     def final_update_count(self) -> int:

@@ -61,6 +61,7 @@ from bodega.protocol.topology import ControlState, Topology
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
 _MAX_TICK_LEASE_FRACTION = 1 / 32  # An election loses the time since the last tick, which lengthens leases.
 _MAX_LOST_LEASE_COUNT = 256
+_MAX_CLOSED_OPENING_COUNT = 16  # Per member.
 _MAX_BATCH_EVENTS = 4096
 _MAX_BATCH_RANGE_BYTES = 2**19
 
@@ -154,6 +155,8 @@ class LedgerState:
         if outlier := self.updates.find_refusal(session_id, member_number, update_id):
             return Verdict(False, rejection=Rejection.OUTLIER, outlier=outlier)
         if self.has_expired(session_id):
+            if (session_id, update_id) in self.live.overlaps.get(member_number, ()):
+                return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
             return Verdict(False, rejection=Rejection.SESSION_EXPIRED)
         if session is not None and session.member_number != member_number:
             return _create_ownership_error(session_id)
@@ -215,10 +218,12 @@ class LedgerState:
         deadlines = [session.deadline_ms for session in live.sessions.values()]
         self._earliest_deadline_ms = min(deadlines, default=live.time_ms)
 
-    def _open_session(self, opening: Opening) -> Lease:
+    def _open_session(self, opening: Opening) -> Lease | BodegaError:
         live = self.live
         if session_id := self.find_session(opening):
             return self._create_lease(session_id)
+        if opening.opening_id in live.closed_opening_ids.get(opening.member_number, ()):
+            return SessionExpiredError(f"the session of opening_id={opening.opening_id} has been closed")
         session_id = live.position + 1
         live.sessions[session_id] = Session(
             opening.member_number,
@@ -263,6 +268,9 @@ class LedgerState:
             return None
         if session.member_number != command.member_number:
             return _create_ownership_error(command.session_id)
+        if self.live.rule_version >= 4 and session.opening_id:
+            opening_ids = (*self.live.closed_opening_ids.get(session.member_number, ()), session.opening_id)
+            self.live.closed_opening_ids[session.member_number] = opening_ids[-_MAX_CLOSED_OPENING_COUNT:]
         self._expire_session(command.session_id)
         return None
 
@@ -334,7 +342,7 @@ class LedgerState:
         for shard, ranges in command.shard_ranges.items():
             merged = merge_ranges(session.accepted_ranges.get(shard, b""), ranges)
             if merged is None:
-                return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
+                return self._reject_overlap(command)
             merged_ranges[shard] = merged
         if self.updates.count_refusals(command.session_id, command.member_number) >= MAX_REFUSAL_COUNT:
             return InputError(
@@ -371,6 +379,13 @@ class LedgerState:
         entry = UpdateEntry(update, live.position, live.get_mark())
         self.updates.add_update(entry, command.buffer_norm)
         return self._create_verdict(entry)
+
+    def _reject_overlap(self, command: AcceptCommand) -> Verdict:
+        """Record the verdict, since the accepted ranges that imply it end with the session."""
+        key, overlaps = (command.session_id, command.update_id), self.live.overlaps
+        if self.live.rule_version >= 4 and key not in (keys := overlaps.get(command.member_number, ())):
+            overlaps[command.member_number] = (*keys, key)[-MAX_REFUSAL_COUNT:]
+        return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
 
     def _create_verdict(self, entry: UpdateEntry) -> Verdict:
         update = entry.update

@@ -35,8 +35,11 @@ class UpdateRecorder:
                 self._add_sample(member_number, NormSample(sample.norm, 0, sample.work), sample.buffer_norm)
         is_upgrade = live.rule_version < 4 <= rule_version
         live.rule_version = self.outliers.rule_version = rule_version
-        for norm_sample in live.outliers.delta_samples.values() if is_upgrade else ():
-            self.outliers.record_acceptance(norm_sample)
+        if is_upgrade:
+            for norm_sample in live.outliers.delta_samples.values():
+                self.outliers.record_acceptance(norm_sample)
+            for session_id in live.sessions:  # Their clients speak an earlier protocol, so cannot submit.
+                live.weighting.end_session(session_id)
 
     def remove_member(self, member_number: int) -> None:
         self.outliers.remove_member(member_number)
