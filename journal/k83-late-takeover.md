@@ -10,7 +10,10 @@ The gateway saw no progress, and waited 0.5 s for each of 98 pages.
 A reply says if it skips such tags. The client then looks up its queued records of that shard, and claims those that are unclaimed and in the filter.
 Claiming all of them would have needed no filter, but would have put every member's whole corpus into the claim table at the worst moment.
 
-**Tests.** `tests/simulation/test_freed_tag_overflow.py`, and the last two of `tests/shard/test_freed_tags.py`.
+A model testing that fix showed that a client with 42 million records on one shard was late even without an overflow: it searched its whole queue once per page of 16,384 freed tags.
+Now polls only collect fingerprints, and one search, which first waits 0.1 s per million queued records, covers all that have arrived.
+
+**Tests.** `test_one_slow_search_covers_many_pages_of_freed_tags`, `tests/simulation/test_freed_tag_overflow.py`, and the last two of `tests/shard/test_freed_tags.py`.
 
 **Cost.** Two new reply fields, and a new trailing field in a shard's saved list; older files open unchanged. Overflow blocks the event loop for 0.12 s per million tags. Afterwards a replica holds up to 8 MiB more, and each client
 sends 16 bytes per queued record of the shard, as bulk work. So a very large queue can still take over 30 s to check. False positives, which grow with the overflow, are claimed early.

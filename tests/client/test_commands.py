@@ -242,3 +242,36 @@ def test_trainer_may_terminate_a_forked_worker(create_member):
     process = subprocess.run(command, cwd=data.parent, capture_output=True, text=True, timeout=120)
     assert process.returncode == 0, process.stderr
     assert "trained 200" in process.stdout
+
+
+SPAWNING_TRAINER_SOURCE = """
+import concurrent.futures, multiprocessing, os, signal
+
+def train(weights, batches):
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        for index, batch in enumerate(batches):
+            if not os.path.exists("interrupted"):
+                open("interrupted", "w").close()
+                pool.submit(os.killpg, 0, signal.SIGINT).result()
+    return {name: 0 * tensor for name, tensor in weights.items()}
+"""
+
+
+def test_ctrl_c_lets_a_spawned_worker_finish_the_batch(create_member):
+    credentials, data = create_member("a", range(200))
+    (data.parent / "custom.py").write_text(SPAWNING_TRAINER_SOURCE)
+    command = [
+        *BODEGA_COMMAND,
+        "train",
+        "--credentials",
+        credentials,
+        data,
+        "--trainer",
+        "custom:train",
+        "--json",
+    ]
+    process = subprocess.run(
+        command, cwd=data.parent, capture_output=True, text=True, timeout=120, start_new_session=True
+    )
+    assert "KeyboardInterrupt" not in process.stderr
+    assert json.loads(process.stdout)["trained_record_count"] > 0

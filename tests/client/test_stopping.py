@@ -90,6 +90,23 @@ async def test_iter_tasks_ends_after_stop_during_an_outage(harness):
     assert client.get_statistics().unconfirmed_update_count == 1
 
 
+@pytest.mark.parametrize("max_records", [20, len(TEXTS)])
+@simulate()
+async def test_stop_ends_a_download_or_the_final_wait_during_an_outage(harness, max_records):
+    async with harness.create_client(TEXTS) as client, asyncio.timeout(60):
+        tasks = client.iter_tasks(max_records)
+        await (task := await anext(tasks)).load_model()
+        await task.submit(harness.compute_delta(await harness.train_task(task)))
+        next_task = None if client.get_statistics().is_complete else await anext(tasks)
+        harness.disconnect(client)
+        asyncio.get_running_loop().call_later(5, client.stop)
+        if next_task is not None:
+            await next_task.load_model()
+            assert await harness.train_task(next_task) == []
+        assert await anext(tasks, None) is None
+    assert client.is_stopping
+
+
 @simulate()
 async def test_a_stopped_command_submits_a_slow_batch_while_part_of_the_service_is_down(harness, monkeypatch):
     async def train_until_stopped():

@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
+from bodega.client.pipeline.backlog import Backlog
 from bodega.protocol.shard_messages import TagState
+from bodega.shard import freed_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 
@@ -52,3 +54,22 @@ async def test_taken_over_records_are_claimed_again_after_a_lost_lease(harness):
         await asyncio.sleep(25)
         assert session.has_ended
         assert set(await harness.look_up_texts(survivor, SHARED_TEXTS)) == {TagState.CONTESTED}
+
+
+@simulate(shard_count=1)
+async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypatch):
+    free_matching_entries = Backlog.free_matching_entries
+
+    async def search_slowly(*arguments):
+        await asyncio.sleep(5)  # As with 50 million records.
+        await free_matching_entries(*arguments)
+
+    monkeypatch.setattr(Backlog, "free_matching_entries", search_slowly)
+    monkeypatch.setattr(freed_tags, "_PAGE_TAG_COUNT", 10)
+    async with harness.create_client(SHARED_TEXTS) as holder:
+        await harness.train_task(await anext(holder.iter_tasks(300)))
+        async with harness.create_client(create_texts(3000, "own") + SHARED_TEXTS) as survivor:
+            await anext(survivor.iter_tasks(100))
+            await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == 300, 30)
+            await holder.close()
+            await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 300, 30)

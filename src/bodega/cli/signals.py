@@ -6,6 +6,7 @@ import os
 import signal
 import threading
 from collections.abc import Coroutine, Iterator
+from multiprocessing import resource_tracker
 from typing import Any, TypeVar
 
 import click
@@ -65,3 +66,14 @@ def isolate_forked_processes() -> Iterator[None]:
         yield
     finally:
         is_active = False  # Fork hooks cannot be unregistered.
+
+
+@contextlib.contextmanager
+def block_interrupts() -> Iterator[None]:
+    """Keep Ctrl-C from the processes that this thread starts. Unlike a handler, the mask survives `exec`."""
+    resource_tracker.ensure_running()  # Its start unblocks SIGINT, so it must not happen later.
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)

@@ -19,7 +19,7 @@ import msgspec
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
-from bodega.cli.signals import isolate_forked_processes
+from bodega.cli.signals import block_interrupts, isolate_forked_processes
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
@@ -27,7 +27,7 @@ from bodega.client.fake_training import run_fake_training
 from bodega.client.task import DEFAULT_BATCH_SIZE, Task
 from bodega.client.task_state import SubmitResult
 from bodega.client.update_encoding import Delta
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import cancel_tasks, unwrap_exception_group
@@ -152,7 +152,8 @@ async def _run_trainer(
     def train_task(task: Task) -> Future[SubmitResult]:
         batches = task.iter_batches(batch_size)
         try:
-            delta = trainer(task.load_model(), batches)
+            with block_interrupts():
+                delta = trainer(task.load_model(), batches)
         except StopIteration as error:  # A future cannot carry it, so its caller would wait for ever.
             raise RuntimeError(
                 "the trainer raised StopIteration, as next(batches) does at the end"
@@ -183,6 +184,9 @@ async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) 
                 logger.warning("the service is still unreachable or busy; exiting without waiting for it")
                 return
         training.result()
+    except NotFoundError:
+        if not client.is_stopping:  # Otherwise `load_model` has given up.
+            raise
     finally:
         await cancel_tasks([training])
 

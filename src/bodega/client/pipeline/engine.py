@@ -27,7 +27,7 @@ from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import BodegaError, InputError, SessionExpiredError
+from bodega.protocol.errors import BodegaError, InputError, NotFoundError, SessionExpiredError
 from bodega.protocol.ledger_messages import ReportTask
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.shard_messages import WaitUntilSaved
@@ -164,13 +164,19 @@ class Engine:
         await self.changed.wait_until(lambda: not self.is_running or predicate(), timeout_seconds)
         await self.check_running()
 
-    async def call_service(self, call: Coroutine[Any, Any, ResultT]) -> ResultT:
-        """Await a call that retries for ever, unless the client fails or closes first."""
+    async def call_service(self, call: Coroutine[Any, Any, ResultT]) -> ResultT | None:
+        """Await a call that retries for ever, unless the client fails or closes first.
+
+        Return None if the client is stopped during an outage.
+        """
         task = asyncio.create_task(call)
         task.add_done_callback(lambda _: self.changed.notify_waiters())
         self._service_calls.append(task)
         try:
-            await self.wait_until(task.done)
+            while not task.done():
+                if self.is_stopping and self._outage_monitor.outage:
+                    return None
+                await self.wait_until(task.done, _SAVE_POLL_SECONDS)
             self._unblocked_time = asyncio.get_running_loop().time()
             return task.result()
         finally:
@@ -179,8 +185,18 @@ class Engine:
 
     async def fetch_task_model(self) -> Model:
         if self.models.is_sequential:
-            await self.wait_until(lambda: not self._submissions)
-        return await self.call_service(self.models.fetch_newest_model())
+            await self._wait_for_submissions()
+        if (model := await self.call_service(self.models.fetch_newest_model())) is None:
+            self.models.is_model_outdated = True
+            if (model := self.models.model) is None:
+                raise NotFoundError(
+                    "the client was stopped during an outage, before it had downloaded the model"
+                )
+        return model
+
+    async def _wait_for_submissions(self) -> None:
+        while self._submissions and not (self.is_stopping and self.is_blocked_by_outage):
+            await self.wait_until(lambda: not self._submissions, _SAVE_POLL_SECONDS)
 
     def report_task(self, session: Session, update_id: str, task_number: int, record_count: int) -> None:
         """Tell the ledger of a `mean` run how much this session is training; 0 ends the task."""
@@ -234,8 +250,7 @@ class Engine:
         await self._raise_source_error()
         if not self.is_stopping and not self._is_settled():
             return self._claimer
-        while self._submissions and not (self.is_stopping and self.is_blocked_by_outage):
-            await self.wait_until(lambda: not self._submissions, _SAVE_POLL_SECONDS)
+        await self._wait_for_submissions()
         await self.check_running()
         if not self.is_stopping:
             await self.call_service(self._wait_until_saved())

@@ -28,6 +28,8 @@ _MIN_POLL_SECONDS = 0.5  # A poll that lacks newer claims is replaced no sooner 
 _MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer may be on its way.
 # A search reads a shard's whole queue of unique records, so it waits until the hints name this share of them.
 _MIN_HINTED_FRACTION = 0.02
+# A search for freed tags first waits about as long as it takes, so that one covers many pages of them.
+_SEARCH_DELAY_SECONDS_PER_RECORD = 1e-7
 
 
 @dataclasses.dataclass
@@ -52,7 +54,9 @@ class ClaimWatcher:
         self._freed_positions = np.zeros(backlog.shard_count, "<u8")
         self._uses_sharing_hints = uses_sharing_hints
         self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
+        self._unsearched_fingerprints: dict[int, bytearray] = {}  # Of freed tags, by shard.
         self._overflowed_shards: set[int] = set()  # Their lists had a gap while the backlog was loading.
+        self._page_lock = asyncio.Lock()  # Two polls may report the same gap.
         self._search_lock = asyncio.Lock()
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
@@ -79,6 +83,7 @@ class ClaimWatcher:
         changed = self._backlog.changed
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._search_after_loading())
+            tasks.create_task(self._run_searches())
             while True:
                 await changed.wait_until(
                     lambda: (
@@ -172,10 +177,22 @@ class ClaimWatcher:
             if freed.has_gap:
                 if self._backlog.is_loading:
                     self._overflowed_shards.add(shard)
-                fingerprints += await fetch_overflowed_fingerprints(self._router, self._backlog, shard)
+                async with self._search_lock:
+                    fingerprints += await fetch_overflowed_fingerprints(self._router, self._backlog, shard)
             self._freed_positions[shard] = freed.position
         if fingerprints:
-            await self._backlog.free_matching_entries(shard, create_fingerprint_matcher(fingerprints))
+            self._unsearched_fingerprints.setdefault(shard, bytearray()).extend(fingerprints)
+            self._backlog.changed.notify_waiters()
+
+    async def _run_searches(self) -> None:
+        backlog, fingerprints = self._backlog, self._unsearched_fingerprints
+        while True:
+            await backlog.changed.wait_until(lambda: fingerprints)
+            await asyncio.sleep(_SEARCH_DELAY_SECONDS_PER_RECORD * int(backlog.counts.sum(axis=0).max()))
+            for shard in list(fingerprints):
+                async with self._search_lock:
+                    matcher = create_fingerprint_matcher(fingerprints.pop(shard))
+                    await backlog.free_matching_entries(shard, matcher)
 
     async def _search_after_loading(self) -> None:
         """Repeat the lookups of overflowed tags that covered only a part of the source."""
@@ -194,7 +211,7 @@ class ClaimWatcher:
             await asyncio.sleep(_MIN_POLL_SECONDS)
 
     async def _search_backlog(self, notices: RecordNotices) -> None:
-        async with self._search_lock:
+        async with self._page_lock:
             for shard, freed in notices.freed_tags.items():
                 if freed.position > self._freed_positions[shard]:
                     await self._search_freed_tags(shard, freed)
