@@ -6,6 +6,7 @@ import shutil
 
 from bodega.cluster.launcher import launch_cluster, start_cluster, stop_cluster
 from bodega.cluster.status import fetch_status
+from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import terminate_pids
 from bodega.transport.tls import TlsNetwork
 from tests.cluster.commands import check_model, get_pids, get_status, run_command, train_texts, wait_until
@@ -65,3 +66,12 @@ def test_silent_processes_mean_neither_a_lost_model_nor_a_current_count(start_ne
     terminate_pids([pid for name, pid in pids.items() if name.startswith("server-2-registry")])
     status = get_status(cluster)
     assert (status.done_tag_count, status.accepted_update_count) == (None, None)
+
+
+def test_failing_disks_that_block_every_upload_are_an_outage(start_new_cluster, monkeypatch):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1)
+    failing_names = {"server-1-store"}
+    monkeypatch.setattr(StatusPoll, "has_working_disk", lambda _, name: name not in failing_names)
+    run_command("status", cluster.path)
+    failing_names.add("server-2-store")
+    assert "not serving" in run_command("status", cluster.path, expected_exit_code=1).output

@@ -59,7 +59,8 @@ class ClusterStatus(msgspec.Struct):
     """A count is None unless a majority of its group has answered, and one of them has replayed its log."""
 
     run_id: str
-    # Every group has a leader, the shards match the ledger, a gateway responds and the model has a copy.
+    # Every group has a leader, the shards match the ledger, a gateway responds, the model has a copy, and
+    # failing disks do not block every upload.
     is_serving: bool
     is_healthy: bool  # There is no problem.
     done_tag_count: int | None
@@ -219,6 +220,8 @@ def _build_status(
     )
     gateways = topology.get_process_names(ProcessRole.GATEWAY)  # A run of version 0.1.0 has none at first.
     has_gateway = not gateways or any(name in poll.statuses for name in gateways)
+    failing_names = {name for name in poll.statuses if not poll.has_working_disk(name)}
+    can_upload = topology.is_blob_quorum(topology.processes.keys() - failing_names)
 
     has_outlier = summary is not None and (
         summary.norm_ratios or any(totals.refused_update_count for totals in summary.members.values())
@@ -230,7 +233,7 @@ def _build_status(
 
     return ClusterStatus(
         run_id=cluster.read_config().plan.manifest.run_id,
-        is_serving=has_model and has_gateway and are_groups_serving(poll, groups),
+        is_serving=has_model and has_gateway and can_upload and are_groups_serving(poll, groups),
         is_healthy=not problems,
         done_tag_count=poll.sum_current_metric(topology.replicas, "done_tag_count"),
         accepted_update_count=get_ledger_count(

@@ -37,18 +37,34 @@ async def follow_control_state(
 ) -> None:
     """A restored ledger lacks the later revocations, so the file keeps all that this process has seen."""
     revoked_members = set(load_control_state(path, router.topology).revoked_members)
-    known_digest = -1
-    while True:
-        try:
-            state = await router.call_leader(WatchControlState(known_digest, _POLL_SECONDS))
-            if state is not None:
-                apply_state(state)
-                revoked_members.update(state.revoked_members)
-                saved = SavedControlState(router.topology, sorted(revoked_members), run_id)
+    has_unsaved_state = asyncio.Event()
+
+    async def save_states() -> None:
+        """Runs apart from the polls, so that a hung disk delays no revocation."""
+        while True:
+            await has_unsaved_state.wait()
+            has_unsaved_state.clear()
+            saved = SavedControlState(router.topology, sorted(revoked_members), run_id)
+            try:
                 await asyncio.to_thread(
                     write_checked_file, router.runtime.disk, path, saved, CONTROL_FORMAT_VERSION
                 )
-                known_digest = state.digest
-        except (BodegaError, OSError) as error:
-            logger.warning("cannot follow the control state: %s", error)
-            await asyncio.sleep(_RETRY_SECONDS)
+            except OSError as error:
+                logger.warning("cannot save the control state: %s", error)
+                has_unsaved_state.set()
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    known_digest = -1
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(save_states())
+        while True:
+            try:
+                state = await router.call_leader(WatchControlState(known_digest, _POLL_SECONDS))
+                if state is not None:
+                    apply_state(state)
+                    revoked_members.update(state.revoked_members)
+                    has_unsaved_state.set()
+                    known_digest = state.digest
+            except (BodegaError, OSError) as error:
+                logger.warning("cannot follow the control state: %s", error)
+                await asyncio.sleep(_RETRY_SECONDS)

@@ -1,0 +1,37 @@
+"""A process follows revocations whatever its disk does."""
+
+import asyncio
+import threading
+from unittest import mock
+
+from bodega.node.control import follow_control_state, load_control_state
+from bodega.protocol.topology import ControlState, Topology
+from bodega.runtime.disk import Disk
+from bodega.runtime.tasks import cancel_tasks
+from tests.waiting import wait_until
+
+TOPOLOGY = Topology(1, {}, {})
+
+
+def test_revocations_apply_while_a_sync_hangs_and_are_saved_afterwards(tmp_path):
+    disk, may_sync, path = Disk(), threading.Event(), tmp_path / "process.control"
+    disk.sync_file = mock.Mock(side_effect=lambda _: may_sync.wait())
+
+    async def revoke_members():
+        states, applied_states = asyncio.Queue(), []
+        router = mock.Mock(
+            topology=TOPOLOGY, call_leader=lambda _: states.get(), runtime=mock.Mock(disk=disk)
+        )
+        follower = asyncio.create_task(follow_control_state(router, path, "", applied_states.append))
+        try:
+            states.put_nowait(ControlState(TOPOLOGY, [1]))
+            await wait_until(lambda: disk.sync_file.called)
+            states.put_nowait(ControlState(TOPOLOGY, [1, 2]))
+            await wait_until(lambda: applied_states[-1].revoked_members == [1, 2])
+            may_sync.set()
+            await wait_until(lambda: load_control_state(path, TOPOLOGY).revoked_members == [1, 2])
+        finally:
+            may_sync.set()
+            await cancel_tasks([follower])
+
+    asyncio.run(revoke_members())
