@@ -12,6 +12,7 @@ from bodega.ledger.database import DATABASE_FILE_NAME
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.history import HistoryMark
+from bodega.protocol.limits import MAX_SERVER_FRAME_BYTES
 from tests.ledger.mean_ledger import open_database
 from tests.ledger.test_database import SESSION_ID
 from tests.ledger.test_database_errors import save_updates
@@ -317,3 +318,19 @@ def test_concurrent_openings_count_toward_the_quota(check_ledger):
         assert ledger.service._state.member_session_counts[1] == quota
 
     check_ledger(run_scenario)
+
+
+def test_a_page_of_a_large_models_versions_fits_a_frame(check_ledger):
+    async def list_versions(ledger):
+        stores = ("server-1-store", "server-2-store")
+        slices = 256 * (messages.ModelSlice(DIGEST, 2**26, stores, DIGEST, stores),)
+        for version in range(600):
+            ledger.service._database.add_model(
+                model := messages.ModelVersion(version, DIGEST, version, None, slices)
+            )
+        ledger.service._state.live.model = model
+        page = await ledger.call(messages.ListModelVersions(0), NODE)
+        assert page
+        assert len(msgspec.msgpack.encode(page)) < MAX_SERVER_FRAME_BYTES
+
+    check_ledger(list_versions)

@@ -40,7 +40,7 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.member_issuer import certify_member
 from bodega.transport.service import ServiceContext
 
-_MAX_LISTED_ROWS = 16_384
+_MAX_LISTED_ROWS = 16_384  # Updates, or slices of model versions, so that a reply fits a frame.
 _MIN_REPLIES_PER_ITERATION = 24
 _MAX_REPLY_ITERATIONS = 4
 _MAX_QUEUED_REQUESTS_PER_SESSION = 4  # A client repeats its request for as long as nothing commits.
@@ -293,7 +293,8 @@ class LedgerLeader:
         versions = range(
             request.first_version, 0 if self._live.model is None else self._live.model.version + 1
         )
-        return self._database.read_models(versions[: min(request.max_count, _MAX_LISTED_ROWS)])
+        slice_count = len(self._live.model.weight_locations) if self._live.model else 1
+        return self._database.read_models(versions[: min(request.max_count, _MAX_LISTED_ROWS // slice_count)])
 
     async def publish_model_version(self, peer: Peer, request: messages.PublishModelVersion) -> Any:
         await self._check_marks([request.mark])
