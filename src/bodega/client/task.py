@@ -128,7 +128,7 @@ class _BaseTask:
     def mark_declined(self, task_indexes: Iterable[int]) -> None:
         """State that this client will never train these records. They stay available to other members.
 
-        They stay claimed for up to ten leases, so prefer the client's `record_filter`.
+        They stay claimed for up to ten leases plus the task that runs then, so prefer `record_filter`.
         """
         self._state.records.mark_records(task_indexes, Mark.DECLINED)
 
@@ -175,7 +175,7 @@ class Task(_BaseTask):
         return call_on_loop(self._loop, self._state.records.owner_pid, coroutine)
 
     def load_model(self) -> Tensors:
-        """Return new writable arrays of the version that was the newest at about this task's first call."""
+        """Return new writable arrays of this task's version: the newest, unless a prefetch is late."""
         return self._call_on_loop(self._state.load_model())
 
     def wait_for_lease(self) -> bool:
@@ -209,7 +209,7 @@ class Task(_BaseTask):
     ) -> SubmitResult:
         """Submit the weight change of the trained records, and retry until there is a verdict.
 
-        InputError means that nothing was sent: the delta does not match the model, or it is ambiguous which
+        InputError means that nothing was accepted: the delta does not match the model, or it is unclear which
         batches it contains. Correct that and submit again. After a verdict, another call returns that
         verdict and ignores its delta. A `mean` run's refusal of an outlier is a verdict that is raised as
         InputError; a later task gets its records.

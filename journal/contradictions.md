@@ -1,0 +1,27 @@
+# Contradictions in the documents of 0.3.0
+
+A model that listed the project's promises found 23 places where two texts disagreed. Where the system broke the stronger text, that became a bug.
+
+| | Subject | Outcome |
+|---|---|---|
+| D1 | Takeover beside other work | P4 stands: K83, K84. |
+| D2 | When the simulator checks P4 | P4 stands. docs/simulation.md says which faults the check excuses. |
+| D3 | A majority serves | Only once its members have finished the restart protocol. A survivor cannot prove that its disk is current, so no safe fix is known; the guarantee now says so. |
+| D4 | Starting a dead node empty | K10. |
+| D5 | An accepted update that counts for nothing | Left as it is, and an exception to P1. It needs a run of 0.2.0 that was stopped while it deferred an update with a root mean square over 1,000, which would destroy the model. Logs of 0.3.0 replay that rule. |
+| D6 | Which stores hold an update | Any two on different servers. P1's text was outdated. |
+| D7 | A restore is detected | By each member that ran after the copy. A consistent copy does not show its age. |
+| D8 | The progress timeout | One for an idle trainer, two while it waits for the service. All three texts now say that. |
+| D9 | No key service | The member keeps its lease, and trains what it has tagged. |
+| D10, D20 | The key quota counts repeats | See the tagging bugs in the index. |
+| D11, D12 | Linking tags by order | K72. Tags can still be linked by their set of members, as docs/security.md says. |
+| D13 | A member's guesses | One quota per key node. |
+| D14 | P7's scope | It includes the gateway. |
+| D15 | The first batch of a mass join | The README gives the smaller servers' figures too. |
+| D16 | An outage expires nobody | K85. |
+| D17 | The effect of one server's failure | The runbook links the measured stalls. The queue of 122 s is still only suspected to be gone. |
+| D18 | BatchNorm's statistics and skipped steps | K177. |
+| D19 | A repeat's verdict | K107. |
+| D21 | Unbounded waits | Attempts are bounded; retrying an unavailable service is not. After `stop()` the client waits only to save finished work (K112). |
+| D22 | The exit code of `status` | 0 while the cluster serves, also with a lost old version. |
+| D23 | Docstrings of `Task` | Corrected to the guide. |
