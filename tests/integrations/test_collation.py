@@ -340,7 +340,7 @@ def test_collator_that_tokenizes_and_filters():
     def collate_texts(texts):
         return drop_long_items([{"input_ids": list(text.encode())} for text in texts])
 
-    assert collate_batch(collate_texts, ["a", "far too long", "b"], [0, 1, 2])[1:] == ([0, 2], [1], [])
+    assert collate_batch(collate_texts, ["a", "far too long", "b"], [0, 1, 2])[1:4] == ([0, 2], [1], [])
 
 
 def test_collator_that_keeps_tokens_for_the_next_batch_is_refused():

@@ -18,7 +18,14 @@ from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import load_weights, submit_weights
 from tests.integrations.known_gap import check_gap, expect_gap
 from tests.integrations.test_plain_loops import Learner, skip_while_another_thread_steps
-from tests.integrations.test_step_account import Loop, prefetch_steps
+from tests.integrations.test_step_account import (
+    Loop,
+    ModelWithoutHooks,
+    add_regularizer_pass,
+    concatenate_slices,
+    move_steps,
+    prefetch_after_first_step,
+)
 
 pytestmark = expect_gap
 
@@ -83,45 +90,6 @@ def test_plain_loop_covers_only_trained_records(counting_run, client, compute_de
     del learner  # Its parameters must exist during `submit`.
 
 
-def skip_copies_before_forward_pass(loop):
-    for batches in loop.iter_steps():
-        loop.train_steps([[ids.clone() for ids in batches][:1]])
-
-
-def discard_later_losses_of_copies(loop):
-    for batches in loop.iter_steps():
-        losses = [loop.compute_loss(ids) for ids in batches.copy()]
-        losses[0].backward()
-        loop.optimizer.step()
-
-
-def drop_rows_in_loop_body(loop):
-    for (ids,) in loop.iter_steps(1):
-        loop.train_steps([[ids[1:]]])
-
-
-def prefetch_after_first_step(loop):
-    loop.train_steps(itertools.islice(steps := loop.iter_steps(2), 1))
-    loop.train_steps(prefetch_steps(steps, list))
-
-
-@pytest.mark.parametrize(
-    "train_task",
-    [
-        skip_copies_before_forward_pass,
-        discard_later_losses_of_copies,
-        drop_rows_in_loop_body,
-        prefetch_after_first_step,
-    ],
-)
-def test_iter_steps_covers_exactly_the_trained_records(counting_run, client, train_task):
-    def submit_update():
-        train_task(loop := Loop(client))
-        return submit_weights(loop.task, loop.model)
-
-    check_done_count(counting_run, submit_update)
-
-
 def test_constant_loss_is_accepted(client):
     task, learner = next(client.iter_tasks()), Learner()
     for step, batch in enumerate(task.iter_batches(4)):
@@ -144,13 +112,6 @@ def test_decline_of_a_whole_batch_can_be_revoked(client):
     assert task.record_count == 1
 
 
-def test_backward_pass_per_concatenated_slice_is_accepted(client):
-    loop = Loop(client)
-    for batches in loop.iter_steps():
-        with expect_no_refusal("a batch had no backward pass"):
-            loop.train_steps([[torch.cat(batches[:2]), torch.cat(batches[2:])]])
-
-
 def test_training_can_continue_after_a_baseline_evaluation(client):
     loop = Loop(client)
     loop.train_steps(itertools.islice(steps := loop.iter_steps(), 1))
@@ -160,40 +121,6 @@ def test_training_can_continue_after_a_baseline_evaluation(client):
     loop.train_steps(steps)
     with expect_no_refusal("reset by load_weights"):
         submit_weights(loop.task, loop.model)
-
-
-def backpropagate_copies(model, batches):
-    copies = [ids.to("cpu") for ids in batches]
-    sum(model(ids)["loss"] for ids in copies).backward()
-
-
-def test_compiled_model_may_sum_the_losses_of_copies(client):
-    torch.compiler.reset()
-    loop = Loop(client)
-    model = torch.compile(loop.model, backend="aot_eager")
-    for batches in loop.iter_steps(2):
-        backpropagate_copies(model, batches)
-        with expect_no_refusal("a batch had no backward pass"):
-            loop.optimizer.step()
-
-
-def test_regularizer_may_follow_one_backward_pass_of_three_copies(client):
-    loop = Loop(client)
-    for batches in loop.iter_steps(3):
-        backpropagate_copies(loop.model, batches)
-        loop.model.counts.square().mean().backward()
-        with expect_no_refusal("a batch had no backward pass"):
-            loop.optimizer.step()
-
-
-def test_first_step_of_a_device_wrapper_may_be_skipped(client):
-    def move_steps(steps):
-        for batches in steps:
-            yield [ids.to("cpu") for ids in batches]
-
-    loop = Loop(client)
-    with expect_no_refusal("was read ahead"):
-        loop.train_steps(itertools.islice(move_steps(loop.iter_steps(2)), 1, None))
 
 
 def test_untokenized_item_that_a_placeholder_replaces_is_left_out():
@@ -213,3 +140,37 @@ def test_text_that_a_shuffling_packer_has_no_room_for_is_left_out():
     for _ in range(20):
         batch = collate_batch(collate_texts, list("abcdef"), list(b"abcdef"))
         check_gap(batch.indexes == sorted(batch.data[0].tolist()), f"indexes={batch.indexes}")
+
+
+def train_first_copy(loop):
+    for batches in loop.iter_steps():
+        loop.train_steps([batches.copy()[:1]])
+
+
+def drop_rows_in_loop_body(loop):
+    for (ids,) in loop.iter_steps(1):
+        loop.train_steps([[ids[1:]]])
+
+
+@pytest.mark.parametrize("train_task", [train_first_copy, drop_rows_in_loop_body, prefetch_after_first_step])
+def test_loop_with_unknown_inputs_covers_only_trained_records(counting_run, client, train_task):
+    def submit_update():
+        train_task(loop := Loop(client, ModelWithoutHooks))
+        return submit_weights(loop.task, loop.model)
+
+    check_done_count(counting_run, submit_update)
+
+
+@pytest.mark.parametrize("run_backward", [concatenate_slices, add_regularizer_pass])
+def test_two_backward_passes_for_three_unknown_inputs_are_accepted(client, run_backward):
+    loop = Loop(client, ModelWithoutHooks)
+    for batches in loop.iter_steps():
+        run_backward(loop, batches)
+        with expect_no_refusal("a batch had no backward pass"):
+            loop.optimizer.step()
+
+
+def test_device_wrapper_with_unknown_inputs_may_skip_its_first_step(client):
+    loop = Loop(client, ModelWithoutHooks)
+    with expect_no_refusal("was read ahead"):
+        loop.train_steps(itertools.islice(move_steps(loop.iter_steps(2)), 1, None))

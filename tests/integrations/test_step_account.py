@@ -5,6 +5,7 @@ import contextlib
 import copy
 import gc
 import itertools
+import pickle
 import weakref
 
 import pytest
@@ -16,20 +17,27 @@ require_modules("torch", "accelerate")
 import torch
 from accelerate import Accelerator
 from torch.utils.checkpoint import checkpoint
+from torch.utils.data import default_collate
 
 import bodega
-from bodega.integrations.pytorch import iter_steps, load_weights, submit_weights
+from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from bodega.integrations.task_account import get_account
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 from tests.integrations.test_pytorch import ONCE_EACH, compute_gradients, start_task, train_remaining_records
 
 
+class ModelWithoutHooks(CountingModel):
+    """Its inputs are unknown to the client, as in a loop that changes their values or calls submodules."""
+
+    __call__ = CountingModel.forward
+
+
 class Loop:
     """The first task of a client, which has all records."""
 
-    def __init__(self, client):
-        self.client, self.model, self.task = client, CountingModel(), next(client.iter_tasks())
+    def __init__(self, client, create_model=CountingModel):
+        self.client, self.model, self.task = client, create_model(), next(client.iter_tasks())
         self.dataset, self.optimizer = start_task(self.task, self.model)
 
     def iter_steps(self, accumulation_steps=3):
@@ -50,9 +58,12 @@ class Loop:
 
 
 @pytest.fixture
-def loop(counting_run):
+def loop(counting_run, request):
     with counting_run.create_client() as client:
-        yield Loop(client)
+        yield Loop(client, getattr(request, "param", CountingModel))
+
+
+use_both_models = pytest.mark.parametrize("loop", [CountingModel, ModelWithoutHooks], indirect=True)
 
 
 def sum_losses(loop, batches):
@@ -110,6 +121,7 @@ def sum_two_losses(loop, batches):
     sum([*map(loop.compute_loss, batches)][:2]).backward()
 
 
+@use_both_models
 @pytest.mark.parametrize("has_closure", [False, True])
 @pytest.mark.parametrize(
     ("run_backward", "record_count"),
@@ -177,16 +189,17 @@ def fail_during_backward(loop, batches):
 
 
 @pytest.mark.parametrize(
-    ("run_backward", "message"),
+    ("loop", "run_backward", "message"),
     [
-        (skip_first_batch, "a batch had no backward pass"),
-        (slice_batches, "a batch had no backward pass"),
-        (run_backward_for_first_copy, "a batch had no backward pass"),
-        (run_backward_for_last_copy, "a batch had no backward pass"),
-        (zero_before_each_batch, "cleared between two batches"),
-        (zero_before_step, "all were set to 0"),
-        (fail_during_backward, "left a part of its gradient"),
+        (ModelWithoutHooks, skip_first_batch, "a batch had no backward pass"),
+        (ModelWithoutHooks, slice_batches, "a batch had no backward pass"),
+        (ModelWithoutHooks, run_backward_for_first_copy, "a batch had no backward pass"),
+        (ModelWithoutHooks, run_backward_for_last_copy, "a batch had no backward pass"),
+        (CountingModel, zero_before_each_batch, "cleared between two batches"),
+        (CountingModel, zero_before_step, "all were set to 0"),
+        (CountingModel, fail_during_backward, "left a part of its gradient"),
     ],
+    indirect=["loop"],
 )
 def test_step_with_an_unattributable_loss_is_refused(loop, run_backward, message):
     steps = loop.iter_steps()
@@ -194,6 +207,107 @@ def test_step_with_an_unattributable_loss_is_refused(loop, run_backward, message
     with pytest.raises(bodega.InputError, match=message):
         loop.optimizer.step()
     assert loop.task.record_count == 0
+
+
+def concatenate_slices(loop, batches):
+    compute_gradients(loop.model, [torch.cat(batches[:2]), torch.cat(batches[2:])])
+
+
+def add_regularizer_pass(loop, batches):
+    sum_losses_of_copies(loop, batches)
+    (0 * loop.model.counts.square().mean()).backward()
+
+
+def run_forward_for_first_copy(loop, batches):
+    compute_gradients(loop.model, [ids.clone() for ids in batches][:1])
+
+
+def discard_later_losses_of_copies(loop, batches):
+    loss, *_ = map(loop.compute_loss, batches.copy())
+    loss.backward()
+
+
+def bypass_model_for_some_rows(loop, batches):
+    for ids in batches:
+        (loop.compute_loss(ids[1:]) + loop.model.forward(ids[:1])["loss"]).backward()
+
+
+def reuse_input_buffer(loop, batches):
+    buffer = torch.empty_like(batches[0])
+    compute_gradients(loop.model, map(buffer.copy_, batches.copy()[1:]))
+
+
+@pytest.mark.parametrize(
+    ("run_backward", "record_count"),
+    [
+        (concatenate_slices, 45),
+        (add_regularizer_pass, 45),
+        (bypass_model_for_some_rows, 45),
+        (skip_first_batch, 30),
+        (slice_batches, 30),
+        (reuse_input_buffer, 30),
+        (run_backward_for_first_copy, 15),
+        (run_backward_for_last_copy, 15),
+        (run_forward_for_first_copy, 15),
+        (discard_later_losses_of_copies, 15),
+    ],
+)
+def test_batches_that_reach_the_model_count(counting_run, loop, run_backward, record_count):
+    for batches in loop.iter_steps():
+        run_backward(loop, batches)
+        loop.optimizer.step()
+    assert loop.submit_and_finish() == record_count
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize(
+    ("batch_size", "collate_fn"), [(1, default_collate), (5, default_collate), (5, torch.stack)]
+)
+def test_rows_that_the_loop_body_drops_are_declined(counting_run, loop, batch_size, collate_fn):
+    load_weights(loop.task, loop.model)
+    dataset = TaskDataset(loop.task, lambda row: torch.tensor([row["id"], 0]))
+    for (tokens,) in iter_steps(dataset, loop.optimizer, batch_size=batch_size, collate_fn=collate_fn):
+        loop.train_steps([[tokens[tokens[:, 0] % 3 > 0, :-1]]])
+    assert loop.submit_and_finish() == 30
+    assert counting_run.fetch_counts() == [index % 3 > 0 for index in range(RECORD_COUNT)]
+
+
+def test_dropped_row_of_an_unknown_item_is_refused(loop):
+    def collate_ids(ids):
+        return torch.tensor(sorted(ids))[:, None]
+
+    (ids,) = next(steps := iter_steps(loop.dataset, loop.optimizer, batch_size=5, collate_fn=collate_ids))
+    with contextlib.closing(steps), pytest.raises(bodega.InputError, match="1 of the 5 rows"):
+        loop.train_steps([[ids[1:]]])
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 3])
+def test_last_time_step_of_a_time_major_batch_may_be_omitted(counting_run, loop, batch_size):
+    def collate_ids(ids):
+        return torch.tensor([ids, [100] * len(ids)])
+
+    for (tokens,) in iter_steps(loop.dataset, loop.optimizer, batch_size=batch_size, collate_fn=collate_ids):
+        loop.train_steps([[tokens[:-1]]])
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_compiled_model_may_sum_the_losses_of_copies_and_is_compiled_once(counting_run, loop):
+    torch.compiler.reset()
+    loop.model = torch.compile(loop.model, backend="aot_eager", fullgraph=True)
+    with torch._dynamo.config.patch(error_on_recompile=True):
+        for batches in loop.iter_steps():
+            sum_losses_of_copies(loop, batches)
+            loop.optimizer.step()
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_model_that_is_saved_during_an_iteration_does_not_need_bodega(loop):
+    for (ids,) in loop.iter_steps(1):
+        assert b"bodega" not in (data := pickle.dumps(loop.model))
+        assert pickle.loads(data)(ids) == copy.deepcopy(loop.model)(ids) == loop.model(ids)
+    assert not loop.model._forward_hooks
 
 
 def test_gradients_that_are_computed_as_zero_count(loop):
@@ -209,6 +323,7 @@ def prefetch_steps(steps, copy_batches):
         yield batches
 
 
+@use_both_models
 @pytest.mark.parametrize("copy_batches", [list, lambda batches: batches], ids=["copied", "same"])
 def test_prefetcher_is_refused_at_its_first_step(loop, copy_batches):
     with pytest.raises(bodega.InputError, match="read ahead"):
@@ -216,12 +331,14 @@ def test_prefetcher_is_refused_at_its_first_step(loop, copy_batches):
     assert submit_weights(loop.task, loop.model).rejection == "no_records"
 
 
+@use_both_models
 def test_prefetcher_around_another_wrapper_is_refused(loop):
     steps = (batches for batches in loop.iter_steps(1))
     with pytest.raises(bodega.InputError, match="read ahead"):
         loop.train_steps(itertools.islice(prefetch_steps(steps, list), 2))
 
 
+@use_both_models
 def test_step_on_a_copy_of_the_previous_batches_is_refused(loop):
     previous_batches = None
     for batches in itertools.islice(loop.iter_steps(1), 2):
@@ -231,7 +348,33 @@ def test_step_on_a_copy_of_the_previous_batches_is_refused(loop):
         previous_batches = list(batches)
 
 
-@pytest.mark.parametrize("wrap_steps", [iter, lambda steps: (batches for batches in steps)])
+def prefetch_after_first_step(loop):
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(2), 1))
+    loop.train_steps(prefetch_steps(steps, list))
+
+
+def test_prefetcher_that_starts_after_the_first_step_is_refused(counting_run, loop):
+    with pytest.raises(bodega.InputError, match="read ahead"):
+        prefetch_after_first_step(loop)
+    assert loop.submit_and_finish() == 10
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def move_steps(steps):
+    for batches in steps:
+        yield [ids.clone() for ids in batches]
+
+
+@pytest.mark.parametrize(
+    ("loop", "wrap_steps"),
+    [
+        (CountingModel, iter),
+        (CountingModel, move_steps),
+        (ModelWithoutHooks, iter),
+        (ModelWithoutHooks, lambda steps: (batches for batches in steps)),
+    ],
+    indirect=["loop"],
+)
 def test_first_iteration_may_be_skipped(counting_run, loop, wrap_steps):
     for index, (ids,) in enumerate(wrap_steps(loop.iter_steps(1))):
         if index:

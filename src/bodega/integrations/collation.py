@@ -39,19 +39,23 @@ class CollatedBatch(NamedTuple):
     data: Any
     indexes: list[int]  # Of the items in `data`.
     rejected_indexes: list[int]  # Of the items that the collator leaves out however much room it has.
-    unused_indexes: list[int]  # Of an empty batch's items: all are filtered out, or they fill no block.
+    unused_indexes: list[int]  # Of an empty batch's items: they fill no block of a packer.
+    has_ordered_rows: bool  # Row i of `data` is known to be item `indexes[i]`.
 
 
 def collate_batch(collate_items: Collator, items: list[Any], indexes: list[int]) -> CollatedBatch:
     if collate_items is torch.utils.data.default_collate:
-        return CollatedBatch(collate_items(items), indexes, [], [])
+        return CollatedBatch(collate_items(items), indexes, [], [], has_ordered_rows=True)
     probe = _CollatorProbe(collate_items, items)
     data = collate_items(copy_containers(items))
     positions = [position for position, item in enumerate(items) if item is not None]
     kept, deferred = probe.find_kept_positions(data, positions) if positions else ([], [])
     rejected = sorted(set(range(len(items))).difference(kept, deferred))
-    groups = kept, rejected, [] if kept else deferred
-    return CollatedBatch(data, *([indexes[position] for position in group] for group in groups))
+    kept_indexes, rejected_indexes, unused_indexes = (
+        [indexes[position] for position in group] for group in (kept, rejected, [] if kept else deferred)
+    )
+    has_ordered_rows = _has_ordered_rows(data, [items[position] for position in kept])
+    return CollatedBatch(data, kept_indexes, rejected_indexes, unused_indexes, has_ordered_rows)
 
 
 class _CollatorProbe:
@@ -115,7 +119,7 @@ class _CollatorProbe:
             return True
         rows = _list_unpadded_rows(data)
         if all(ids is not None for ids in tokens.values()):
-            return all(map(_is_row_of_item, rows, tokens.values()))
+            return min(map(_compute_agreement, rows, tokens.values())) > 0.5  # Some may be masked.
         if not all(map(np.size, rows)):
             return False
         if sum(map(np.size, rows)) < batch_tokens.size:  # A packer's blocks have no padding.
@@ -287,11 +291,18 @@ def _list_unpadded_rows(data: Any) -> list[Any]:
     return [row[row_mask] for row, row_mask in zip(rows, row_masks, strict=True)]
 
 
-def _is_row_of_item(row: Any, ids: Any) -> bool:
-    """Return whether most tokens agree at the start or at the end, as after truncation or masking."""
+def _has_ordered_rows(data: Any, items: list[Any]) -> bool:
+    tokens = list(map(find_tokens, items))
+    if any(ids is None for ids in tokens) or len(rows := _list_unpadded_rows(data)) != len(items):
+        return False
+    return _get_shape(data)[:1] == (len(items),) and set(map(_compute_agreement, rows, tokens)) == {1}
+
+
+def _compute_agreement(row: Any, ids: Any) -> float:
+    """Return the fraction of equal tokens at the start or at the end, which truncation leaves at 1."""
     ids, length = ids.ravel(), min(row.size, ids.size)
     parts = (slice(length), slice(-length, None)) if length else ()
-    return any(2 * np.count_nonzero(row[part] == ids[part]) > length for part in parts)
+    return max((float(np.count_nonzero(row[part] == ids[part]) / length) for part in parts), default=0)
 
 
 def _list_unmatched_positions(tokens: dict[int, Any], batch_tokens: Any) -> list[int]:

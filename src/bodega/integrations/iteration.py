@@ -5,6 +5,7 @@ a batch are that batch's forward pass, so a backward pass shows which batches it
 """
 
 import contextlib
+import functools
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -13,15 +14,10 @@ from typing import Any, SupportsIndex
 import torch
 from torch.utils._pytree import register_pytree_node
 
-from bodega.client.optimizer_steps import iter_frames
+from bodega.integrations.autograd_graph import get_compilation_count, get_node_count, list_nodes, list_roots
+from bodega.integrations.model_calls import ModelCalls
 
-# They belong to a parameter. Autocast shares the second among the batches.
-_SHARED_NODE_NAMES = ("torch::autograd::AccumulateGrad", "ToCopyBackward0")
 _MAX_METRIC_NODE_COUNT = 16  # More nodes than this outside any backward pass are taken for a forward pass.
-
-
-def get_node_count() -> int:
-    return int(torch._C._autograd._get_sequence_nr())
 
 
 class Iteration:
@@ -31,8 +27,9 @@ class Iteration:
 
     remainder = -1  # To Accelerate: no batch is padded.
 
-    def __init__(self, batch_count: int, empty_positions: set[int]) -> None:
-        self.batch_count = batch_count
+    def __init__(self, calls: ModelCalls, empty_positions: set[int]) -> None:
+        self.batch_count = len(calls.batches)
+        self._calls = calls
         self.has_cleared_gradients = False
         self.was_read = False
         self._empty_positions = empty_positions
@@ -47,6 +44,7 @@ class Iteration:
         self._slice_spans: dict[int, range] = {}
         self._covered_slice_positions: set[int] = set()
         self._initial_node_count = get_node_count()
+        self._initial_compilation_count = get_compilation_count()
         self._graph_span = range(0)  # The node numbers of the latest backward pass.
         self._node_count_after_backward = 0  # Checkpointing creates nodes during the pass.
 
@@ -80,10 +78,16 @@ class Iteration:
 
     def record_backward(self, was_cleared: bool) -> None:
         if was_cleared:
+            self._calls.clear_gradients()
             self._covered_slice_positions.clear()
             self.has_cleared_gradients = True
             self._covered_positions, self._unattributed_count, self._highest_node_number = set(), 0, -1
-        if self.batch_count == 1 or not (roots := _list_roots(self._thread_id)):
+        roots = list_roots(self._thread_id)
+        list_graph_nodes = functools.cache(lambda: list_nodes(roots))
+        only_position = self._find_only_new_position()
+        if only_position is None or not self._calls.record_batch_backward(only_position):
+            self._calls.record_backward(list_graph_nodes())
+        if self.batch_count == 1 or not roots:
             self._unattributed_count += 1
             return
         torch.autograd.Variable._execution_engine.queue_callback(self._finish_backward)
@@ -91,9 +95,8 @@ class Iteration:
         if numbers == self._root_numbers and not was_cleared:
             return
         self._root_numbers = numbers
-        closed_positions = {position for position, _ in self._closed_spans}
-        if not (self._open_spans and closed_positions <= self._covered_positions):  # Else the roots suffice.
-            numbers = _list_node_numbers(roots)
+        if only_position is None:  # Else the roots suffice.
+            numbers = [node._sequence_nr() for node in list_graph_nodes()]
         positions = {
             position for position, span in self._closed_spans if any(map(span.__contains__, numbers))
         }
@@ -121,12 +124,25 @@ class Iteration:
         positions = self._list_uncovered_positions()
         return positions if positions <= self._list_forward_positions() else None
 
+    def _find_only_new_position(self) -> int | None:
+        """Return the position of the current batch, unless another one awaits a backward pass too."""
+        if self.batch_count == 1:
+            return 0
+        closed_positions = {position for position, _ in self._closed_spans}
+        return (
+            self._open_spans[-1][0]
+            if self._open_spans and closed_positions <= self._covered_positions
+            else None
+        )
+
     def _finish_backward(self) -> None:
         if threading.get_ident() == self._thread_id:
             self._node_count_after_backward = get_node_count()
 
     def _has_unused_forward_pass(self) -> bool:
         """Return whether a forward pass outside the spans precedes the graph or follows its backward pass."""
+        if get_compilation_count() != self._initial_compilation_count:
+            return False
         graph = self._graph_span
         numbers = {
             *range(self._initial_node_count, graph.start),
@@ -204,23 +220,3 @@ class BatchList(list[Any]):
 
 
 register_pytree_node(BatchList, lambda batches: (batches.copy(), None), lambda batches, _: list(batches))
-
-
-def _list_roots(thread_id: int) -> list[Any]:
-    """Return the nodes from which the thread's backward pass started.
-
-    A hook runs on a device's thread, and reentrant checkpointing nests passes in the outermost one.
-    """
-    engine_code = torch.autograd.graph._engine_run_backward.__code__
-    frames = iter_frames(sys._current_frames().get(thread_id))
-    calls = [frame for frame in frames if frame.f_code is engine_code]
-    outputs = calls[-1].f_locals["t_outputs"] if calls else ()
-    return [output.grad_fn for output in outputs if getattr(output, "grad_fn", None)]
-
-
-def _list_node_numbers(roots: list[Any]) -> list[int]:
-    nodes, visited = list(roots), {None, *roots}
-    for node in nodes:
-        nodes += (children := {child for child, _ in node.next_functions} - visited)
-        visited |= children
-    return [node._sequence_nr() for node in nodes if node in roots or node.name() not in _SHARED_NODE_NAMES]

@@ -58,7 +58,7 @@ def iter_steps(
         raise InputError(
             "iter_steps deals the records to the ranks itself; pass shuffle instead of a sampler"
         )
-    tracker = StepTracker(dataset.task.update_id, optimizer)
+    tracker = StepTracker(dataset.task, optimizer)
 
     def iter_pass(
         indexes: Sequence[int], sampling: dict[str, Any], can_start_step: Callable[[], bool]

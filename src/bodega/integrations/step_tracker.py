@@ -9,10 +9,13 @@ import torch
 
 from bodega.client.gradient_monitor import GradientMonitor
 from bodega.client.optimizer_steps import has_closure, has_learning_rate, is_step_skipped
-from bodega.client.parameter_set import list_parameters
+from bodega.client.parameter_set import ParameterSet, list_parameters
 from bodega.integrations.collation import CollatedBatch
+from bodega.integrations.distributed import AnyTask
 from bodega.integrations.iteration import BatchList, Iteration
+from bodega.integrations.model_calls import ModelCalls, Row, list_row_tensors
 from bodega.integrations.prefetch_detector import PrefetchDetector
+from bodega.integrations.task_account import get_account
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter, sum_token_counts
 from bodega.integrations.wrappers import find_accelerator, remove_previous_optimizers
@@ -37,16 +40,24 @@ class _Step:
     """The optimizer step of one iteration of `iter_steps`."""
 
     def __init__(
-        self, dataset: TaskDataset, batches: list[tuple[list[int], int | None]], parameters: list[Any]
+        self,
+        dataset: TaskDataset,
+        batches: list[CollatedBatch],
+        count_tokens: TokenCounter,
+        parameters: list[Any],
     ) -> None:
-        empty_positions = {position for position, (indexes, _) in enumerate(batches) if not indexes}
-        self.iteration = Iteration(len(batches), empty_positions)
+        self._token_counts = [count_tokens(batch.data) if batch.indexes else None for batch in batches]
+        empty_positions = {position for position, batch in enumerate(batches) if not batch.indexes}
+        # The loop body may change a batch's containers.
+        self.calls = ModelCalls([list_row_tensors(batch.data) for batch in batches])
+        self.iteration = Iteration(self.calls, empty_positions)
         self.monitor = GradientMonitor(parameters, self._record_backward)
         self.has_run = False
         self._dataset = dataset
         self._batches = batches
         self._has_started = False
         self._skipped_positions: set[int] = set()
+        self._dropped_indexes: set[int] = set()  # Of the rows that the loop body has removed.
         self._digest_before_closure: bytes | None = None
 
     def start(self, has_closure: bool) -> None:
@@ -56,7 +67,7 @@ class _Step:
             self._digest_before_closure = self.monitor.parameters.compute_digest()
         elif self.monitor.is_incomplete():
             self._refuse("a backward pass raised an exception and left a part of its gradient")
-        elif not self.monitor.has_new_gradient() and any(indexes for indexes, _ in self._batches):
+        elif not self.monitor.has_new_gradient() and any(batch.indexes for batch in self._batches):
             self._refuse("no parameter has a gradient at optimizer.step(), or all were set to 0")
         else:
             self._find_skipped_batches()
@@ -71,14 +82,23 @@ class _Step:
             if not self.monitor.has_backward and not self.monitor.has_new_gradient():
                 is_unchanged = self.monitor.parameters.compute_digest() == self._digest_before_closure
                 self._skipped_positions = set(range(len(self._batches)) if is_unchanged else ())
-        batches = enumerate(self._batches)
-        mark_batches(
-            self._dataset, [batch for position, batch in batches if position not in self._skipped_positions]
-        )
+        trained_batches = []
+        for position, (batch, token_count) in enumerate(zip(self._batches, self._token_counts, strict=True)):
+            if position not in self._skipped_positions:
+                indexes = [index for index in batch.indexes if index not in self._dropped_indexes]
+                trained_batches.append(
+                    (indexes, token_count and token_count * len(indexes) // len(batch.indexes))
+                )
+        mark_batches(self._dataset, trained_batches)
+        self._dataset.reject_items(sorted(self._dropped_indexes))
 
     def _find_skipped_batches(self) -> None:
         has_closure = self._digest_before_closure is not None
         positions = self.iteration.find_skipped_positions(has_closure) if self.monitor.has_backward else set()
+        if positions is None or self.calls.has_fewer_rows(positions):
+            rows = self.calls.find_missing_rows()
+            if rows is not None and not (rows and self.iteration.has_cleared_gradients):
+                positions = self._exclude_rows(rows, has_all_passes=positions is not None)
         if positions is None:
             self._refuse(
                 "the gradients were cleared between two batches"
@@ -87,11 +107,34 @@ class _Step:
             )
         self._skipped_positions = positions
 
+    def _exclude_rows(self, missing_rows: set[Row], has_all_passes: bool) -> set[int] | None:
+        """Note the items that the loop body has filtered out, and return the positions of skipped batches."""
+        skipped_positions, self._dropped_indexes = set(), set()
+        is_attributable = True
+        for position in {position for position, _ in missing_rows}:
+            batch, shape = self._batches[position], self.calls.batches[position][0].shape
+            rows = [row for row in range(shape[0]) if (position, row) in missing_rows]
+            has_row_per_item = shape[0] == len(batch.indexes)
+            if len(rows) == shape[0] and not self.calls.has_empty_call():
+                skipped_positions.add(position)
+            elif len(rows) == shape[0]:
+                self._dropped_indexes.update(batch.indexes)
+            elif has_row_per_item and batch.has_ordered_rows:
+                self._dropped_indexes.update(batch.indexes[row] for row in rows)
+            elif has_row_per_item and len(shape) > 1 and shape[1] != shape[0]:  # Else rows may be time steps.
+                raise InputError(
+                    f"{len(rows)} of the {shape[0]} rows of a batch did not reach the model, and their "
+                    "records are unknown; filter in split_row, transform or the collator"
+                )
+            else:
+                is_attributable = False
+        return skipped_positions if is_attributable or has_all_passes else None
+
     def _record_backward(self, was_cleared: bool) -> None:
         if not self.has_run:
             self.iteration.record_backward(was_cleared)
         elif not self.iteration.has_pass_per_batch:
-            self._dataset.mark_partly_trained([index for indexes, _ in self._batches for index in indexes])
+            self._dataset.mark_partly_trained([index for batch in self._batches for index in batch.indexes])
             self._refuse("a gradient was computed after optimizer.step()")
 
     def _refuse(self, cause: str) -> NoReturn:
@@ -105,8 +148,8 @@ class _Step:
 class StepTracker:
     """Its step hooks are never removed, so that a step outside the loop, or in a later task, is refused."""
 
-    def __init__(self, update_id: str, optimizer: torch.optim.Optimizer) -> None:
-        self._update_id = update_id
+    def __init__(self, task: AnyTask, optimizer: torch.optim.Optimizer) -> None:
+        self._update_id = task.update_id
         self._accelerate_state: Any = getattr(optimizer, "gradient_state", None)
         self._accelerator = find_accelerator(optimizer)
         if self._accelerator is not None:
@@ -115,6 +158,7 @@ class StepTracker:
         while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
             optimizer = wrapped
         self._optimizer = optimizer
+        self._model = get_account(task).find_model(ParameterSet(list_parameters(optimizer)))
         self._prefetch_detector = PrefetchDetector()
         self._step: _Step | None = None
         optimizer.register_step_pre_hook(self._check_step)
@@ -128,13 +172,14 @@ class StepTracker:
         dataset.check_untrained([index for batch in batches for index in batch.indexes])
         dataset.reject_items([index for batch in batches for index in batch.rejected_indexes])
         dataset.defer_items([index for batch in batches for index in batch.unused_indexes])
-        counted = [(batch.indexes, count_tokens(batch.data) if batch.indexes else None) for batch in batches]
         self._optimizer.zero_grad()
-        number = self._prefetch_detector.start_iteration()
-        self._step = step = _Step(dataset, counted, list_parameters(self._optimizer))
+        self._step = step = _Step(dataset, batches, count_tokens, list_parameters(self._optimizer))
+        number = self._prefetch_detector.start_iteration(step.calls.batches)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(step.monitor.close)
             cleanup.callback(setattr, self, "_step", None)
+            if self._model is not None:
+                cleanup.enter_context(step.calls.observe_model(self._model))
             if self._accelerator is not None:
                 self._accelerator.step = 0  # The previous iteration may have ended before its last batch.
             if self._accelerate_state is not None:
@@ -151,7 +196,7 @@ class StepTracker:
                 f"optimizer.step() was called outside a step of task {self._update_id}; "
                 "call it at most once per iteration of iter_steps, and create a new optimizer for each task"
             )
-        if self._prefetch_detector.record_step():
+        if self._prefetch_detector.record_step(step.calls):
             raise InputError(
                 "iter_steps was read ahead of optimizer.step(), so the step would count for the wrong "
                 "records; iterate over it directly, and pass num_workers and pin_memory to prefetch"

@@ -15,12 +15,13 @@ _READ_BATCH_SIZE = 256
 
 
 class TaskAccount:
-    """Every rank has one, with the same counts. Only that of rank 0 has models and rows."""
+    """Every rank has one, with the same counts. Only that of rank 0 has parameters and rows."""
 
     def __init__(self) -> None:
         self.reset_count = 0  # How often the task's records have become untrained again.
         self.reread_count = 0  # How often a new dataset has replaced the earlier ones.
         self.has_fresh_weights = False  # Nothing was read or trained since `load_weights`.
+        self.models: list[weakref.ref[torch.nn.Module]] = []  # Those of `load_weights`, on every rank.
         self._loaded_models: list[ParameterSet] = []
         self._rows: dict[int, dict[str, Any]] = {}  # By task index.
         # A Batch would refer to the account's key in `_accounts`, so that neither is ever freed.
@@ -35,6 +36,13 @@ class TaskAccount:
             return False
         records.discard_training(parameters)
         return True
+
+    def find_model(self, parameters: ParameterSet) -> torch.nn.Module | None:
+        """Return the latest model of `load_weights` that has some of `parameters`."""
+        models = (model for reference in reversed(self.models) if (model := reference()) is not None)
+        return next(
+            (model for model in models if parameters.overlaps(ParameterSet(model.parameters()))), None
+        )
 
     def reset_if_reread(self, task: Task) -> bool:
         """Return whether a new dataset starts another attempt, which may train another model object."""
@@ -77,5 +85,6 @@ def record_loaded_model(task: AnyTask, model: torch.nn.Module) -> None:
     model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
     account = get_account(task)
     account.has_fresh_weights = True
+    account.models.append(weakref.ref(model))
     if as_distributed_task(task).call_task(lambda task: account.reset_if_overwritten(task, model)):
         account.reset_count += 1

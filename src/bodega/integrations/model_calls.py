@@ -1,0 +1,181 @@
+"""Which rows of an iteration's batches have reached the model's input in a call that has a gradient.
+
+Rows are compared by value, so it does not matter how the loop copies, moves, splits or joins its batches.
+Nothing is known if it changes their values, or computes its loss without calling the model.
+"""
+
+import contextlib
+import functools
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple, TypeAlias
+
+import torch
+
+from bodega.integrations.autograd_graph import get_node_count, uses_parameter
+from bodega.integrations.batch_fields import iter_fields
+
+Row: TypeAlias = tuple[int, int]  # The position of a batch, and an index in its first tensor.
+
+_HOOK_ID = -1  # With a new id from `register_forward_hook`, each iteration would compile the model again.
+_INTEGER_TYPES = {2: torch.int16, 4: torch.int32, 8: torch.int64}
+
+
+class _Rows(NamedTuple):
+    keys: torch.Tensor  # The integers of each row, or its checksum.
+    checksum_type: tuple[torch.dtype, int] | None  # The type and the size of a row with a checksum.
+
+
+class _Call(NamedTuple):
+    node_numbers: range
+    inputs: list[_Rows | None]
+
+
+class _Hook:
+    def __init__(self, callback: Callable[..., None]) -> None:
+        self._callback = torch.compiler.disable(callback)
+
+    def __call__(self, *arguments: Any) -> None:
+        if not torch.compiler.is_compiling():
+            self._callback(*arguments)
+
+    def __reduce__(self) -> Any:
+        """A copy or pickle of the model gets a standard function that ignores its arguments."""
+        return functools.partial, (contextlib.nullcontext.__exit__, None)
+
+
+class ModelCalls:
+    def __init__(self, batches: list[Any]) -> None:
+        self.batches = batches
+        self._row_counts = [len(tensors[0]) if (tensors := list_row_tensors(data)) else 0 for data in batches]
+        self._pending_calls: list[_Call] = []
+        self._covered_calls: list[_Call] = []  # The gradients contain these.
+        self._has_other_input = False  # The gradients may contain rows that are in no covered call.
+        self._start_number = 0
+        self._thread_id = threading.get_ident()
+
+    @contextlib.contextmanager
+    def observe_model(self, model: torch.nn.Module) -> Iterator[None]:
+        model._forward_pre_hooks[_HOOK_ID] = hook = _Hook(self._start_call)
+        model._forward_hooks[_HOOK_ID] = _Hook(self._finish_call)
+        model._forward_hooks_with_kwargs[_HOOK_ID] = True
+        try:
+            yield
+        finally:
+            if model._forward_pre_hooks.get(_HOOK_ID) is hook:  # Else a later loop has replaced this one.
+                for hooks in (
+                    model._forward_pre_hooks,
+                    model._forward_hooks,
+                    model._forward_hooks_with_kwargs,
+                ):
+                    hooks.pop(_HOOK_ID, None)
+
+    def clear_gradients(self) -> None:
+        self._pending_calls += self._covered_calls
+        self._covered_calls = []
+
+    def record_backward(self, nodes: list[Any]) -> None:
+        """`nodes` is the graph of the pass, or empty if that is unknown."""
+        numbers = {node._sequence_nr() for node in nodes}
+        calls, self._pending_calls = self._pending_calls, []
+        for call in calls:
+            (self._pending_calls if numbers.isdisjoint(call.node_numbers) else self._covered_calls).append(
+                call
+            )
+        numbers.difference_update(*(call.node_numbers for call in calls))
+        other_nodes = (node for node in nodes if node._sequence_nr() in numbers)
+        self._has_other_input |= not nodes or any(map(uses_parameter, other_nodes))
+
+    def record_batch_backward(self, position: int) -> bool:
+        """Record the pass of one batch without its graph. Return False if the graph is needed."""
+        if not self._pending_calls:
+            self._has_other_input = True
+        elif len(self._pending_calls) > 1 or _count_rows(self._pending_calls) < self._row_counts[position]:
+            return False
+        self._covered_calls += self._pending_calls
+        self._pending_calls = []
+        return True
+
+    def has_fewer_rows(self, skipped_positions: set[int]) -> bool:
+        """Return whether the calls have fewer rows than the other batches, without waiting for a device."""
+        skipped_count = sum(map(self._row_counts.__getitem__, skipped_positions))
+        return _count_rows(self._covered_calls) < sum(self._row_counts) - skipped_count
+
+    def find_missing_rows(self) -> set[Row] | None:
+        """Return the rows that the gradients do not contain, or None if those are unknown."""
+        if not (inputs := [rows for call in self._covered_calls for rows in call.inputs]):
+            return None
+        first_fields = _encode_first_fields(self.batches)
+        matches = [match for rows in inputs for match in _match_rows(rows, first_fields)]
+        missing = {
+            (position, index) for position, count in enumerate(self._row_counts) for index in range(count)
+        }
+        for match in matches:
+            missing.discard(next((row for row in match if row in missing), (-1, -1)))
+        if not missing:
+            return missing
+        if self._has_other_input or not all(map(missing.isdisjoint, matches)):
+            return None
+        all_fields = [_encode_rows(tensor) for data in self.batches for tensor in list_row_tensors(data)]
+        has_known_inputs = all(all(_match_rows(rows, all_fields)) for rows in inputs)
+        return missing if has_known_inputs and self.has_only_rows_of(self.batches) else None
+
+    def has_only_rows_of(self, batches: list[Any]) -> bool:
+        """Return whether there is a call, and the first input of each has only rows of `batches`."""
+        fields = _encode_first_fields(batches) if self._covered_calls else []
+        return bool(fields) and all(all(_match_rows(call.inputs[0], fields)) for call in self._covered_calls)
+
+    def has_empty_call(self) -> bool:
+        return any(not _count_rows([call]) for call in self._covered_calls)
+
+    def _start_call(self, *_: object) -> None:
+        self._start_number = get_node_count()
+
+    def _finish_call(
+        self, _: object, arguments: tuple[Any, ...], options: dict[str, Any], *__: object
+    ) -> None:
+        # Checkpointing calls the model during a backward pass.
+        if threading.get_ident() != self._thread_id or torch._C._current_graph_task_id() >= 0:
+            self._has_other_input = True
+        elif numbers := range(self._start_number, get_node_count()):
+            inputs = list(map(_encode_rows, list_row_tensors((arguments, options))))
+            self._pending_calls.append(_Call(numbers, inputs or [None]))
+
+
+def list_row_tensors(value: Any) -> list[torch.Tensor]:
+    return [
+        field for field in iter_fields(value) if isinstance(field, torch.Tensor) and field.dtype != torch.bool
+    ]
+
+
+def _count_rows(calls: list[_Call]) -> int:
+    return sum(len(rows.keys) for call in calls if (rows := call.inputs[0]) is not None)
+
+
+def _encode_first_fields(batches: list[Any]) -> list[_Rows | None]:
+    return [next(map(_encode_rows, list_row_tensors(data)), None) for data in batches]
+
+
+def _encode_rows(tensor: torch.Tensor) -> _Rows | None:
+    """The result stays on the tensor's device, and is small for an image."""
+    if type(tensor) is not torch.Tensor or torch._C._are_functorch_transforms_active():
+        return None
+    rows = tensor.detach().unsqueeze(-1).flatten(1)
+    if tensor.ndim <= 2 and not (tensor.is_floating_point() or tensor.is_complex()):
+        return _Rows(rows.to(torch.int64, copy=True), None)
+    if tensor.is_complex() or (dtype := _INTEGER_TYPES.get(tensor.dtype.itemsize)) is None:
+        return None
+    return _Rows(rows.view(dtype).sum(1, keepdim=True, dtype=dtype), (tensor.dtype, rows.shape[1]))
+
+
+def _match_rows(rows: _Rows | None, fields: list[_Rows | None]) -> list[list[Row]]:
+    """Return for each of `rows` those of `fields` that start with it, since inputs may omit a last token."""
+    if rows is None:
+        return [[]]
+    width = rows.keys.shape[1]
+    rows_by_key: dict[bytes, list[Row]] = {}
+    for position, field in enumerate(fields):
+        if field is not None and field.checksum_type == rows.checksum_type:
+            for index, key in enumerate(field.keys[:, :width].numpy(force=True)):
+                rows_by_key.setdefault(key.tobytes(), []).append((position, index))
+    return [rows_by_key.get(key.tobytes(), []) for key in rows.keys.numpy(force=True)]
