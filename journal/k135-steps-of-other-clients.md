@@ -13,3 +13,6 @@ At first a closed client's last task still took its thread's steps, which failed
 
 **After a review.** A model testing the fix stepped another model on a thread without a task, which hid skipped batches: 54 of 132 records were done and untrained.
 If the thread that reads the records has stepped any parameters, only steps on those count (`skip_while_another_thread_steps`).
+
+A reader that skipped every batch had no steps of its own, so the other model's still counted. Its delta is 0, although the credited steps have changed weights, and that is now refused (`test_delta_that_lacks_steps_is_refused`).
+Ignoring all other threads was rejected, because a loop may run its steps in an executor. Such a loop must now mark its batches if it submits a zero delta of floats on purpose.

@@ -5,13 +5,24 @@ A model testing the connectors found it: after an out-of-memory error and a retr
 **Cause.** `load_weights` reset the weights while the task kept its marks, and the second `TaskDataset` was empty. Restoring a checkpoint, or submitting another model than the optimizer's, lost records in the same way.
 
 **Fix.** Loading the model that is being trained makes the task's records untrained, and the next dataset gets them again (`integrations/task_account.py`).
+If the trained weights are back at the next mark or at `submit`, as after evaluating the baseline, the marks return and training continues.
+
 `client/step_log.py` hashes the optimizer's parameters around each step. A return to an earlier hash undoes the steps since then, and an update that lacks a credited step is refused.
-Refusing every zero delta was rejected, because a hinge loss rightly gives one. So was hashing a sample of the weights: a loop that restores all but one embedding row would look like a rollback.
+`client/change_sample.py` recognizes the state from which the delta was computed, so that this also holds for a checkpoint that was never loaded.
+If that state is the result of a step, an explicitly marked record needs one of the steps between its batch and its mark. A second mark overrides the refusal.
 
-**Tests.** `test_retry_after_an_error_trains_the_whole_task`, and `tests/integrations/test_step_account.py`.
+**Attempts that failed.**
 
-**Cost.** Two more reads of the trainable weights per step, each of which waits for the device. A task's rows stay in memory beside their windows.
+- Refusing every zero delta: a hinge loss rightly gives one.
+- Hashing a sample to detect rollbacks: a loop that restores all but one embedding row looks like one.
+- Hashing only at steps: a model testing it restored its best checkpoint after the loop, and 54 of 132 records were done and untrained. Hashing again at `submit` still missed a delta from a copy.
+- Refusing every rollback after explicit marks would refuse a loop that resets its model after each batch and sums the changes (`sum_deltas_of_batches`).
 
-**After a review.** A model testing the fix restored its best checkpoint after a plain loop: 54 of 132 records were done and untrained. `submit` now hashes the weights once more.
-The initial weights with a nonzero delta are accepted, since a trainer may reset its model after computing the delta. Evaluating the baseline with `load_weights` and then restoring the trained weights had been refused; the marks now return with those weights.
-Explicit marks are still trusted after a rollback (`tests/integrations/test_known_gaps.py`).
+**What remains.** A delta that is scaled, clipped or rounded matches no state, and is trusted. One program submits half of an early checkpoint's change.
+Another submits half of the last step's change after a sparsification that keeps the same values. They make the same calls with the same delta, and the second is correct, so no rule is right for both.
+`tests/integrations/test_known_gaps.py` has the first.
+
+**Tests.** `test_retry_after_an_error_trains_the_whole_task`, `tests/integrations/test_step_account.py` and `tests/integrations/test_plain_loops.py`.
+
+**Cost.** Two more reads of the trainable weights per step, each of which waits for the device, now also with `auto_mark=False`. Each new state copies up to 65,536 values to the CPU.
+A task's rows stay in memory beside their windows.

@@ -5,20 +5,32 @@ A model testing the connectors showed it with a caught out-of-memory error, `zer
 **Cause.** Each guard tested one symptom: that a step had run, that a gradient was `None`, or that the whole delta was 0.
 
 **Fix.** `client/gradient_monitor.py` serves `iter_steps`, `train_task` and plain loops. It notes after each backward pass whether the gradients are absent, 0 or nonzero; only clearing lowers that level.
-`integrations/iteration.py` attributes backward passes to batches by autograd's node numbers. A batch that identifiably has no gradient goes to a later task; other losses are refused.
-A plain loop's test for a zero delta leaves out buffers and integers.
+`integrations/iteration.py` attributes backward passes to batches by autograd's node numbers. A plain loop's test for a zero delta leaves out buffers and integers.
 
-**What remains.** If the loop copies or indexes the list of batches, and only one of them has a forward pass, that looks like one pass for all of them.
+`integrations/model_calls.py` notes the inputs of the model's calls during an iteration. If the calls with a backward pass have too few rows, or the passes cannot be attributed, their rows are compared with the batches by value.
+A missing batch goes to a later task, and a missing row is declined. A row is taken as missing only if every input comes from the batches and no node outside the calls uses a parameter.
 
-**Failed attempt.** PyTorch's `_current_graph_task_execution_order` fails an internal assertion in a parameter's hook, so the graph is walked from its roots.
+**Attempts that failed.**
+
+- PyTorch's `_current_graph_task_execution_order` fails an internal assertion in a parameter's hook, so the graph is walked from its roots.
+- Counting passes alone took one pass over a copied list for a pass over all of it: a model testing it lost 22 of 132 records. It also refused a pass per concatenated slice, and a separate pass for a regularizer.
+- Counting the nodes outside the graph finds a discarded forward pass, but refused a model that `torch.compile` had just traced. That test is now skipped in an iteration that compiles.
+
+**What remains** (`tests/integrations/test_known_gaps.py`). The inputs are unknown if the loop changes their values, calls only submodules, or compiles a model other than the one that it passes to `load_weights`.
+The client then sees only reads of the list and backward passes, which are the same within each of these pairs:
+
+| Correct | Loses records | Result |
+|---|---|---|
+| Copies three batches, and trains their concatenation | Copies three, and trains the first | Accepted |
+| Trains a transformed batch | Trains some of its rows | Accepted |
+| Trains three copies in two concatenations, or in one pass with a second for a regularizer | Trains two of three copies | Refused |
+
+Telling them apart needs the data flow of every tensor operation, by a tensor subclass or a dispatch mode. That was not tried, because it would run Python code in each of the model's operations.
+
+A plain loop that replaces a batch's loss by a constant is refused. No parameter gets a gradient, exactly as when it catches an error and steps anyway, and in both the record is not in the weights.
+Only `batch.mark_trained()` or `batch.mark_untrained()` can say whether that was intended.
 
 **Tests.** `tests/integrations/test_step_account.py`, `tests/integrations/test_plain_loops.py`, and `test_batches_whose_gradients_a_callback_clears_are_trained_later`.
 
-**Cost.** A hook per trainable tensor, and one or two waits for the device per backward pass. Nothing ran on a GPU.
-
-**After a review.** A model testing the fix lost 22 of 132 records by copying two batches and catching one's out-of-memory error. A single unattributed pass is now refused if autograd nodes outside its graph
-number more than 16, or more than half of the graph's. Refusing every such pass was rejected: it would refuse loops that concatenate their batches. One pass per slice of the list had been refused, and now counts.
-`tests/integrations/test_known_gaps.py` has what remains.
-
-Two correct loops over copied batches are refused, and are expected failures there. One sums the losses of a compiled model; the probable cause is that tracing creates nodes outside the graph, as a discarded forward pass does.
-The other has one backward pass for three batches and one for a regularizer, which cannot be told from two trained batches and a skipped one.
+**Cost.** A hook per trainable tensor, and one or two waits for the device per backward pass. During an iteration the model has two forward hooks, which copy its integer inputs and sum the rows of the others on their device.
+Nothing ran on a GPU.

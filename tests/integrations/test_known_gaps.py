@@ -15,9 +15,9 @@ import torch
 
 import bodega
 from bodega.integrations.collation import collate_batch
-from bodega.integrations.pytorch import load_weights, submit_weights
+from bodega.integrations.pytorch import submit_weights
 from tests.integrations.known_gap import check_gap, expect_gap
-from tests.integrations.test_plain_loops import Learner, skip_while_another_thread_steps
+from tests.integrations.test_plain_loops import Learner, select_checkpoint_without_loading_it
 from tests.integrations.test_step_account import (
     Loop,
     ModelWithoutHooks,
@@ -54,42 +54,6 @@ def expect_no_refusal(message):
         raise
 
 
-def reset_weights_after_explicit_marks(task, learner):
-    for step, batch in enumerate(task.iter_batches(4, auto_mark=False)):
-        if step == 2:
-            learner.model.counts.data.zero_()
-        learner.train_rows(batch.rows)
-        task.mark_trained(batch.task_indexes)
-    return learner.model.counts
-
-
-def select_checkpoint_without_loading_it(task, learner):
-    checkpoints = []
-    for batch in task.iter_batches(4):
-        learner.train_rows(batch.rows)
-        checkpoints.append(learner.model.counts.clone())
-    return checkpoints[2]
-
-
-def skip_all_batches_while_another_thread_steps(task, learner):
-    skip_while_another_thread_steps(task, learner, skipped_steps=range(100))
-    return learner.model.counts
-
-
-@pytest.mark.parametrize(
-    "compute_delta",
-    [
-        reset_weights_after_explicit_marks,
-        select_checkpoint_without_loading_it,
-        skip_all_batches_while_another_thread_steps,
-    ],
-)
-def test_plain_loop_covers_only_trained_records(counting_run, client, compute_delta):
-    delta = compute_delta(task := next(client.iter_tasks()), learner := Learner())
-    check_done_count(counting_run, lambda: task.submit({"counts": delta.detach().numpy()}))
-    del learner  # Its parameters must exist during `submit`.
-
-
 def test_constant_loss_is_accepted(client):
     task, learner = next(client.iter_tasks()), Learner()
     for step, batch in enumerate(task.iter_batches(4)):
@@ -110,17 +74,6 @@ def test_decline_of_a_whole_batch_can_be_revoked(client):
     with expect_no_refusal("declined with its whole batch"):
         task.mark_trained([0])
     assert task.record_count == 1
-
-
-def test_training_can_continue_after_a_baseline_evaluation(client):
-    loop = Loop(client)
-    loop.train_steps(itertools.islice(steps := loop.iter_steps(), 1))
-    counts = loop.model.counts.detach().clone()
-    load_weights(loop.task, loop.model)
-    loop.model.counts.data.copy_(counts)
-    loop.train_steps(steps)
-    with expect_no_refusal("reset by load_weights"):
-        submit_weights(loop.task, loop.model)
 
 
 def test_untokenized_item_that_a_placeholder_replaces_is_left_out():
@@ -174,3 +127,8 @@ def test_device_wrapper_with_unknown_inputs_may_skip_its_first_step(client):
     loop = Loop(client, ModelWithoutHooks)
     with expect_no_refusal("was read ahead"):
         loop.train_steps(itertools.islice(move_steps(loop.iter_steps(2)), 1, None))
+
+
+def test_scaled_delta_of_an_earlier_checkpoint_covers_only_its_records(counting_run, client):
+    delta = select_checkpoint_without_loading_it(task := next(client.iter_tasks()), Learner()) / 2
+    check_done_count(counting_run, lambda: task.submit({"counts": delta.detach().numpy()}))

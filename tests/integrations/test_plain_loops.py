@@ -263,6 +263,113 @@ def test_ambiguous_loop_is_refused(counting_run, train_task, message):
     assert counting_run.fetch_counts() == [0] * RECORD_COUNT
 
 
+def reset_weights_after_explicit_marks(task, learner):
+    for step, batch in enumerate(task.iter_batches(4, auto_mark=False)):
+        if step == 2:
+            learner.model.counts.data.zero_()
+        learner.train_rows(batch.rows)
+        task.mark_trained(batch.task_indexes)
+    return learner.model.counts
+
+
+def select_checkpoint_without_loading_it(task, learner):
+    checkpoints = []
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+        checkpoints.append(learner.model.counts.clone())
+    return checkpoints[2]
+
+
+def skip_all_batches_while_another_thread_steps(task, learner):
+    skip_while_another_thread_steps(task, learner, skipped_steps=range(100))
+    return learner.model.counts
+
+
+@pytest.mark.parametrize(
+    "compute_delta",
+    [
+        reset_weights_after_explicit_marks,
+        select_checkpoint_without_loading_it,
+        skip_all_batches_while_another_thread_steps,
+    ],
+)
+def test_delta_that_lacks_steps_is_refused(counting_run, compute_delta):
+    with counting_run.create_client() as client:
+        delta = compute_delta(task := next(client.iter_tasks()), Learner())
+        with pytest.raises(bodega.InputError, match="the weights lack optimizer steps"):
+            task.submit({"counts": delta.detach().numpy()})
+
+
+def sum_deltas_of_batches(task, learner):
+    delta = torch.zeros(RECORD_COUNT)
+    for batch in task.iter_batches(4, auto_mark=False):
+        learner.train_rows(batch.rows)
+        task.mark_trained(batch.task_indexes)
+        delta += learner.model.counts.detach()
+        learner.model.counts.data.zero_()
+    return delta
+
+
+def apply_sum_in_outer_step(task, learner):
+    learner.model.counts.grad = -sum_deltas_of_batches(task, learner)
+    learner.apply_gradient()
+    return learner.model.counts
+
+
+def mark_only_the_selected_checkpoint(task, learner):
+    checkpoints = []
+    for batch in task.iter_batches(4, auto_mark=False):
+        learner.train_rows(batch.rows)
+        checkpoints.append((learner.model.counts.clone(), batch.task_indexes.stop))
+    delta, record_count = checkpoints[len(checkpoints) // 2]
+    task.mark_trained(range(record_count))
+    return delta
+
+
+def train_on_another_thread(task, learner):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for batch in task.iter_batches(4):
+            executor.submit(learner.train_rows, batch.rows).result()
+    return learner.model.counts
+
+
+def evaluate_baseline_in_each_batch(task, learner):
+    load_weights(task, learner.model)
+    initial_counts = learner.model.counts.clone()
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+        counts = learner.model.counts.clone()
+        load_weights(task, learner.model)
+        learner.model.counts.data.copy_(counts)
+    return learner.model.counts - initial_counts
+
+
+@pytest.mark.parametrize(
+    "compute_delta",
+    [
+        sum_deltas_of_batches,
+        apply_sum_in_outer_step,
+        mark_only_the_selected_checkpoint,
+        train_on_another_thread,
+        evaluate_baseline_in_each_batch,
+    ],
+)
+def test_delta_with_all_marked_records_is_accepted(counting_run, compute_delta):
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(23):
+            delta = compute_delta(task, learner := Learner())
+            task.submit({"counts": delta.detach().numpy()})
+            del learner  # Its parameters exist during `submit`.
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def test_second_mark_overrides_a_refusal(counting_run):
+    with counting_run.create_client() as client:
+        delta = reset_weights_after_explicit_marks(task := next(client.iter_tasks()), Learner())
+        task.mark_trained(range(RECORD_COUNT))
+        assert task.submit({"counts": delta.detach().numpy()}).accepted
+
+
 def test_loop_without_optimizer_is_covered_although_the_process_had_one(counting_run):
     Learner().train_rows([{"id": 0}])
     with counting_run.create_client() as client:

@@ -440,6 +440,41 @@ def test_only_the_last_weights_may_be_restored_after_load_weights(counting_run, 
         assert counting_run.fetch_counts() == ONCE_EACH
 
 
+@pytest.mark.parametrize("evaluates_first", [False, True])
+def test_training_can_continue_after_a_baseline_evaluation(counting_run, loop, evaluates_first):
+    def evaluate_baseline(_):
+        counts = loop.model.counts.detach().clone()
+        load_weights(loop.task, loop.model)
+        loop.model.counts.data.copy_(counts)
+
+    load_weights(loop.task, loop.model)
+    dataset = TaskDataset(loop.task, split_row=lambda row: [row["id"]] * 2)
+    for batches in iter_steps(dataset, loop.optimizer, batch_size=7):
+        for run_action in [loop.train_steps, evaluate_baseline][:: -1 if evaluates_first else 1]:
+            run_action([batches])
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == [2] * RECORD_COUNT
+
+
+@pytest.mark.parametrize("has_new_dataset", [False, True])
+def test_restored_weights_cannot_be_trained_from_the_first_record(loop, has_new_dataset):
+    def train_again():
+        if has_new_dataset:
+            loop.dataset = TaskDataset(loop.task, lambda row: row["id"])
+        loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
+        loop.train_steps(loop.iter_steps())
+        submit_weights(loop.task, loop.model)
+
+    loop.train_steps(itertools.islice(loop.iter_steps(), 1))
+    state = copy.deepcopy(loop.model.state_dict())
+    load_weights(loop.task, loop.model)
+    loop.model.load_state_dict(state)
+    with pytest.raises(
+        bodega.InputError, match="reset by load_weights" if has_new_dataset else "second time"
+    ):
+        train_again()
+
+
 def test_rows_of_finished_tasks_are_freed(counting_run):
     model, accounts = CountingModel(), weakref.WeakSet()
     with counting_run.create_client() as client:

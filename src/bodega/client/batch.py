@@ -173,12 +173,15 @@ class TaskRecords:
         self._entries = bytearray()
         self._marks = bytearray()  # One Mark per record that has been handed out.
         self._batch_bounds = [0]  # The task indexes between batches.
+        self._initial_step_counts: list[int] = []  # The optimizer step count when each batch was cut.
         # The marks and the token count before `discard_training`, and the result of `StepLog.save_steps`.
         self._discarded_training: tuple[bytes, int | None, Callable[[], bool]] | None = None
+        self._is_discarded = False  # Since `discard_training`, unless `restore_training` has undone it.
+        self.is_restarted = False  # A dataset has started again from its first record since then.
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
         self._cut_lock = threading.Lock()
-        self._unfinished_batches: dict[Batch, int] = {}  # With the optimizer step count when each was cut.
+        self._unfinished_batches: set[Batch] = set()
 
     @property
     def is_sealed(self) -> bool:
@@ -253,9 +256,10 @@ class TaskRecords:
         self._chunk.check_records(slice(start - self._chunk_indexes.start, stop - self._chunk_indexes.start))
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         self._batch_bounds.append(stop)
+        self._initial_step_counts.append(self.steps.open_batch(auto_mark))
         if auto_mark:
             self._marks += _UNFINISHED_BYTE * (stop - start)
-            self._unfinished_batches[batch] = self.steps.open_batch()
+            self._unfinished_batches.add(batch)
         else:
             self._marks += bytes(stop - start)
         return batch
@@ -263,8 +267,9 @@ class TaskRecords:
     def finish_batch(self, batch: Batch) -> None:
         """Record that the loop body of a batch that was cut with `auto_mark` has finished."""
         if not self.is_sealed:
-            steps = self.steps.close_batch(self._unfinished_batches.pop(batch))
-            if steps:
+            self._unfinished_batches.remove(batch)
+            self._prepare_mark()
+            if steps := self.steps.close_batch(self._get_initial_step_count(batch.task_indexes.start)):
                 unmarked = (index for index in batch.task_indexes if self._marks[index] == Mark.UNFINISHED)
                 self.steps.credit_records(unmarked, steps)
             if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if steps else _FINISH_TABLE):
@@ -286,7 +291,6 @@ class TaskRecords:
             raise InputError(
                 _WITHOUT_STEP_MESSAGE.format(update_id=self._update_id, record_count=record_count)
             )
-        self.steps.check_steps()
 
     def is_declined(self, task_index: int) -> bool:
         return self._marks[task_index] == Mark.DECLINED
@@ -294,24 +298,31 @@ class TaskRecords:
     def discard_training(self, reset_parameters: ParameterSet | None) -> None:
         """Make the records untrained, because training starts again from the task's initial weights."""
         is_observed = reset_parameters is not None and self.steps.has_trained(reset_parameters)
-        if is_observed and self.trained_count and Mark.PARTLY_TRAINED not in self._marks:
-            self._discarded_training = bytes(self._marks), self.token_count, self.steps.save_steps()
+        if is_observed and (restore_steps := self.steps.save_steps()):
+            self._discarded_training = bytes(self._marks), self.token_count, restore_steps
+            self.is_restarted = False
         self._marks[:] = self._marks.translate(_DISCARD_TABLE)
-        self.token_count = None
+        self.token_count, self._is_discarded = None, True
         self.steps.discard_steps(reset_parameters)
 
-    def restore_training(self) -> None:
-        """Undo `discard_training` if the trained weights are back, with no step or mark in between."""
+    def restore_training(self) -> bool:
+        """Undo `discard_training` if the trained weights are back, with no mark in between.
+
+        Return whether it is undone, by this call or an earlier one.
+        """
         if self._discarded_training:
             marks, token_count, restore_steps = self._discarded_training
             if restore_steps():
-                self._marks[: len(marks)], self.token_count = marks, token_count
-                self._discarded_training = None
+                self._marks[: len(marks)] = marks
+                if token_count is not None:
+                    self.token_count = (self.token_count or 0) + token_count
+                self._discarded_training, self._is_discarded = None, False
+        return not self._is_discarded
 
     def mark_batch(self, batch: Batch, mark: Mark) -> None:
         self._check_markable()
-        self._discarded_training = None
-        self.steps.forget_records(batch.task_indexes)
+        self._prepare_mark()
+        self._record_marks(batch.task_indexes, mark)
         table = _create_mark_table(set(Mark) - {Mark.DECLINED}, mark)
         if self._translate_marks(batch, table) and mark != Mark.UNTRAINED:
             self.report_progress()
@@ -328,10 +339,10 @@ class TaskRecords:
             indexes = self._resolve_declined(set(indexes), declined)
         if any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes):
             self.report_progress()
-        self._discarded_training = None
+        self._prepare_mark()
+        self._record_marks(indexes, mark)
         for index in indexes:
             self._marks[index] = mark
-        self.steps.forget_records(indexes)
 
     def add_tokens(self, token_count: int) -> None:
         self._check_markable()
@@ -345,6 +356,21 @@ class TaskRecords:
         is_trained = (marks == Mark.TRAINED.value) | (marks == Mark.FINISHED.value)
         is_declined = marks == Mark.DECLINED.value
         return EntryGroups(*map(entries.compress, (is_trained, is_declined, ~(is_trained | is_declined))))
+
+    def _prepare_mark(self) -> None:
+        """The first mark after `discard_training` decides whether training has continued or started again."""
+        if not self.is_restarted:
+            self.restore_training()
+        self._discarded_training = None
+
+    def _record_marks(self, indexes: Sequence[int], mark: Mark) -> None:
+        """Call this before the marks change. A record that is marked as trained twice needs no step."""
+        new_indexes = (index for index in indexes if self._marks[index] not in (Mark.TRAINED, Mark.DECLINED))
+        step_counts = ((index, self._get_initial_step_count(index)) for index in new_indexes)
+        self.steps.record_marks(indexes, step_counts if mark == Mark.TRAINED else ())
+
+    def _get_initial_step_count(self, task_index: int) -> int:
+        return self._initial_step_counts[bisect.bisect(self._batch_bounds, task_index) - 1]
 
     def _resolve_declined(self, indexes: set[int], declined: set[int]) -> list[int]:
         """Return the indexes to mark. A whole batch keeps its declines; naming only those revokes them."""

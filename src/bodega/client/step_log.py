@@ -1,14 +1,21 @@
 """Which optimizer steps have trained a task's records, and which of them the weights still contain."""
 
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, TypeAlias
+from typing import Any, NoReturn, TypeAlias
 
+import numpy as np
+
+from bodega.client.change_sample import ChangeSample
 from bodega.client.optimizer_steps import add_step_listener, get_context_id
 from bodega.client.parameter_set import ParameterSet
 from bodega.protocol.errors import InputError
 
 _StepChain: TypeAlias = "tuple[int, _StepChain] | None"  # A step's number, and the steps before it.
 
+_MISSING_STEPS_CAUSE = (
+    "the weights lack optimizer steps whose records count as trained, as after restoring a checkpoint; "
+    "with iter_batches, mark those batches and submit again"
+)
 _RESTART_REMEDY = "call load_weights or train_task to train the task again, or go on to the next task"
 
 
@@ -20,6 +27,10 @@ class _WeightHistory:
         self.is_stepped_by_reader = False  # In the thread or asyncio task that reads the records.
         self._digest = b""
         self._chains: dict[bytes, _StepChain] = {self._digest: None}
+        self._parameter_count = len(parameters)
+        self._sample = ChangeSample(parameters)
+        self._changes: dict[bytes, frozenset[bytes]] = {}  # `hash_change` of each state.
+        self._step_results: set[bytes] = set()  # The other states are the trainer's own assignments.
 
     def observe_weights(self, step_number: int | None = None) -> bool:
         """Return whether the weights have changed. `step_number` is that of a step that has just run."""
@@ -28,9 +39,26 @@ class _WeightHistory:
             self._chains.setdefault(self._digest, self._chains[previous_digest])
         else:
             self._chains[self._digest] = (step_number, self._chains[previous_digest])
+            self._step_results.add(self._digest)
+        if (
+            self._digest not in self._changes
+            and len(live := self.parameters.list_live()) == self._parameter_count
+        ):
+            self._changes[self._digest] = self._sample.hash_change(live)
         return previous_digest not in (b"", self._digest)
 
-    def has_initial_weights(self) -> bool:
+    def observe_delta(self, arrays: list[Any], is_delta_zero: Callable[[], bool]) -> bool:
+        """Take the state that the delta comes from. Return whether that is known to be a step's result."""
+        # A trainer may compute its delta, and then restore the initial weights before it submits.
+        if self.parameters.list_live() and (not self._has_initial_weights() or is_delta_zero()):
+            self.observe_weights()
+        delta_digests = self._sample.hash_delta(arrays)
+        digests = [digest for digest, change in self._changes.items() if change and change <= delta_digests]
+        if digests and self._digest not in digests:
+            self._digest = digests[-1]
+        return bool(digests) and self._digest in self._step_results
+
+    def _has_initial_weights(self) -> bool:
         return self._chains.get(self.parameters.compute_digest(), ()) is None
 
     def clear_steps(self) -> None:
@@ -60,6 +88,7 @@ class StepLog:
         self._last_step_with_gradient = 0
         self._changing_steps: set[int] = set()  # A step with a gradient of 0 may change nothing.
         self._batch_steps: dict[int, range] = {}  # By task index, unless the trainer has marked the record.
+        self._marked_steps: dict[int, range] = {}  # By task index: those between its batch and its mark.
         self._dataset_steps: list[range] = []
         self._is_mark_pending = False
         self._has_unmarked_change = False  # Since `expect_mark`.
@@ -86,16 +115,25 @@ class StepLog:
             if history.parameters.list_live():
                 self._has_unmarked_change |= history.observe_weights()
 
-    def observe_submitted_weights(self, is_delta_zero: Callable[[], bool]) -> None:
-        """A trainer may compute its delta, and then restore the initial weights before it submits."""
-        for history in self._histories:
-            if history.parameters.list_live() and (not history.has_initial_weights() or is_delta_zero()):
-                history.observe_weights()
+    def check_delta(self, arrays: Iterable[Any], is_delta_zero: Callable[[], bool]) -> None:
+        """Like `check_steps`, for the values of a delta that has not been validated yet."""
+        # bfloat16 is of kind V.
+        float_arrays = [
+            array for array in arrays if isinstance(array, np.ndarray) and array.dtype.kind in "fV"
+        ]
+        is_step_result = [history.observe_delta(float_arrays, is_delta_zero) for history in self._histories]
+        self.check_steps()
+        if any(is_step_result) and self._lacks_marked_steps():
+            self._refuse(_MISSING_STEPS_CAUSE)
+        # Another thread's steps may be another model's. After its own, the reader may submit a zero delta.
+        has_reader_steps = any(history.is_stepped_by_reader for history in self._histories)
+        if float_arrays and not has_reader_steps and self.has_changed_weights() and is_delta_zero():
+            self._refuse(_MISSING_STEPS_CAUSE)
 
-    def open_batch(self) -> int:
-        """Return the step count, for `close_batch`."""
+    def open_batch(self, auto_mark: bool) -> int:
+        """Return the step count, for `close_batch` or `credit_marked_record`."""
         self.start()
-        self.open_batch_count += 1
+        self.open_batch_count += auto_mark
         return self._step_count
 
     def close_batch(self, initial_step_count: int) -> range:
@@ -107,10 +145,20 @@ class StepLog:
     def credit_records(self, task_indexes: Iterable[int], steps: range) -> None:
         self._batch_steps.update(dict.fromkeys(task_indexes, steps))
 
-    def forget_records(self, task_indexes: Iterable[int]) -> None:
-        """The trainer's own mark overrides what was observed."""
-        for task_index in task_indexes if self._batch_steps else ():
-            self._batch_steps.pop(task_index, None)
+    def record_marks(
+        self, task_indexes: Iterable[int], initial_step_counts: Iterable[tuple[int, int]]
+    ) -> None:
+        """The trainer's own mark overrides what was observed.
+
+        `initial_step_counts` has the task index and the result of `open_batch` of each newly trained record.
+        """
+        if self._step_count:
+            for task_index in task_indexes:
+                self._batch_steps.pop(task_index, None)
+                self._marked_steps.pop(task_index, None)
+            for task_index, step_count in initial_step_counts:
+                if steps := range(max(step_count, self._discarded_step_count) + 1, self._step_count + 1):
+                    self._marked_steps[task_index] = steps
 
     def expect_mark(self) -> None:
         """Call this before a dataset's step. A change of the weights is ambiguous until `credit_mark`."""
@@ -130,30 +178,29 @@ class StepLog:
         """Whether a step that is credited to a record has changed its optimizer's parameters."""
         return not all(map(self._changing_steps.isdisjoint, self._list_credited_steps()))
 
-    def save_steps(self) -> Callable[[], bool]:
-        """Return a function that undoes `discard_steps` if the weights have exactly these steps again."""
+    def save_steps(self) -> Callable[[], bool] | None:
+        """Return a function that undoes `discard_steps` if the weights have the same earlier steps again."""
         step_count, present_steps = self._step_count, self._list_present_steps()
-        saved_state = self._discarded_step_count, self._batch_steps, self._dataset_steps
-        is_restorable = bool(present_steps) and not (self._is_mark_pending or self._has_interrupted_step)
+        saved_counts = self._discarded_step_count, self._marked_step_count
+        saved_steps = self._batch_steps, self._marked_steps, self._dataset_steps
 
         def restore_steps() -> bool:
             self.observe_weights()
-            if not is_restorable or (step_count, present_steps) != (
-                self._step_count,
-                self._list_present_steps(),
-            ):
+            if present_steps != {number for number in self._list_present_steps() if number <= step_count}:
                 return False
-            self._discarded_step_count, self._batch_steps, self._dataset_steps = saved_state
+            self._discarded_step_count, self._marked_step_count = saved_counts
+            self._batch_steps, self._marked_steps, self._dataset_steps = saved_steps
             return True
 
-        return restore_steps
+        is_interrupted = self._is_mark_pending or self._has_interrupted_step
+        return restore_steps if present_steps and not is_interrupted else None
 
     def discard_steps(self, reset_parameters: ParameterSet | None) -> None:
         """Credit no record with the steps so far. `reset_parameters` have the task's initial values again."""
         for history in self._list_histories(reset_parameters):
             history.clear_steps()
         self._discarded_step_count = self._marked_step_count = self._step_count
-        self._batch_steps, self._dataset_steps = {}, []
+        self._batch_steps, self._marked_steps, self._dataset_steps = {}, {}, []
         self._is_mark_pending = self._has_interrupted_step = False
 
     def check_steps(self, submitted_parameters: ParameterSet | None = None) -> None:
@@ -165,16 +212,22 @@ class StepLog:
         present_steps = {number for history in histories for number in history.iter_step_numbers()}
         discarded_steps = range(self._discarded_step_count + 1)
         if self._has_interrupted_step or (self._is_mark_pending and self._has_unmarked_change):
-            cause = "an exception interrupted an optimizer step that had begun to change the weights"
-        elif own_histories and not (present_steps & self._changing_steps).isdisjoint(discarded_steps):
-            cause = "the weights contain steps from before the task's records were reset by load_weights"
-        elif any(map(present_steps.isdisjoint, self._list_credited_steps())):
-            cause = (
-                "the weights lack optimizer steps whose records count as trained, as after restoring a "
-                "checkpoint; with iter_batches, mark those batches and submit again"
+            self._refuse("an exception interrupted an optimizer step that had begun to change the weights")
+        if own_histories and not (present_steps & self._changing_steps).isdisjoint(discarded_steps):
+            self._refuse(
+                "the weights contain steps from before the task's records were reset by load_weights"
             )
-        else:
-            return
+        if any(map(present_steps.isdisjoint, self._list_credited_steps())):
+            self._refuse(_MISSING_STEPS_CAUSE)
+
+    def _lacks_marked_steps(self) -> bool:
+        """A step without a mark, such as an outer optimizer's, may apply the result of all earlier steps."""
+        present_steps, marked_steps = self._list_present_steps(), set(self._marked_steps.values())
+        last_steps = {steps[-1] for steps in marked_steps | self._list_credited_steps()}
+        unmarked_step = max(present_steps - last_steps, default=0)
+        return any(steps.start > unmarked_step and present_steps.isdisjoint(steps) for steps in marked_steps)
+
+    def _refuse(self, cause: str) -> NoReturn:
         raise InputError(f"update {self._update_id} was not sent: {cause}; {_RESTART_REMEDY}")
 
     def _list_present_steps(self) -> set[int]:

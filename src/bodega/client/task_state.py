@@ -138,8 +138,10 @@ class TaskState:
 
         if not self.records.is_sealed:
             self.records.restore_training()
-            self.records.steps.observe_submitted_weights(is_delta_zero)
             self.records.check_unambiguous(has_optimizer, self._first_session.has_ended)
+            self.records.steps.check_delta(
+                delta.values() if isinstance(delta, Mapping) else (), is_delta_zero
+            )
 
     def abandon(self) -> None:
         """Return the records for a later task, unless a submission covers them."""

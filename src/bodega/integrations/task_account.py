@@ -49,6 +49,7 @@ class TaskAccount:
         records = get_records(task)
         if is_reread := self.has_fresh_weights and bool(self._rows) and not records.is_sealed:
             records.discard_training(None)
+            records.is_restarted = True
         return is_reread
 
     def iter_rows(self, task: Task, is_reread: bool) -> Iterator[tuple[int, dict[str, Any]]]:

@@ -54,6 +54,7 @@ class TaskDataset(Dataset[Any]):
         self._reset_count = self._account.reset_count
         if (task := self._task.local_task) is not None and not get_records(task).is_sealed:
             get_records(task).steps.start()
+            get_records(task).is_restarted = True
         self._is_trained = [False] * len(self._windows)
         self._untrained_indexes: dict[int, set[int]] = {}  # By task index.
         for index, task_index in enumerate(self._task_indexes):
@@ -175,12 +176,16 @@ class TaskDataset(Dataset[Any]):
         return has_trained
 
     def _check_attempt(self) -> None:
-        """Follow a `load_weights` that has discarded the steps so far."""
+        """Follow a `load_weights` that has discarded the steps so far, unless their weights are back."""
         if self._reread_count != self._account.reread_count:
             raise InputError(
                 f"a newer TaskDataset has the records of task {self.task.update_id}; use that one"
             )
-        if self._reset_count != self._account.reset_count:
+        if self._reset_count == self._account.reset_count:
+            return
+        if self._task.call_task(lambda task: get_records(task).restore_training()):
+            self._reset_count = self._account.reset_count
+        else:
             self._reset_items()
 
     def mark_partly_trained(self, indexes: Sequence[int]) -> None:
