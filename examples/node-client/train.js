@@ -101,7 +101,8 @@ async function trainFile(router, manifest, path) {
   const texts = [...textsByIdentity.values()];
   const tags = await computeTags(router, manifest.tags, [...textsByIdentity.keys()]);
   const pendingByShard = new Map();
-  for (const [index, tag] of tags.entries()) {
+  // Claims in the source's order would let a registry link its tags to those of another run.
+  for (const [index, tag] of [...tags.entries()].sort(([, first], [, second]) => Buffer.compare(first, second))) {
     const shard = computeShard(tag, manifest.shard_count);
     if (!pendingByShard.has(shard)) pendingByShard.set(shard, new Set());
     pendingByShard.get(shard).add({ tag, text: texts[index] });

@@ -197,3 +197,25 @@ def test_node_client_refuses_a_gateway_of_another_run(cluster, tmp_path):
     (tmp_path / "node.jsonl").write_text('{"text": "a"}\n')
     command = ["node", CLIENT_PATH / "train.js", path, tmp_path / "node.jsonl"]
     assert "does not serve run earlier" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+def test_node_client_claims_in_the_order_of_its_tags(start_new_cluster, tmp_path, monkeypatch):
+    (tmp_path / "log_claims.mjs").write_text(
+        f'import {{ Session }} from "{(CLIENT_PATH / "session.js").as_uri()}";'
+        "const { claimRecords } = Session.prototype;"
+        "Session.prototype.claimRecords = function (shard, records) {"
+        '  for (const { tag } of records) console.error("claimed", tag.toString("hex"));'
+        "  return claimRecords.call(this, shard, records);"
+        "};"
+    )
+    monkeypatch.setenv("NODE_OPTIONS", f"--import={(tmp_path / 'log_claims.mjs').as_uri()}")
+    model_path = tmp_path / "initial.safetensors"
+    safetensors.numpy.save_file({"counts": np.zeros(COUNTER_COUNT, np.int64)}, model_path)
+    cluster = start_new_cluster(
+        node_count=1, shard_count=1, model_path=model_path, aggregation=Aggregation.SUM
+    )
+    with start_node_client(cluster, "library", format_lines(create_texts(range(1500)))) as process:
+        _, errors = wait_for_counts(process)
+    lines = [line for line in errors.splitlines() if line.startswith("claimed")]
+    assert len(lines) == 1500
+    assert all(map(str.__lt__, lines, lines[1:]))

@@ -80,6 +80,8 @@ def report_overlap(
         ):
             shard_count, pending_tags = member_credentials.manifest.shard_count, bytearray()
             async for tags in windows:
+                if member.corpus.quota_error:
+                    raise member.corpus.quota_error
                 pending_tags += tags.tobytes()
                 if len(pending_tags) >= _SORTED_RECORD_COUNT * TAG_BYTES:
                     states += (

@@ -30,6 +30,9 @@ class Corpus(Protocol):
 
         It is called once, waits out an unreachable key service, and raises InputError for a bad
         record before yielding that record's window. Closing the iterator stops the tagging.
+
+        A record for which the key quota did not suffice has a tag of zeros, and QuotaExceededError
+        follows the last window.
         """
 
     def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> RecordBatch:

@@ -278,8 +278,7 @@ class Claimer:
             )
             tag_count = max(tag_count, int(unique_count))
         entries = self._backlog.pop_entries(stage, shard, tag_count)
-        if settings.shuffle:  # Tags are pseudorandom, so this interleaves the queue's blocks.
-            entries = entries.take(sort_by_tag(entries))
+        entries = entries.take(sort_by_tag(entries))  # This also interleaves the queue's blocks.
         if stage != Stage.FREED:
             self._advance_shard_walk(order_index, len(entries))
         # If every shard is slow, moving on only adds claims, so each stalled shard doubles the timeout.
@@ -314,14 +313,14 @@ class Claimer:
 
             won = entries.compress(outcome.states == TagState.WON)
             won["offset"] = outcome.offsets
-            won = self._offset_filters[shard].remove_duplicates(won)
+            won = self._offset_filters[shard].remove_duplicates(self._restore_source_order(won))
             self._mark_done_duplicates(shard)
-            self.hot_queue.append_entries(won)
+            self.hot_queue.append_entries(self._restore_source_order(won))
             self.held_record_count += len(won)
             if len(outcome.claim_ids):
                 contested = entries.compress(outcome.states == TagState.CONTESTED)
                 self._watcher.add_entries(shard, contested, outcome.claim_ids)
-            if len(unread := entries.compress(outcome.states == TagState.UNREAD)):
+            if len(unread := self._restore_source_order(entries.compress(outcome.states == TagState.UNREAD))):
                 has_missed_search = backlog.search_counts[shard] != search_count
                 backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)
             done = entries.compress(outcome.states == TagState.DONE)
@@ -333,6 +332,9 @@ class Claimer:
             else:
                 self._win_ratio = (self._win_ratio + len(won) / len(entries)) / 2
             backlog.changed.notify_waiters()
+
+    def _restore_source_order(self, entries: Entries) -> Entries:
+        return entries if self._settings.shuffle else entries.take(entries["record_index"].argsort())
 
     def _mark_done_duplicates(self, shard: int) -> None:
         duplicates = self._offset_filters[shard].pop_done_duplicates()

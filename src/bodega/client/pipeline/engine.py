@@ -27,7 +27,13 @@ from bodega.client.session import Session
 from bodega.client.settings import ClientSettings
 from bodega.client.statistics import Statistics
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import BodegaError, InputError, NotFoundError, SessionExpiredError
+from bodega.protocol.errors import (
+    BodegaError,
+    InputError,
+    NotFoundError,
+    QuotaExceededError,
+    SessionExpiredError,
+)
 from bodega.protocol.ledger_messages import ReportTask
 from bodega.protocol.manifest import Aggregation
 from bodega.protocol.shard_messages import WaitUntilSaved
@@ -107,6 +113,7 @@ class Engine:
         self.task_numbers = itertools.count(1)
         self._service_calls: list[asyncio.Task[Any]] = []
         self._source_error: Exception | None = None
+        self._quota_error: QuotaExceededError | None = None  # Raised once the tagged records are done.
         self._error: BaseException | None = None
 
         self.discarded_record_count = 0
@@ -140,6 +147,8 @@ class Engine:
     async def wait_until_tagged(self) -> None:
         await self.wait_until(lambda: not self._backlog.is_tagging)
         await self._raise_source_error()
+        if self._quota_error:
+            raise self._quota_error
 
     async def close(self) -> None:
         """Wait briefly for pending verdicts, then close the session."""
@@ -254,6 +263,8 @@ class Engine:
         await self.check_running()
         if not self.is_stopping:
             await self.call_service(self._wait_until_saved())
+            self._source_error = self._quota_error
+            await self._raise_source_error()
         return None
 
     def start_submission(self, submission: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
@@ -292,7 +303,7 @@ class Engine:
     def get_statistics(self) -> Statistics:
         backlog, claimer = self._backlog, self._claimer
         return Statistics(
-            is_complete=self._is_settled() and not self._source_error,
+            is_complete=self._is_settled() and not (self._source_error or self._quota_error),
             is_tagging=backlog.is_tagging,
             record_count=backlog.record_count,
             registered_record_count=backlog.registered_record_count,
@@ -376,8 +387,11 @@ class Engine:
             async with contextlib.aclosing(windows):
                 if self._states:
                     await self._states.load()
-                async for tags in windows:
-                    await self._add_tags(tags, is_last=False)
+                try:
+                    async for tags in windows:
+                        await self._add_tags(tags, is_last=False)
+                except QuotaExceededError as error:
+                    self._quota_error = error
             await self._add_tags(decode_tags(b""), is_last=True)
         except (BodegaError, OSError) as error:
             # Raised when the next task is requested, so that the running one can still be submitted.
@@ -390,6 +404,7 @@ class Engine:
         if self._states:
             tags, states = self._states.match_tags(tags, is_last)
         is_kept = ~match_entries(self.excluded_entries, tags, backlog.record_count)
+        is_kept &= (tags[:, 0] | tags[:, 1]) != 0  # See `Corpus.iter_tags`.
         if self._record_filter and len(tags):
             indexes = range(backlog.record_count, backlog.record_count + len(tags))
             is_kept &= await match_records(self.corpus, self._record_filter, indexes)

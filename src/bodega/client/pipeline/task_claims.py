@@ -13,6 +13,7 @@ from collections.abc import Callable
 import numpy as np
 
 from bodega.client.batch import TaskRecords
+from bodega.client.pipeline.backlog import sort_by_tag
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import UNCLAIMED_OFFSET, Entries
 from bodega.client.session import Session
@@ -126,6 +127,7 @@ async def _claim_all_entries(session: Session, entries: Entries, shard_count: in
     async with asyncio.TaskGroup() as tasks:
         for shard in np.unique(shards).tolist():
             indexes = np.flatnonzero(shards == shard)
+            indexes = indexes[sort_by_tag(entries.take(indexes))]
             for start in range(0, len(indexes), MAX_CLAIM_TAGS):
                 claims.append(
                     tasks.create_task(claim_entries(shard, indexes[start : start + MAX_CLAIM_TAGS]))

@@ -27,7 +27,7 @@ from bodega.client.tag_cache.peer_keys import PeerKeys
 from bodega.client.tag_cache.record_index import RecordIndex, Window
 from bodega.client.tag_cache.settings import TagCacheSettings
 from bodega.client.tag_cache.window_scan import ScannedWindow, TextHashes, iter_windows
-from bodega.protocol.errors import CorruptionError, InputError, InvariantError
+from bodega.protocol.errors import CorruptionError, InputError, InvariantError, QuotaExceededError
 from bodega.protocol.manifest import TagManifest
 from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors, run_blocking
@@ -88,6 +88,8 @@ class CachedCorpus:
         self.cached_record_count = 0  # Records whose keys were already in the cache.
         self.invalid_record_count = 0
         self.fraction_read = 0.0  # Of the input, up to the last tagged record.
+        self.quota_error: QuotaExceededError | None = None  # From then on, only cached keys are used.
+        self._refused_counts: dict[bytes, int] = {}  # The records of each chunk that got no keys, by digest.
         self._tagger = tagger
         self._hasher = ChunkHasher(tagger.hash_texts, tag_manifest.normalization)
         self._run_salt = tag_manifest.run_salt
@@ -119,7 +121,7 @@ class CachedCorpus:
 
     @property
     def is_tagging_complete(self) -> bool:
-        return bool(self._tagged_windows) and self._tagged_windows[-1].is_last
+        return bool(self._tagged_windows) and self._tagged_windows[-1].is_last and not self.quota_error
 
     async def iter_tags(self) -> AsyncGenerator[TagArray]:
         # A TaskGroup around `yield` would cancel the consumer, so this generator owns the task itself.
@@ -134,7 +136,7 @@ class CachedCorpus:
                 if tagging.done():
                     tagging.result()
                 if window_index == len(self._tagged_windows):
-                    return
+                    break
                 window = self._tagged_windows[window_index]
                 window_index += 1
                 if window.record_count:
@@ -143,6 +145,8 @@ class CachedCorpus:
                     yield tags
         finally:
             await cancel_tasks([tagging])
+        if self.quota_error:
+            raise self.quota_error
 
     async def _tag_source(self) -> None:
         stop = threading.Event()
@@ -205,7 +209,9 @@ class CachedCorpus:
 
     async def _tag_chunks(self, hashes_by_digest: TextHashes) -> None:
         hashes, key_indexes = _deduplicate_hashes(np.concatenate(list(hashes_by_digest.values())))
-        keys = await self._tagger.compute_keys_from_hashes(hashes.tobytes())
+        if (keys := await self._compute_keys(hashes.tobytes())) is None:
+            self._refused_counts |= {digest: len(chunk) for digest, chunk in hashes_by_digest.items()}
+            return
         if len(keys) != len(hashes) * TAG_BYTES:
             raise InvariantError(f"the tagger returned {len(keys)} bytes for {len(hashes)} texts")
         chunk_ends = np.cumsum(list(map(len, hashes_by_digest.values())))
@@ -213,8 +219,21 @@ class CachedCorpus:
         keys_by_digest = dict(zip(hashes_by_digest, map(np.ndarray.tobytes, chunk_keys), strict=True))
         await run_blocking(self._key_store.write_keys, keys_by_digest)
 
+    async def _compute_keys(self, hashes: bytes) -> bytes | None:
+        """Return None once the quota is exhausted."""
+        try:
+            return None if self.quota_error else await self._tagger.compute_keys_from_hashes(hashes)
+        except QuotaExceededError as error:
+            if not self.quota_error:
+                logger.warning("no more records can be tagged: %s", error)
+            self.quota_error = error
+            return None
+
     def _read_window_keys(self, window: Window) -> bytes:
-        keys = b"".join(self._key_store.read_keys(digest) or b"" for digest in window.chunk_digests)
+        keys = b"".join(
+            self._key_store.read_keys(digest) or bytes(TAG_BYTES * self._refused_counts.get(digest, 0))
+            for digest in window.chunk_digests
+        )
         if len(keys) != window.record_count * TAG_BYTES:
             raise CorruptionError(
                 f"the keys in {self._directory} were damaged while in use; restart to rebuild them"
@@ -222,7 +241,8 @@ class CachedCorpus:
         return keys
 
     def _derive_window_tags(self, window: Window) -> TagArray:
-        return derive_tags(self._read_window_keys(window), self._run_salt)
+        tags = derive_tags(keys := self._read_window_keys(window), self._run_salt)
+        return tags * decode_tags(keys).any(axis=1, keepdims=True) if self.quota_error else tags
 
     def _read_entries(self, record_indexes: npt.ArrayLike) -> tuple[IndexEntries, npt.NDArray[Any]]:
         indexes = np.asarray(record_indexes, np.int64)

@@ -1,0 +1,26 @@
+"""The order of a claim's tags must not be that of the source."""
+
+import asyncio
+
+from bodega.protocol.shard_messages import ClaimTags
+from bodega.protocol.tags import decode_tags
+from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
+
+
+@simulate(shard_count=1)
+async def test_claims_are_sorted_by_tag_without_shuffling(harness):
+    texts, record_indexes = create_texts(200), []
+    async with harness.create_client(texts + texts, shuffle=False) as client:
+        async for task in client.iter_tasks(1000):
+            async for batch in task.iter_batches(100):
+                if not record_indexes:  # The next session claims this batch again.
+                    harness.disconnect(client)
+                    await asyncio.sleep(3 * LEASE_SECONDS)
+                    harness.reconnect_all()
+                record_indexes += batch.record_indexes
+            await task.submit(harness.compute_delta(texts))
+        assert client.get_statistics().session_count == 2
+    assert record_indexes == list(range(200))
+    for claim in harness.list_requests(client, ClaimTags):
+        tag_words = decode_tags(claim.tags)[:, 0].tolist()
+        assert tag_words == sorted(tag_words)
