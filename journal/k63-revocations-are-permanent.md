@@ -11,9 +11,14 @@ A model testing the operator's tools followed the operator's guide, and found fo
 
 A model testing the first version of this fix found that `status` failed on a read-only copy of the directory, and `node add` on another node's read-only directory. Reports now write only where they can, and `node add` only to the new node.
 
-**Tests.** `tests/cluster/test_revocations.py`.
+Two ways remained. A revocation of a stopped run was only in the `node.toml` files, which `init --previous-run` now reads. And on several machines, after an old `members.toml` was restored,
+nothing that `init` could read had the revocation. Commands now record the file's inode, size and ctime in `members.signature`. No copy or archive restores a ctime, so any other file is unconfirmed
+until a command has added the ledger's revocations to it. `init` refuses an unconfirmed file, unless the ledger's nodes are local or `--trust-members-file` is passed. Always requiring the ledger
+was rejected: the guide stops the run first, and in the other order a revocation between `init` and the stop would be lost.
 
-**Cost.** `init --previous-run` waits 5 s for a stopped run on other machines. `status` may write `members.toml`.
+**Tests.** `tests/cluster/test_revocations.py` and `test_restored_members.py`.
 
-**What remains.** If an old `members.toml` is restored, no command reaches the ledger afterwards, and the node directories are on other machines, nothing that `init --previous-run` can read has the revocation.
-After a restore on several machines, the ledger lacks a later revocation until the operator follows the remedy in `status`.
+**Cost.** `init --previous-run` waits 5 s for a stopped run on other machines. `status` may write `members.toml`. A directory that was copied, or written by an earlier release, needs one `status` before its run is stopped.
+
+**Limits.** A rollback of the operator's whole disk also restores the ctime, and a second copy of the directory does not see the first one's commands. Either has the state of a directory whose run had no later revocation, so only the ledger can tell.
+After a restore of the servers on several machines, the ledger lacks a later revocation until the operator follows the remedy in `status`.

@@ -11,7 +11,9 @@ import pytest
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.key_usage import import_usage, read_key_node_config
+from bodega.cluster.launcher import launch_cluster
 from bodega.cluster.nodes import replace_node
+from bodega.cluster.ports import reserve_port_range
 from bodega.node import layout
 from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import write_config_file
@@ -116,3 +118,32 @@ def test_import_as_root_keeps_the_nodes_owner(create_cluster):
     (path,) = node.rglob(QUOTA_FILE_NAME)
     assert {call.args[0] for call in chown.call_args_list} == {path, *path.parents[:2]}
     assert path.stat().st_uid == node.stat().st_uid
+
+
+def add_key_node(cluster, host):
+    path = cluster.path.parent / "added.toml"
+    fields = f'host = "{host}", base_port = {reserve_port_range(2)}, roles = ["key-service"]'
+    path.write_text(f'machines = [{{ name = "key-3", process_count = 1, {fields} }}]')
+    result = run_command("node", "add", cluster.path, "--machines", path, "--timeout-seconds", 120)
+    return cluster.get_node_directory("key-3"), result.stderr
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "keys.test"])
+def test_added_key_node_starts_from_the_usage_of_a_running_one(create_cluster, monkeypatch, host):
+    cluster = create_cluster(node_count=1)
+    old_node = cluster.get_node_directory("key-1")
+    set_total_limit(old_node, 3000)
+    write_node_usage(old_node, {7: MemberUsage("archive", 123)})
+    set_total_limit(cluster.get_node_directory("key-2"), 4000)
+    write_node_usage(cluster.get_node_directory("key-2"), {7: MemberUsage("archive", 100)})
+    asyncio.run(launch_cluster(cluster))
+    if host == "keys.test":
+        monkeypatch.setattr(ClusterDirectory, "is_local", lambda self, process: False)
+    node, output = add_key_node(cluster, host)
+    if host == "keys.test":
+        assert "bodega key import-usage" in output
+        with pytest.raises(InputError, match="bodega key import-usage"):
+            create_key_service(node)
+        run_command("key", "import-usage", old_node, node)
+    assert create_key_service(node).get_metrics()["quota_used_evaluations"] == 123
+    assert get_usage(node)["max_total_evaluations"] == 3000

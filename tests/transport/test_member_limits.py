@@ -137,3 +137,20 @@ def test_forwarded_requests_are_bounded_per_member(monkeypatch):
             channel.close(OutcomeUnknownError("closed"))
 
     asyncio.run(run_scenario())
+
+
+def test_a_tokens_connections_do_not_count_against_its_member(monkeypatch):
+    monkeypatch.setattr(server_module, "_MAX_CONNECTIONS_PER_MEMBER", 1)
+
+    async def run_scenario():
+        process, applicant = describe_process("p"), msgspec.structs.replace(MEMBER, role=Role.APPLICANT)
+        async with serve_handlers(process, {EvaluateElements: lambda peer, request: asyncio.sleep(0, b"")}):
+            channels = [Channel(create_peer_runtime(applicant).network, process)]
+            with pytest.raises(AccessDeniedError, match="may not send"):
+                await channels[0].start_call(REQUEST)
+            channels.append(Channel(create_peer_runtime(MEMBER).network, process))
+            assert await channels[1].start_call(REQUEST) == b""
+            for channel in channels:
+                channel.close(OutcomeUnknownError("closed"))
+
+    asyncio.run(run_scenario())

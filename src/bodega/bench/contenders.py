@@ -38,7 +38,7 @@ from bodega.protocol.shard_messages import TagState
 from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import encode_update
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 _POLL_SECONDS = 0.2
 _TIMEOUT_SECONDS = 180.0  # Of each wait, in addition to the lease.
@@ -76,7 +76,7 @@ class _SuspendableRouter(MemberRouter):
     """Sends nothing while `is_running` is clear, and records when the lease was last renewed."""
 
     def __init__(self, credentials: Credentials) -> None:
-        super().__init__(create_runtime(credentials.tls), credentials.topology)
+        super().__init__(create_runtime(bind_to_run(credentials)), credentials.topology)
         self.is_running = asyncio.Event()
         self.is_running.set()
         self.requested_renewal_time = self.confirmed_renewal_time = -math.inf

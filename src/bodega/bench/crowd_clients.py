@@ -27,7 +27,7 @@ from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import ProtocolFactory
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 RECORDS_PER_SECOND = 50.0  # Per client.
 
@@ -111,7 +111,7 @@ class _CrowdClient:
                 member.credentials, [path], path.with_suffix(""), settings=config.settings
             )
             return
-        runtime = create_runtime(member.credentials.tls)
+        runtime = create_runtime(bind_to_run(member.credentials))
         self._open_connection = runtime.network.connect
         runtime.network.connect = self._connect_unless_killed  # type: ignore[method-assign]
         corpus = TaggedCorpus(member.number, config.corpus, member.credentials.manifest.shard_count)

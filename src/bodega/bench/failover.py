@@ -26,7 +26,7 @@ from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.processes.fault_table import FaultTable
 from bodega.simulation.processes.hook import Participant
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 _FAULT_DURATION_FRACTION = 0.35  # 4.2 s by default: a stall that lasts until the repair exceeds 3 s.
 _PEAK_LEAD_DURATION_FRACTION = 0.2
@@ -73,7 +73,7 @@ class StallProbe:
 @contextlib.asynccontextmanager
 async def start_stall_probe(testbed: Testbed) -> AsyncIterator[StallProbe]:
     (credentials,) = testbed.create_members(1)
-    router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
+    router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
     session = Session(router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(router.close)

@@ -21,7 +21,7 @@ from bodega.protocol.errors import RetryableError
 from bodega.protocol.shard_messages import RegisterResult, RegisterTags, Sharing, TagState, WaitUntilSaved
 from bodega.protocol.tensors import encode_update
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 _FIRST_ID = 2**63  # Above the ids of the background load.
 _CORPUS_ID_COUNT = 2**44
@@ -54,7 +54,7 @@ class JoinResult(msgspec.Struct):
 class _Joiner:
     def __init__(self, number: int, config: JoinerConfig) -> None:
         credentials = config.members[number]
-        self.router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
+        self.router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
         self.session = Session(self.router, credentials.manifest.tags.test_tag, is_waiting=lambda: True)
         self._corpus = _FIRST_NEW_CORPUS + number
         self._shard_count = credentials.manifest.shard_count

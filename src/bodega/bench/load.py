@@ -23,7 +23,7 @@ from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, Wait
 from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import encode_update
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 _RECORDS_PER_SHARD_VISIT = 50_000  # A client walks its corpus shard by shard.
 _MAX_SUBMISSIONS_PER_SESSION = 2
@@ -98,7 +98,7 @@ class _LoadSession:
         self, config: LoadConfig, credentials: Credentials, stream_number: int, log: AnswerLog
     ) -> None:
         options, self._padding_byte_count = config.options, config.padding_byte_count
-        self.router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
+        self.router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
         self._test_tag = credentials.manifest.tags.test_tag
         self.session = self._create_session()
         self._options = options

@@ -24,7 +24,7 @@ from bodega.protocol.manifest import Aggregation
 from bodega.protocol.topology import ProcessRole
 from bodega.tagging.tagger import Tagger
 from bodega.transport.member_router import MemberRouter
-from bodega.transport.tls import create_runtime
+from bodega.transport.tls import bind_to_run, create_runtime
 
 logger = logging.getLogger(__name__)
 
@@ -167,7 +167,7 @@ async def run_steady(options: BenchOptions) -> dict[str, object]:
 async def _measure_key_service(testbed: Testbed) -> float:
     """Return its CPU seconds per million records. The load is pre-tagged, so this tags a separate sample."""
     (credentials,) = testbed.create_members(1)
-    router = MemberRouter(create_runtime(credentials.tls), credentials.topology)
+    router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(router.close)
         tagger = await stack.enter_async_context(Tagger(credentials, router, 2))

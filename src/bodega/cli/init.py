@@ -65,6 +65,11 @@ from bodega.runtime.config_file import read_config_file
     metavar="DIR",
     help="Keep that run's members, certificate authority, tag key and machines. It must be stopped first.",
 )
+@click.option(
+    "--trust-members-file",
+    is_flag=True,
+    help="Accept a restored or copied members.toml of --previous-run, although it may lack revocations.",
+)
 @click.option("--lease-seconds", type=float, default=ClusterOptions.lease_seconds, show_default=True)
 @click.option(
     "--progress-timeout-seconds",
@@ -103,7 +108,9 @@ from bodega.runtime.config_file import read_config_file
     help="Of the large F32 tensors that tasks start from. Exports are always exact.  "
     "[default: bf16 for mean with a model over 1 MiB, else exact]",
 )
-def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) -> None:
+def init_cluster(
+    directory: Path, machines_path: Path | None, trust_members_file: bool, **arguments: Any
+) -> None:
     """Write a cluster's configuration and keys into an empty directory."""
     arguments = {name: value for name, value in arguments.items() if value is not None}
     has_counts = arguments.keys() & {"node_count", "registry_process_count", "key_process_count"}
@@ -114,7 +121,16 @@ def init_cluster(directory: Path, machines_path: Path | None, **arguments: Any) 
         machines_file = read_config_file(machines_path, MachinesFile)
         arguments |= {"machines": machines_file.machines, "settings": machines_file.settings}
     if "previous_run_path" in arguments:
-        asyncio.run(collect_revocations(ClusterDirectory(arguments["previous_run_path"])))
+        previous_run = ClusterDirectory(arguments["previous_run_path"])
+        if not (asyncio.run(collect_revocations(previous_run)) or trust_members_file):
+            raise InputError(
+                f"members.toml in {previous_run.path} may lack revocations: it was restored, copied, edited "
+                "or written by an earlier release, and the ledger does not answer. Start that run, run "
+                "`bodega status` and stop it again; or check `bodega member list`, revoke the members that "
+                "it should show as revoked, and pass --trust-members-file"
+            )
+    elif trust_members_file:
+        raise InputError("--trust-members-file has no effect without --previous-run")
     cluster = initialize_cluster(directory, ClusterOptions(**arguments))
     plan = cluster.read_config().plan
     print_progress(

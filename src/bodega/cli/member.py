@@ -11,7 +11,9 @@ from bodega.cli.options import PATH, json_option, output_option, print_json, pri
 from bodega.cluster import invitations, revocation
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.members import escape_name, fetch_member_reports
+from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
+from bodega.runtime.config_file import read_config_file
 
 _ROW_FORMAT = "{:>12}  {:<15}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
 
@@ -72,15 +74,33 @@ def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> Non
 @click.option(
     "--resend", is_flag=True, help="Instead of NAME: send the ledger the revocations that it lacks."
 )
-def revoke_member(cluster: ClusterDirectory, name: str | None, resend: bool) -> None:
+@click.option(
+    "--credentials",
+    "credentials_path",
+    type=PATH,
+    metavar="FILE",
+    help="Instead of NAME: the member with this file, which an old members.toml may lack.",
+)
+def revoke_member(
+    cluster: ClusterDirectory, name: str | None, resend: bool, credentials_path: Path | None
+) -> None:
     """Refuse a member from now on, on open connections too. Its accepted updates stay."""
-    if resend == (name is not None):
-        raise click.UsageError("give either NAME or --resend")
-    if name is None:
+    if resend + (name is not None) + (credentials_path is not None) != 1:
+        raise click.UsageError("give one of NAME, --credentials and --resend")
+    if credentials_path is not None:
+        credentials = read_config_file(credentials_path, Credentials)
+        name, is_delivered = (
+            credentials.name,
+            asyncio.run(revocation.revoke_credentials(cluster, credentials)),
+        )
+    elif name is not None:
+        is_delivered = asyncio.run(revocation.revoke_member(cluster, name))
+    else:
         cluster.check_started()
         asyncio.run(revocation.deliver_revocations(cluster))
         print_progress("The ledger has every revocation.")
-    elif asyncio.run(revocation.revoke_member(cluster, name)):
+        return
+    if is_delivered:
         print_progress(f"Revoked {name!r}.")
     else:
         print_progress(f"Revoked {name!r} in every node's configuration; `bodega up` will tell the ledger.")

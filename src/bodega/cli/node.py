@@ -16,6 +16,7 @@ from bodega.cluster.tag_keys import find_tag_key
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.config_file import read_config_file
+from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
 
 _timeout_option = click.option(
     "--timeout-seconds",
@@ -129,6 +130,12 @@ async def _start_nodes(
         except NotFoundError:
             print_progress(
                 f"{', '.join(dict.fromkeys(key_nodes))} cannot serve until you run `bodega key install`."
+            )
+    for directory in map(cluster.get_node_directory, dict.fromkeys(key_nodes)):
+        if (directory / IMPORT_MARKER_FILE_NAME).exists():
+            print_progress(
+                f"{directory.name} cannot serve until it has another key node's counts and limits: run "
+                "`bodega key import-usage OLD_NODE_DIR NODE_DIR` where both directories are."
             )
     local_processes = [process for process in processes if cluster.is_local(process)]
     for node in dict.fromkeys(process.node for process in processes if process not in local_processes):

@@ -2,6 +2,7 @@
 
 cluster.toml               The plan, the certificate authority and the operator's identity.
 members.toml               Every member that was ever added.
+members.signature          Identifies the members.toml that commands wrote, as opposed to a restored one.
 initial-model.safetensors  For aggregator nodes that are added later.
 nodes/<node>/              One machine's share; see bodega.node.layout.
 """
@@ -11,7 +12,7 @@ import fcntl
 import os
 import secrets
 import unicodedata
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Collection, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -26,6 +27,7 @@ from bodega.protocol.identity import Peer, Role, TlsIdentity, get_registrant_val
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.config_file import create_config_file, read_config_file, write_config_file
+from bodega.runtime.disk import Disk
 from bodega.transport.certificates import CertificateAuthority, issue_identity
 from bodega.transport.router import Router
 from bodega.transport.tls import TlsNetwork, bind_to_run, create_network_runtime, split_address
@@ -48,6 +50,10 @@ class Member(msgspec.Struct, frozen=True):
     name: str
     revoked: bool = False
 
+    @property
+    def is_unnamed(self) -> bool:
+        return self.name == format_placeholder_name(self.number)
+
 
 class _MembersFile(msgspec.Struct):
     format_version: int
@@ -61,6 +67,7 @@ class ClusterDirectory:
         self.path = Path(path).resolve()
         self.config_path = self.path / "cluster.toml"
         self._members_path = self.path / "members.toml"
+        self._signature_path = self.path / "members.signature"
 
     def read_config(self) -> ClusterConfig:
         self._check_initialized()
@@ -156,8 +163,25 @@ class ClusterDirectory:
     def list_revoked_numbers(self) -> list[int]:
         return [member.number for member in self.list_members() if member.revoked]
 
-    def write_members(self, members: list[Member]) -> None:
+    def write_members(self, members: list[Member], *, is_confirmed: bool = False) -> None:
+        """`is_confirmed` says that `members` has the ledger's revocations."""
+        is_confirmed = is_confirmed or not self.config_path.exists() or self.is_members_file_confirmed()
         write_config_file(self._members_path, _MembersFile(CONFIG_FORMAT_VERSION, members))
+        if is_confirmed:
+            with contextlib.suppress(OSError):  # The file stays unconfirmed.
+                Disk().replace_file(self._signature_path, self._compute_members_signature())
+
+    def is_members_file_confirmed(self) -> bool:
+        """Whether only commands have written members.toml since `init` or the ledger's last answer."""
+        try:
+            return self._signature_path.read_bytes() == self._compute_members_signature()
+        except OSError:
+            return False
+
+    def _compute_members_signature(self) -> bytes:
+        """No copy or archive restores a file's ctime."""
+        status = self._members_path.stat()
+        return b"%d %d %d" % (status.st_ino, status.st_size, status.st_ctime_ns)
 
     def add_member(self, name: str, output_path: str | os.PathLike[str]) -> Credentials:
         """Write a new member's credentials. The name of a revoked member may be used again."""
@@ -217,6 +241,23 @@ class ClusterDirectory:
             with self.lock_files():
                 self.write_members(add_revocations(self.list_members(), missing_numbers))
 
+    def record_ledger_members(
+        self, revoked_numbers: Collection[int], seen_numbers: Collection[int] = ()
+    ) -> None:
+        """Confirm members.toml with the ledger's answer. New members avoid the numbers that it lists."""
+        listed_members = self.list_members()
+        if (
+            {member.number for member in listed_members if member.revoked}.issuperset(revoked_numbers)
+            and {member.number for member in listed_members}.issuperset(seen_numbers)
+            and self.is_members_file_confirmed()
+        ):
+            return
+        with self.lock_files():
+            members = add_revocations(self.list_members(), revoked_numbers)
+            unlisted_numbers = sorted(set(seen_numbers) - {member.number for member in members})
+            members += [Member(number, format_placeholder_name(number)) for number in unlisted_numbers]
+            self.write_members(members, is_confirmed=True)
+
     def get_member(self, name: str) -> Member:
         member = _find_member(self.list_members(), name)
         if member is None:
@@ -238,10 +279,15 @@ class ClusterDirectory:
         return credentials
 
 
+def format_placeholder_name(number: int) -> str:
+    """The ledger keeps a member's name only while it has a session."""
+    return f"member {number}"
+
+
 def add_revocations(listed_members: list[Member], numbers: Iterable[int]) -> list[Member]:
     members = {member.number: member for member in listed_members}
     for number in sorted(numbers):
-        name = members[number].name if number in members else f"member {number}"
+        name = members[number].name if number in members else format_placeholder_name(number)
         members[number] = Member(number, name, revoked=True)
     return list(members.values())
 

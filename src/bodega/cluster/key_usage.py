@@ -45,17 +45,26 @@ def import_usage(
 ) -> None:
     """Divide the counts of stopped key nodes among others, which also get their limits in `limit_names`.
 
-    No count decreases, so the import can be repeated.
+    No count decreases, so the import can be repeated. A source of the targets' own run may be running, since
+    each node of a run has its own quota.
     """
-    for directory in [*source_directories, *target_directories]:
+    run_ids = {read_key_node_config(path).manifest.run_id for path in target_directories}
+    ended_directories = [
+        path for path in source_directories if read_key_node_config(path).manifest.run_id not in run_ids
+    ]
+    for directory in [*ended_directories, *target_directories]:
         for name in list_key_processes(read_key_node_config(directory)):
             if LocalProcess(directory, name).read_pid() is not None:
                 raise InputError(f"{name} is running in {directory}; stop it, so that its counts are final")
     for directory in source_directories:
         if (directory / IMPORT_MARKER_FILE_NAME).exists():
             raise InputError(f"{directory} has not imported the counts of the run before it")
-    usage, disk = read_node_usage(source_directories), Disk()
-    paths = _list_quota_paths(target_directories)
+    _import_counts(read_node_usage(source_directories), target_directories)
+    _finish_import(source_directories, target_directories, limit_names)
+
+
+def _import_counts(usage: dict[int, MemberUsage], target_directories: list[Path]) -> None:
+    paths, disk = _list_quota_paths(target_directories), Disk()
     for path in paths:
         shares = read_usage(path)
         for number, (name, count) in usage.items():
@@ -68,6 +77,12 @@ def import_usage(
             disk.sync_directory(directory.parent)
         write_usage(disk, path, shares)
         _inherit_owner(path)
+
+
+def _finish_import(
+    source_directories: list[Path], target_directories: list[Path], limit_names: Collection[str]
+) -> None:
+    """Copy the limits, and let the targets start."""
     source_limits = {read_key_node_config(path).name: read_limits(path) for path in source_directories}
     for directory in target_directories:
         config = read_key_node_config(directory)
@@ -95,6 +110,22 @@ def inherit_replaced_usage(old_directory: Path | None, node_directory: Path) -> 
     with contextlib.suppress(InputError, CorruptionError):
         if old_directory and all(path.parent.exists() for path in _list_quota_paths([old_directory])):
             import_usage([old_directory], [node_directory])
+
+
+def inherit_peer_usage(cluster: ClusterDirectory, node_directory: Path, added_nodes: Collection[str]) -> None:
+    """Give an added key node the highest counts and lowest limits of the others, which it may replace.
+
+    Unless all of those are on this host, the new node waits for an import.
+    """
+    Disk().replace_file(node_directory / IMPORT_MARKER_FILE_NAME, b"")
+    local_nodes = {process.node for process in cluster.list_local_processes()}
+    directories = _list_key_node_directories(cluster, cluster.read_topology())
+    sources = [path for path in directories if path.name not in added_nodes]
+    if all(path.name in local_nodes and not (path / IMPORT_MARKER_FILE_NAME).exists() for path in sources):
+        with contextlib.suppress(InputError, CorruptionError):
+            for source in sources:
+                _import_counts(read_node_usage([source]), [node_directory])
+            _finish_import(sources, [node_directory], _LIMIT_SETTINGS)
 
 
 def inherit_usage(previous_run: ClusterDirectory, cluster: ClusterDirectory, plan: ClusterPlan) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from bodega.cluster.directory import ClusterDirectory, Member, add_revocations
+from bodega.cluster.directory import ClusterDirectory, Member, add_revocations, format_placeholder_name
 from bodega.cluster.revocation import fetch_revocations
 from bodega.protocol.contributions import MemberTotals
 from bodega.protocol.errors import InputError, RetryableError
@@ -50,7 +50,8 @@ async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
     except RetryableError:
         summary = None
     with contextlib.suppress(InputError):  # A report also works on a read-only copy of the directory.
-        cluster.record_revocations(revoked_numbers)
+        if summary:
+            cluster.record_ledger_members(revoked_numbers, summary.members)
     return build_member_reports(add_revocations(cluster.list_members(), revoked_numbers), summary)
 
 
@@ -68,7 +69,9 @@ def build_member_reports(
     members = {member.number: member for member in listed_members}
     connected_names = {session.member_number: session.member_name for session in summary.sessions}
     for number in (*connected_names, *summary.members):
-        members.setdefault(number, Member(number, connected_names.get(number, f"member {number}")))
+        member = members.get(number, Member(number, format_placeholder_name(number)))
+        if member.is_unnamed:
+            members[number] = Member(number, connected_names.get(number, member.name), member.revoked)
     reports = []
     for number, member in members.items():
         if member.revoked:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from bodega.cluster import machines as machine_model
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import write_node_directory
-from bodega.cluster.key_usage import inherit_replaced_usage
+from bodega.cluster.key_usage import inherit_peer_usage, inherit_replaced_usage
 from bodega.cluster.lost_updates import find_lost_updates
 from bodega.cluster.machines import Machine
 from bodega.cluster.ports import reserve_port_range
@@ -83,6 +83,8 @@ async def add_nodes(cluster: ClusterDirectory, machines: list[Machine]) -> list[
     await change_topology(cluster, add_processes)
     for machine in machines:
         _write_empty_node(cluster, machine)
+        if ProcessRole.KEY_SERVICE in machine.roles:
+            inherit_peer_usage(cluster, cluster.get_node_directory(machine.name), [m.name for m in machines])
     return processes
 
 

@@ -55,6 +55,10 @@ def _install_identity(certificate: NodeCertificateFile, node_directory: Path) ->
     def replace_identity(config: NodeConfig) -> NodeConfig:
         if (config.name, config.tls.ca_certificate) != (certificate.node, certificate.tls.ca_certificate):
             raise InputError(f"the certificate of {certificate.node} is not for the node in {node_directory}")
+        if config.tls.node_name_suffix != certificate.tls.node_name_suffix:
+            raise InputError(
+                f"the certificate of {certificate.node} is for another run than {node_directory}"
+            )
         tls = certificate.gateway_tls if config.is_gateway else certificate.tls
         return msgspec.structs.replace(config, tls=tls or config.tls)
 

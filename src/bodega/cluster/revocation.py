@@ -7,11 +7,14 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory, Member
 from bodega.node.control import load_control_state
-from bodega.node.layout import get_control_path
+from bodega.node.layout import get_config_path, get_control_path
 from bodega.node.supervisor import update_node_config
-from bodega.protocol.config import NodeConfig
+from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, OutcomeUnknownError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
+from bodega.protocol.topology import LEDGER_GROUP
+from bodega.runtime.config_file import read_config_file
+from bodega.transport.certificates import read_member_number
 from bodega.transport.router import Router
 
 _LEDGER_TIMEOUT_SECONDS = 5.0
@@ -30,34 +33,51 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
         async with cluster.connect_as_operator() as router:
             revoked_numbers.update(await fetch_revocations(router))
             summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
+        cluster.record_ledger_members(revoked_numbers, summary.members)
         # A members.toml from a backup may lack members. The ledger knows the names of the connected ones.
         cluster.mark_member_revoked(name, [Member(s.member_number, s.member_name) for s in summary.sessions])
-        cluster.get_member(name)  # Raises InputError for an unknown name.
+        member = cluster.get_member(name)  # Raises InputError for an unknown name.
         is_repeated = revoked_numbers.issuperset(cluster.list_revoked_numbers())
         await deliver_revocations(cluster)
-        unlisted_numbers = summary.members.keys() - {member.number for member in cluster.list_members()}
-        if is_repeated and unlisted_numbers:
+        unnamed_members = [m for m in cluster.list_members() if m.is_unnamed and not m.revoked]
+        if is_repeated and unnamed_members and not member.is_unnamed:
             raise InputError(
-                f"the member {name!r} in members.toml was revoked earlier. The file lacks "
-                f"{len(unlisted_numbers)} members that the ledger has seen; if one has the same name, repeat "
-                "this command while it has a session"
+                f"the member {name!r} in members.toml was revoked earlier. The file lacks the names of "
+                f"{len(unnamed_members)} members; if one has the same name, repeat this command "
+                "while it has a session, or revoke it by its name in `bodega member list` or by --credentials"
             )
     except RetryableError as error:
-        cluster.get_member(name)
-        write_revocations_to_nodes(cluster)
-        if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
-            raise OutcomeUnknownError(
-                f"the revocation of {name!r} is recorded but not yet in effect ({error}); "
-                "repeat this command when the cluster serves again"
-            ) from error
+        _defer_revocation(cluster, cluster.get_member(name).name, error)
         return False
     return True
+
+
+async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials) -> bool:
+    """Like `revoke_member`, for a member that neither members.toml nor the ledger may know."""
+    number = read_member_number(cluster.read_config().authority.certificate, credentials.tls.certificate)
+    cluster.record_revocations([number])
+    try:
+        cluster.check_started()
+        await deliver_revocations(cluster)
+    except RetryableError as error:
+        _defer_revocation(cluster, credentials.name, error)
+        return False
+    return True
+
+
+def _defer_revocation(cluster: ClusterDirectory, name: str, error: RetryableError) -> None:
+    write_revocations_to_nodes(cluster)
+    if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
+        raise OutcomeUnknownError(
+            f"the revocation of {name!r} is recorded but not yet in effect ({error}); "
+            "repeat this command when the cluster serves again"
+        ) from error
 
 
 async def deliver_revocations(cluster: ClusterDirectory) -> None:
     """Send the ledger every recorded revocation that it lacks, and record those that only it has."""
     async with cluster.connect_as_operator() as router:
-        cluster.record_revocations(known_numbers := await fetch_revocations(router))
+        cluster.record_ledger_members(known_numbers := await fetch_revocations(router))
         for number in sorted(set(cluster.list_revoked_numbers()) - set(known_numbers)):
             await router.call_leader(RevokeMember(number), _LEDGER_TIMEOUT_SECONDS)
 
@@ -67,8 +87,16 @@ async def fetch_revocations(router: Router) -> list[int]:
     return control.revoked_members if control else []
 
 
-async def collect_revocations(cluster: ClusterDirectory) -> None:
-    """Complete members.toml from the node directories that are present, and from the ledger if it answers."""
+async def collect_revocations(cluster: ClusterDirectory) -> bool:
+    """Complete members.toml from the node directories that are present, and from the ledger if it answers.
+
+    Return False if the file may still lack a revocation.
+    """
+    for directory in cluster.list_node_directories():
+        with contextlib.suppress(InputError):  # Every node's configuration has them.
+            cluster.record_revocations(
+                read_config_file(get_config_path(directory), NodeConfig).revoked_members
+            )
     topology = cluster.read_topology()
     for process in topology.processes.values():
         path = get_control_path(cluster.get_node_directory(process.node), process.name)
@@ -76,7 +104,11 @@ async def collect_revocations(cluster: ClusterDirectory) -> None:
     with contextlib.suppress(RetryableError, AccessDeniedError):  # Another run may have its addresses.
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            cluster.record_revocations(await fetch_revocations(router))
+            cluster.record_ledger_members(await fetch_revocations(router))
+    is_ledger_local = all(
+        cluster.is_local(topology.processes[name]) for name in topology.replicas[LEDGER_GROUP]
+    )
+    return is_ledger_local or cluster.is_members_file_confirmed()
 
 
 def write_revocations_to_nodes(cluster: ClusterDirectory, directories: list[Path] | None = None) -> None:

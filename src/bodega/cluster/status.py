@@ -128,7 +128,8 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
         summary, control = await _ask_ledger(router, poll)
     is_model_missing = await _is_model_missing(router, poll, summary)
     with contextlib.suppress(InputError):  # The directory may be a read-only copy.
-        cluster.record_revocations(control.revoked_members if control else ())
+        if control:
+            cluster.record_ledger_members(control.revoked_members, summary.members if summary else ())
     status = _build_status(cluster, router.topology, poll, summary, control)
     if is_model_missing:
         status.is_serving = status.is_healthy = False

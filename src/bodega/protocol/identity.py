@@ -16,6 +16,7 @@ class Role(enum.StrEnum):
     OPERATOR = "operator"
 
 
+SERVER_ROLES = (Role.NODE, Role.GATEWAY, Role.KEY_SERVICE)
 # The DNS names in the certificates of all gateways and of all key services, so that a load balancer may
 # choose among them. No node can have such a name, since a node's name is one DNS label.
 SHARED_SERVER_NAMES = {Role.GATEWAY: "gateway.bodega", Role.KEY_SERVICE: "key-service.bodega"}

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from bodega.protocol.errors import AccessDeniedError, InputError
-from bodega.protocol.identity import SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
+from bodega.protocol.identity import SERVER_ROLES, SHARED_SERVER_NAMES, Peer, Role, TlsIdentity
 
 _AUTHORITY_VALIDITY = datetime.timedelta(days=3650)
 _CERTIFICATE_VALIDITY = datetime.timedelta(days=730)
@@ -60,7 +60,10 @@ def issue_identity(
     """Only servers get certificates that are valid for a server. A gateway's does not name its node."""
     key = ec.generate_private_key(ec.SECP256R1())
     issuer = x509.load_pem_x509_certificate(authority.certificate.encode()).subject
-    builder = start_certificate(build_subject(peer), issuer, key.public_key(), validity)
+    subject = build_subject(peer)
+    if authority.node_name_suffix and peer.role in SERVER_ROLES:  # See RpcServer.required_run_qualifier.
+        subject = x509.Name([*subject, x509.NameAttribute(NameOID.DN_QUALIFIER, authority.node_name_suffix)])
+    builder = start_certificate(subject, issuer, key.public_key(), validity)
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
     own_names = {Role.NODE: [peer.name + authority.node_name_suffix], Role.KEY_SERVICE: [peer.name]}
     server_names = own_names.get(peer.role, [])
@@ -119,6 +122,17 @@ def _check_chain(ca_certificate: str, chain: list[x509.Certificate]) -> None:
                 subject.verify_directly_issued_by(issuer)
             return
     raise AccessDeniedError("the credentials' certificate was not issued by their cluster's authority")
+
+
+def read_member_number(ca_certificate: str, certificate: str) -> int:
+    """Raise InputError unless `certificate` is a member's, from that authority. It may have expired."""
+    with contextlib.suppress(ValueError, TypeError, InvalidSignature):
+        chain = x509.load_pem_x509_certificates(certificate.encode())
+        chain[-1].verify_directly_issued_by(x509.load_pem_x509_certificate(ca_certificate.encode()))
+        attribute, *_ = chain[0].subject.get_attributes_for_oid(NameOID.SERIAL_NUMBER)
+        if number := int(attribute.value):
+            return number
+    raise InputError("the credentials are not those of a member of this cluster")
 
 
 def read_expiry_time(identity: TlsIdentity) -> datetime.datetime:

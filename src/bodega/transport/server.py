@@ -19,10 +19,11 @@ from bodega.protocol.errors import (
     InputError,
     OutcomeUnknownError,
     RequestRefusedError,
+    TagKeyMismatchError,
     encode_error,
 )
 from bodega.protocol.health_messages import HealthReport, Ping
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.identity import SERVER_ROLES, Peer, Role
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
@@ -59,8 +60,25 @@ _MAX_INCOMPLETE_BYTES_PER_MEMBER = 256 * 2**20  # Of the frames that are still a
 _HANDLER_OVERHEAD_BYTES = 4096  # Counted with each running handler of a forwarded request.
 _NODE_CREDIT_BYTES = 64 * 2**20
 _REFUSAL_RETRY_SECONDS = 0.05
+_RUN_INDEPENDENT_TYPES = ("DescribeRun", "GetTopology", "Ping")  # `bodega refresh` sends them.
 
 _decode_peer = msgspec.msgpack.Decoder(Peer).decode
+
+
+class _RequestType(msgspec.Struct):
+    type: str
+
+
+def _check_run_independent(kind: int, body: memoryview) -> None:
+    if (
+        kind != FrameKind.REQUEST
+        or msgspec.msgpack.decode(body[ENCODED_TIMES.size :], type=_RequestType).type
+        not in _RUN_INDEPENDENT_TYPES
+    ):
+        raise TagKeyMismatchError(
+            "the connection has not selected this run by ALPN; offer bodega-run- followed by "
+            "manifest.run_id, after `bodega refresh` if the credentials are from an earlier run"
+        )
 
 
 class Forwarder(Protocol):
@@ -101,7 +119,11 @@ class RpcServer:
         self.accepts_members = True  # Otherwise their requests must come through a gateway.
         self.forwarder: Forwarder | None = None
         self.is_node_removed: Callable[[str], bool] = lambda node: False
-        self.member_usage: dict[int, _MemberUsage] = {}
+        # For a run that shares its authority with an earlier one. A member must then select the run by ALPN,
+        # and a server's certificate must have the run's dnQualifier.
+        self.requires_alpn = False
+        self.required_run_qualifier = ""
+        self.member_usage: dict[int, _MemberUsage] = {}  # By member number, negated for its token.
         # Of running handlers, by member. A gateway stops counting a call when it is cancelled.
         self.forwarded_byte_counts: collections.Counter[int] = collections.Counter()
         self.revoked_members: frozenset[int] = frozenset()
@@ -159,6 +181,7 @@ class ServerConnection(FramedConnection):
         self.call_count = 0
         self._has_sent_frame = True
         self._may_idle = False
+        self._lacks_alpn = False
         self._expiry_time: float | None = None  # Of a member's certificate, as a Unix time.
         self._sent_report = HealthReport()
 
@@ -169,7 +192,10 @@ class ServerConnection(FramedConnection):
         if self.peer.role == Role.NODE:
             self.credits = self._server.node_credits
         if self.peer.role in (Role.MEMBER, Role.APPLICANT):
-            self._usage = self._server.member_usage.setdefault(self.peer.member_number, self._usage)
+            key = self.peer.member_number * (1 if self.peer.role == Role.MEMBER else -1)
+            self._usage = self._server.member_usage.setdefault(key, self._usage)
+            if self._server.requires_alpn and self.peer.role == Role.MEMBER:
+                self._lacks_alpn = transport.get_extra_info("ssl_object").selected_alpn_protocol() is None
             if certificate := transport.get_extra_info("peercert"):
                 self._expiry_time = ssl.cert_time_to_seconds(certificate["notAfter"])
         else:
@@ -178,6 +204,10 @@ class ServerConnection(FramedConnection):
         if self._usage.connection_count > _MAX_CONNECTIONS_PER_MEMBER:
             message = f"member has over {_MAX_CONNECTIONS_PER_MEMBER} connections to this process"
             self.fail_connection(RequestRefusedError(message, retry_after_seconds=1.0))
+        if (qualifier := self._server.required_run_qualifier) and self.peer.role in SERVER_ROLES:
+            subject = transport.get_extra_info("peercert")["subject"]
+            if (("dnQualifier", qualifier),) not in subject:
+                self.fail_connection(AccessDeniedError(f"{self.peer.name} has a certificate of another run"))
         self.close_if_revoked()
         self.send_report()
 
@@ -278,6 +308,8 @@ class ServerConnection(FramedConnection):
                 if not server.accepts_members:  # A member with an older topology then asks for the new one.
                     raise RequestRefusedError("this process serves members only through a gateway")
                 self._check_capacity()
+            if self._lacks_alpn:
+                _check_run_independent(kind, body)
             if server.forwarder is not None and server.forwarder.forward_request(self, kind, call_id, body):
                 return
             if kind != FrameKind.NOTIFICATION:
