@@ -11,13 +11,14 @@ from tests.client.simulated import create_texts, simulate
 async def test_fragmented_updates_stay_within_the_byte_limit(harness, monkeypatch):
     monkeypatch.setattr(range_budget, "_MAX_CLAIMS_BYTES", 2500)
     monkeypatch.setattr("bodega.client.submission._MAX_ATTACHED_RANGE_BYTES", 0)
-    texts, task_sizes = create_texts(1000), []
-    async with harness.create_client(texts, shuffle=False) as client:
+    texts, task_sizes, offsets = create_texts(1000), [], {}
+    async with harness.create_client(texts) as client:
         async for task in client.iter_tasks(500):
             trained_texts, task_size = [], 0
             async for batch in task.iter_batches(1):
                 task_size += 1
-                if batch.record_indexes[0] % 2 == len(task_sizes) % 2:
+                offset = offsets.setdefault(batch.record_indexes[0], len(offsets))
+                if offset % 2 == len(task_sizes) % 2:
                     trained_texts += batch.texts
                 else:
                     batch.mark_untrained()

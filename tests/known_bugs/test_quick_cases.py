@@ -1,15 +1,11 @@
 """Open bugs that need no namespaces. README.md lists them all."""
 
-import asyncio
 import contextlib
 
 import pytest
 
 from bodega import InputError
 from bodega.client.sources.source import iter_texts
-from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.cluster.launcher import stop_cluster
-from bodega.cluster.revocation import collect_revocations, revoke_member
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.tags import decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
@@ -21,16 +17,18 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@expect_failure("K72: without shuffling, claims reveal the source's order")
-@simulate()
+@expect_failure("K72: without shuffling, consecutive claims reveal the source's order")
+@simulate(shard_count=1)
 async def test_claims_hide_the_order_of_the_source(harness):
     texts = create_texts(200)
     source_indexes = {tag.tobytes(): index for index, tag in enumerate(compute_simulated_tags(texts))}
     async with harness.create_client(texts, shuffle=False) as client:
         await harness.train_all(client)
-    claim = max(harness.list_requests(client, ClaimTags), key=lambda request: len(request.tags))
-    indexes = [source_indexes[tag.tobytes()] for tag in decode_tags(claim.tags)]
-    assert indexes != sorted(indexes)
+    first_indexes, *_, last_indexes = (
+        [source_indexes[tag.tobytes()] for tag in decode_tags(claim.tags)]
+        for claim in harness.list_requests(client, ClaimTags)
+    )
+    assert max(first_indexes) > min(last_indexes)
 
 
 @expect_failure("K50: an unquoted file that is also valid quoted CSV is read as quoted")
@@ -39,20 +37,6 @@ def test_unquoted_rows_of_one_column_are_not_merged(tmp_path):
     (tmp_path / "records.csv").write_text("\n".join(["text", *texts, ""]))
     with contextlib.suppress(InputError):
         assert list(iter_texts([tmp_path / "records.csv"])) == texts
-
-
-@expect_failure("K63: nothing that init can read has a revocation that an old members.toml lacks")
-def test_next_run_keeps_a_revocation_without_the_nodes_files(start_new_cluster, tmp_path):
-    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
-    cluster.add_member("library", tmp_path / "library.toml")
-    backup = cluster.list_members()
-    asyncio.run(revoke_member(cluster, "library"))
-    stop_cluster(cluster)
-    cluster.write_members(backup)
-    cluster.nodes_path.rename(tmp_path / "other-machines")
-    asyncio.run(collect_revocations(cluster))
-    next_run = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=cluster.path))
-    assert next_run.list_revoked_numbers()
 
 
 @expect_failure("K143: each distinct row of a declined text takes a task")

@@ -49,8 +49,8 @@ class AsyncClient:
     Use it with `async with`, which returns once a session is open. `source` is a list of files,
     directories or globs, a sequence of mappings such as a Hugging Face dataset, or `Texts`.
     `state_directory` caches tags, and is by default under the user's cache directory. Losing it
-    costs only time. `record_filter` gets each record's fields, on a worker thread, and returns whether to
-    train it; the others are never registered or claimed.
+    costs time and key quota. `record_filter` gets each record's fields, on a worker thread, and returns
+    whether to train it; the others are never registered or claimed.
     """
 
     def __init__(

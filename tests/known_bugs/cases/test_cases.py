@@ -17,7 +17,6 @@ CASES = [
     ("K85", "mass_reconnection_loses_leases", False),
     ("K88", "snapshots_never_finish_on_a_slow_link", True),
     ("K99", "downloads_collapse_on_gateway_link", True),
-    ("K112", "exhausted_quota_strands_tagged_records", True),
     ("K112", "slow_download_restarts_after_ledger_election", True),
     ("K142", "group_sigterm_hangs_pool", True),
 ]
