@@ -9,4 +9,7 @@ It no longer starts aggregators, delivers revocations or adds gateways, and it s
 
 A model testing the first version killed the audit with SIGKILL. Its registries lived on, the ports were free, and repeated attempts of `up` passed them an update. The registries and stores now inherit the sockets.
 
-**Test.** `test_the_audit_of_a_stopped_cluster_serves_no_member`. **Cost.** None known. The registries still elect leaders and repair damage, so the copy's files change, but no update is added.
+A later tester audited a backup beside the live cluster, whose servers had all been replaced. The audit learned the live topology from the aggregator, which still had the backup's port, checked the live run, and saved that topology in the backup.
+Now the audit refuses if any of the copy's ports is taken, and no command saves a topology in a local directory from which nothing runs.
+
+**Tests.** `test_the_audit_of_a_stopped_cluster_serves_no_member`, `test_a_backup_neither_audits_nor_follows_the_running_cluster`. **Cost.** None known. The registries still elect leaders and repair damage, so the copy's files change, but no update is added.

@@ -22,3 +22,5 @@ copy were removed at once, although a restored leader may just have promoted the
 **Tests.** `test_every_process_follows_a_ledger_that_was_restored_on_all_servers` in `tests/simulation/test_old_topologies.py`, and `tests/cluster/test_restores.py`.
 
 **Cost.** One log entry per lost version. A moved replica is deleted after one more round trip, and a removed node, which may ask for nothing, keeps its last replicas on its disk.
+
+A model that followed the runbook on several machines found that `bodega up`, which admits a removed server again, refused to run there. It now does that step without starting anything (`test_up_on_several_machines_only_finishes_a_restore`).

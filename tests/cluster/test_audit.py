@@ -19,7 +19,7 @@ from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.shard import storage
 from bodega.transport.tls import split_address
-from tests.cluster.commands import check_model, get_pids, run_command, train_texts, wait_until
+from tests.cluster.commands import check_model, get_pids, get_status, run_command, train_texts, wait_until
 
 TEXTS = [f"record {number}" for number in range(3000)]
 SETTINGS = {"shard": {"checkpoint_log_bytes": 4096}}
@@ -159,3 +159,18 @@ def test_a_running_replicas_log_is_checked(start_new_cluster):
     assert finding.startswith("shard-0 on server-1-registry-1 was found damaged")
     stop_cluster(cluster)
     assert run_audit(cluster, 0)["done_tag_count"] == len(TEXTS)
+
+
+def test_a_backup_neither_audits_nor_follows_the_running_cluster(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    stop_cluster(cluster)
+    backup = ClusterDirectory(shutil.copytree(cluster.path, tmp_path / "backup"))
+    topology = backup.read_topology()
+    run_command("up", cluster.path, "--detach")
+    run_command("node", "add", cluster.path, "--count", 3)
+    run_command("node", "remove", cluster.path, "server-1")
+    assert any("another copy" in problem.description for problem in get_status(backup).problems)
+    assert "stop any other copy" in run_command("audit", backup.path, expected_exit_code=2).output
+    shutil.rmtree(backup.get_node_directory("aggregator"))
+    assert "no process runs from" in run_command("audit", backup.path, expected_exit_code=2).output
+    assert backup.read_topology() == topology

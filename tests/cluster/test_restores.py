@@ -2,6 +2,10 @@
 
 import asyncio
 import shutil
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
 
 from bodega.cluster.launcher import start_cluster, stop_cluster
 from bodega.cluster.recovery import plan_forced_recovery
@@ -77,3 +81,13 @@ def test_majority_that_starts_empty_needs_the_override(start_new_cluster):
     run_command("node", "force-recovery", cluster.path, "--group", "shard-0", "--accept-data-loss")
     train_texts(cluster, "first", TEXTS)
     check_model(cluster, TEXTS)
+
+
+@pytest.mark.parametrize("removed_nodes", [[], ["server-4"]])
+def test_up_on_several_machines_only_finishes_a_restore(create_cluster, monkeypatch, removed_nodes):
+    cluster = create_cluster(tag_scheme="shared-key")
+    shutil.rmtree(cluster.nodes_path)
+    cluster.save_topology(replace(cluster.read_topology(), version=9, removed_nodes=removed_nodes))
+    monkeypatch.setattr("bodega.cluster.launcher.wait_until_serving", wait_until_serving := mock.AsyncMock())
+    run_command("up", cluster.path, expected_exit_code=0 if removed_nodes else 2)
+    assert wait_until_serving.called == bool(removed_nodes)

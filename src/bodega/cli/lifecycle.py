@@ -32,6 +32,11 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
     Without --detach, stay in the foreground and restart processes that exit.
     """
     if not cluster.list_local_processes():
+        if cluster.read_topology().removed_nodes:  # The wait admits those that a restore has brought back.
+            print_progress("Waiting for `bodega serve` on the machines...")
+            asyncio.run(launcher.wait_until_serving(cluster, timeout_seconds, process_names=()))
+            print_progress("The cluster serves.")
+            return
         raise InputError(
             f"no node of {cluster.path} has a loopback address; copy each directory under nodes/ to its "
             "machine and run `bodega serve` there"

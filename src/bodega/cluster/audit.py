@@ -19,7 +19,7 @@ from bodega.node.blob_copies import count_blob_copies, count_version_copies, ite
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.digests import BlobHasher
-from bodega.protocol.errors import BodegaError, NotFoundError, NotLeaderError, OutcomeUnknownError
+from bodega.protocol.errors import BodegaError, InputError, NotFoundError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import (
     GetLedgerSummary,
     LedgerSummary,
@@ -55,6 +55,11 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
     """A cluster that is local and wholly stopped is started, and stopped again."""
     report = AuditReport()
     is_stopped = cluster.is_stopped()
+    if not is_stopped and cluster.is_idle(cluster.read_topology()):
+        raise InputError(
+            f"no process runs from {cluster.path}, and it lacks some nodes' directories; "
+            "put them back, or start the cluster"
+        )
     async with contextlib.AsyncExitStack() as cleanup:
         if is_stopped:
             report.findings += await cleanup.enter_async_context(run_for_audit(cluster))

@@ -27,6 +27,8 @@ _START_TIMEOUT_SECONDS = 60.0
 async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
     """Yield the findings of the start."""
     with hold_start_lock(cluster, is_exclusive=True), contextlib.ExitStack() as cleanup:
+        for process in cluster.list_local_processes():  # Another copy may have only some of the ports.
+            _reserve_address(process.address).close()
         # A gateway that is started from another copy of the directory would forward to this one. The
         # processes inherit these sockets, so the ports stay taken even if the audit is killed.
         reservations = [

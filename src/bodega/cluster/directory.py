@@ -114,6 +114,14 @@ class ClusterDirectory:
         processes = self.read_topology().processes.values()
         return all(self.is_local(p) and self.get_local_process(p).read_pid() is None for p in processes)
 
+    def is_idle(self, topology: Topology) -> bool:
+        """Tell whether the cluster is on this host, but nothing runs from this directory.
+
+        Any registry that answers then belongs to another copy, which has the same ports and certificates.
+        """
+        processes = list(filter(self.is_local, topology.processes.values()))
+        return bool(processes) and not any(self.get_local_process(p).read_pid() for p in processes)
+
     def check_started(self) -> None:
         """Fail at once where a call to the ledger could only time out."""
         if self.is_stopped():
@@ -142,7 +150,7 @@ class ClusterDirectory:
             yield router
         finally:
             await router.close()
-            if router.topology.version > credentials.topology.version:
+            if router.topology.version > credentials.topology.version and not self.is_idle(router.topology):
                 self.save_topology(router.topology)
 
     @contextlib.contextmanager
