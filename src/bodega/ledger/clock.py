@@ -22,16 +22,14 @@ class LedgerClock:
         )
         self._lease_seconds = lease_seconds
         self._pause_end_time = start_time
-        self._next_count_ms: dict[int, float] = {}  # By member, in ledger time.
+        self._last_overdue_member: int | None = None
         self._pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead.
 
-    def record_renewal(self, member_number: int, ledger_time_ms: int, deadline_ms: int, now: float) -> None:
-        """A member counts once per half lease, so its many sessions cannot stop the clock."""
-        overdue_ms = 1000 * _OVERDUE_LEASE_FRACTION * self._lease_seconds
-        if deadline_ms - ledger_time_ms < overdue_ms and ledger_time_ms >= self._next_count_ms.get(
-            member_number, 0
-        ):
-            self._next_count_ms[member_number] = ledger_time_ms + overdue_ms
+    def record_renewal(self, member_number: int, remaining_ms: int, now: float) -> None:
+        """A member never counts twice in a row, so its many sessions cannot stop the clock."""
+        is_overdue = remaining_ms < 1000 * _OVERDUE_LEASE_FRACTION * self._lease_seconds
+        if is_overdue and member_number != self._last_overdue_member:
+            self._last_overdue_member = member_number
             self._pause_end_time = min(
                 max(now, self._pause_end_time) + _PAUSE_PER_MEMBER_LEASE_FRACTION * self._lease_seconds,
                 now + _MAX_PAUSE_LEASE_FRACTION * self._lease_seconds,

@@ -161,7 +161,7 @@ class LedgerLeader:
     async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
         if session := self._live.sessions.get(request.session_id):
             now = asyncio.get_running_loop().time()
-            self._clock.record_renewal(peer.member_number, self._live.time_ms, session.deadline_ms, now)
+            self._clock.record_renewal(peer.member_number, session.deadline_ms - self._live.time_ms, now)
         return await self._request_lease(
             commands.Renewal(request.session_id, peer.member_number, request.progress, request.send_time_ms)
         )
