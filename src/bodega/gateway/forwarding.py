@@ -5,10 +5,14 @@ history recorded at the members has every attempt. While a group has no leader, 
 
 Otherwise requests queue at the process that does the work. The gateway only keeps its own event loop short:
 it passes on grants of credit and large reads, which both make bulk bytes arrive, as steps of its scheduler.
+
+On a slow link, requests and replies also queue in the connection. So registrations and large reads have
+their own, and the timeout of a call in such a queue runs only while the queue does not advance.
 """
 
 import asyncio
 import collections
+import math
 from typing import TypeAlias
 
 import msgspec
@@ -27,7 +31,7 @@ from bodega.protocol.errors import (
     encode_error,
 )
 from bodega.protocol.identity import Role
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.request import Count, WaitSeconds
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, format_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
@@ -97,7 +101,7 @@ class _Call:
     __slots__ = (
         *("arrival_time", "body", "bulk_byte_count", "byte_count", "cache_key", "channel", "connection"),
         *("destination", "forwarder", "is_credit", "member_call_id", "needed_time", "progress_time"),
-        *("report_time", "step", "timeout_seconds", "upstream_call_id", "wait_seconds"),
+        *("report_time", "step", "timeout_seconds", "upstream_call_id", "wait_seconds", "is_bulk"),
     )
 
     def __init__(
@@ -126,6 +130,7 @@ class _Call:
         self.upstream_call_id = 0
         self.cache_key = b""  # The encoded request, if it reads a chunk.
         self.is_credit = False
+        self.is_bulk = False  # It uses the second connection.
         self.step: Step | None = None  # In the scheduler, to start the download or pass the grant on.
         self.wait_seconds = 0.0  # How long the destination may hold it on purpose.
 
@@ -212,9 +217,11 @@ class Forwarder:
             call.cache_key = bytes(body)
         elif envelope.type == "RequestCredit":
             call.is_credit, call.bulk_byte_count = True, envelope.byte_count
+        elif envelope.type in _LOOKUP_TYPES:
+            call.is_bulk = slack_seconds > 0 or len(frame) > MAX_UNCREDITED_BYTES
         is_small = len(frame) <= _MAX_BATCHED_BYTES and not (call.is_credit or envelope.type in _LOOKUP_TYPES)
         if envelope.reply_byte_count > _MAX_UNPACED_READ_BYTES:
-            call.bulk_byte_count = envelope.reply_byte_count
+            call.is_bulk, call.bulk_byte_count = True, envelope.reply_byte_count
             destination.downloads.add_item(call, connection.peer.member_number, call.bulk_byte_count)
         elif is_small and (
             release_time := self._batcher.hold_call(call, slack_seconds, envelope.type == "ClaimTags")
@@ -331,7 +338,7 @@ class Forwarder:
         elif name not in self._router.topology.processes:
             call.fail(RequestRefusedError(f"{name} has left the cluster"))
         else:
-            call.channel = self._router.get_channel(name)
+            call.channel = self._router.get_channel(name, call.is_bulk)
             call.progress_time = self._loop.time()
             call.upstream_call_id = call.channel.start_encoded_call(
                 call,
@@ -382,9 +389,16 @@ class Forwarder:
                 )
 
     def _check_sent_call(self, call: _Call, channel: Channel, now: float) -> None:
+        transfer_time = -math.inf
+        if call.is_bulk or not call.destination.is_group:
+            replied_call_id, reply_time = channel.last_reply
+            if replied_call_id < call.upstream_call_id:
+                call.progress_time = max(call.progress_time, reply_time)
+            # The frame may belong to a later call, so this extension needs a bound.
+            transfer_time = min(channel.transfer_due_time, call.progress_time + _MAX_TIMEOUT_SECONDS)
         name, send_time = channel.process.name, call.progress_time
         is_silent = self._router.check_silence(channel, send_time, send_time + call.wait_seconds, now)
-        if now >= send_time + call.timeout_seconds:
+        if now >= max(send_time, transfer_time) + call.timeout_seconds:
             call.fail(OutcomeUnknownError(f"{name} did not answer within {call.timeout_seconds:g} s"))
         elif is_silent and not call.destination.is_group:  # A group's calls wait until it has a new leader.
             call.fail(OutcomeUnknownError(f"{name} does not answer"))

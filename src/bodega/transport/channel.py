@@ -132,6 +132,7 @@ class Channel(FramedConnection):
         self._on_change = on_change
         self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
         self._transfer_start_time = math.inf  # Of the slow transfer since the last reply.
+        self.last_reply = (0, -math.inf)  # Its call id and time, even if the call was forgotten.
         self._calls: dict[int, PendingCall] = {}
         # By the id of a bulk call: that of its request for credit, or its size if it needed none.
         self._credit_call_ids: dict[int, int] = {}
@@ -272,7 +273,7 @@ class Channel(FramedConnection):
 
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         if kind in (FrameKind.RESPONSE, FrameKind.ERROR):
-            self._transfer_start_time = math.inf
+            self.last_reply, self._transfer_start_time = (call_id, self.receive_time), math.inf
         try:
             if kind == FrameKind.PROGRESS:
                 self._record_progress(_decode_progress(body))

@@ -23,10 +23,16 @@ MAX_SILENCE_SECONDS = 14.0
 
 
 class PeerMonitor:
-    def __init__(self, health: HealthTable, find_channel: Callable[[str], Channel | None]) -> None:
+    def __init__(
+        self,
+        health: HealthTable,
+        find_channel: Callable[[str], Channel | None],
+        list_open_channels: Callable[[str], list[Channel]],
+    ) -> None:
         """`find_channel` connects if necessary, and returns None for a peer that has left the cluster."""
         self._health = health
         self._find_channel = find_channel
+        self._list_open_channels = list_open_channels
         self._probes: dict[str, asyncio.Task[None]] = {}
 
     def check_silence(self, channel: Channel, send_time: float, due_time: float, now: float) -> bool:
@@ -62,7 +68,9 @@ class PeerMonitor:
                 if ping.done() and ping.exception() is None:
                     # Not the reply's own: a newer report may have arrived together with it.
                     health.record_defects(name, channel.report.defects)
-                is_heard = ping.done() or channel.receive_time > max(send_time, channel.connect_time)
+                is_heard = ping.done() or any(
+                    c.receive_time > max(send_time, c.connect_time) for c in self._list_open_channels(name)
+                )
             finally:
                 cancel_futures([ping])
             if is_heard and not channel.is_closed:

@@ -69,8 +69,8 @@ class Router:
         self.health = HealthTable(lambda name: self.topology.processes.get(name))
         self.last_error: RetryableError | None = None  # Why a group call is retrying; None after a success.
         self._is_closed = False
-        self._channels: dict[str, Channel] = {}
-        self._monitor = PeerMonitor(self.health, self._find_channel)
+        self._channels: dict[tuple[str, bool], Channel] = {}  # By process name and `is_bulk`.
+        self._monitor = PeerMonitor(self.health, self._find_channel, self._list_open_channels)
         self._attempts: dict[FutureCall, Attempt] = {}
         self._check_timer: asyncio.TimerHandle | None = None
         self._leaders: dict[str, str] = {}
@@ -82,7 +82,7 @@ class Router:
         if topology.version > self.topology.version:
             self.topology = topology
             self.topology_changed.notify_waiters()
-            for name, channel in self._channels.items():
+            for (name, _), channel in list(self._channels.items()):
                 if name not in topology.processes or self._describe_process(name) != channel.process:
                     channel.close(OutcomeUnknownError(f"{name} has moved or left the cluster"))
 
@@ -164,7 +164,7 @@ class Router:
         await self._monitor.close()
         if self._check_timer is not None:
             self._check_timer.cancel()
-        for channel in self._channels.values():
+        for channel in self.list_channels():
             channel.close(OutcomeUnknownError("the router was closed"))
         if self._refresh_task is not None:
             self._refresh_task.cancel()
@@ -244,11 +244,12 @@ class Router:
             for call, attempt in self._attempts.items()
         )
 
-    def get_channel(self, process_name: str) -> Channel:
-        channel = self._channels.get(process_name)
+    def get_channel(self, process_name: str, is_bulk: bool = False) -> Channel:
+        """`is_bulk` selects a second connection, whose queue delays no call on the first."""
+        channel = self._channels.get((process_name, is_bulk))
         if channel is None or channel.is_closed:
             channel = Channel(self._connector, self._describe_process(process_name), self._handle_change)
-            self._channels[process_name] = channel
+            self._channels[process_name, is_bulk] = channel
         return channel
 
     def check_silence(self, channel: Channel, send_time: float, due_time: float, now: float) -> bool:
@@ -259,9 +260,14 @@ class Router:
         is_available = process_name in self.topology.processes and not self._is_closed
         return self.get_channel(process_name) if is_available else None
 
+    def _list_open_channels(self, process_name: str) -> list[Channel]:
+        channels = (self._channels.get((process_name, is_bulk)) for is_bulk in (False, True))
+        return [channel for channel in channels if channel is not None and not channel.is_closed]
+
     def _handle_change(self, channel: Channel) -> None:
         name = channel.process.name
-        report = HealthReport() if channel.is_closed else channel.report
+        sources = self._list_open_channels(name) if channel.is_closed else [channel]
+        report = sources[0].report if sources else HealthReport()
         self.health.record_defects(name, report.defects)
         if channel.process.role == ProcessRole.GATEWAY:
             self.health.record_gateway_suspects(name, report.suspects)
