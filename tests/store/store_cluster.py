@@ -64,6 +64,7 @@ class FakeLedger:
         self.versions = []
         self.retained_models = []
         self.downloads = ModelDownloads()
+        self.challenge = b""
         self.retention_count = 0
         self.before_publish = None  # An async callable.
         self.changed = ChangeSignal()
@@ -107,7 +108,14 @@ class FakeLedger:
         retained_versions = [model.version for model in self.retained_models]
         models = [model for model in self.retained_models if model.version > request.after_version]
         return messages.BlobRetention(
-            self.model, len(self.updates), expired_ids, {}, versions, retained_versions, models
+            self.model,
+            len(self.updates),
+            expired_ids,
+            {},
+            versions,
+            retained_versions,
+            models,
+            challenge=self.challenge,
         )
 
     async def list_updates(self, peer, request):

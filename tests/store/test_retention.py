@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from bodega.ledger.downloads import ModelDownloads
 from bodega.protocol.aggregator_messages import FoldedSlice
 from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.digests import hash_blob
@@ -239,6 +240,26 @@ def test_version_is_kept_on_every_store_while_a_member_downloads_it_unless_space
         cluster.services["store-1"]._storage._disk.get_free_bytes = lambda directory: 0
         await cluster.wait_for_stores(location.key, ["store-0", "store-2"])
 
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, model_retention_seconds=0.0)
+
+
+@pytest.mark.parametrize("has_timed_out", [False, True])
+def test_downloaded_version_outlasts_elections_until_its_timeout(tmp_path, monkeypatch, has_timed_out):
+    async def scenario(cluster):
+        cluster.ledger.versions.append(model := await upload_model(cluster, 0))
+        [location] = model.weight_locations
+        await cluster.wait_for_stores(location.key, cluster.stores)
+        await cluster.member.call_process("store-0", ReadChunk(*location.key, 0))
+        await cluster.wait_for_collection()
+        cluster.ledger.versions.append(await upload_model(cluster, 1))
+        for challenge in (b"second leader", b"third leader"):
+            await cluster.wait_for_collection()
+            cluster.ledger.downloads, cluster.ledger.challenge = ModelDownloads(), challenge
+        await cluster.wait_for_collection()
+        await cluster.wait_for_stores(location.key, [] if has_timed_out else cluster.stores)
+
+    if has_timed_out:
+        monkeypatch.setattr("bodega.store.collector.DOWNLOAD_TIMEOUT_SECONDS", 0.1)
     run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, model_retention_seconds=0.0)
 
 

@@ -1,12 +1,12 @@
 """Which model versions members are downloading, so that every store keeps its slices of them.
 
-This is not replicated. A new leader learns it from the stores within a second, and at worst a member
-starts again with the newest version.
+This is not replicated. A new leader learns of a download with its next read, and until then the stores
+apply the previous leader's list.
 """
 
 import asyncio
 
-_DOWNLOAD_TIMEOUT_SECONDS = 30.0  # Without a chunk.
+from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 
 
 class ModelDownloads:
@@ -17,5 +17,5 @@ class ModelDownloads:
         """Record one store's report, and return the recent reports of all."""
         now = asyncio.get_running_loop().time()
         self._deadlines = {version: time for version, time in self._deadlines.items() if time > now}
-        self._deadlines |= dict.fromkeys(download_names, now + _DOWNLOAD_TIMEOUT_SECONDS)
+        self._deadlines |= dict.fromkeys(download_names, now + DOWNLOAD_TIMEOUT_SECONDS)
         return list(self._deadlines)

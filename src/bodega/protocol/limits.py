@@ -9,6 +9,7 @@ CREDIT_SECONDS = 5.0  # An unused credit expires after this long.
 MAX_UNCREDITED_BYTES = 2**16  # Of the unanswered bulk requests that a connection sends without credit.
 HANDSHAKE_TIMEOUT_SECONDS = 45.0
 IDLE_TIMEOUT_SECONDS = 120.0
+DOWNLOAD_TIMEOUT_SECONDS = 30.0  # A superseded model version is kept for this long after a read of it.
 
 MAX_SHARD_COUNT = 4096
 MAX_CLAIM_TAGS = 16_384

@@ -19,6 +19,7 @@ from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import HistoryLostError
 from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
+from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.store_messages import BlobKey
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
@@ -55,6 +56,8 @@ class Collector:
         self.pass_finished = ChangeSignal()
         self._name = name
         self._challenge = b""
+        self._listed_downloads: list[str] = []  # By the ledger's last reply.
+        self._download_deadlines: dict[str, float] = {}  # Of those that an earlier leader has listed.
         self._router = router
         self._storage = storage
         self._index = storage.index
@@ -153,6 +156,7 @@ class Collector:
             ),
         )
         self._contact_deadline = math.inf
+        self._record_downloads(retention.downloaded_versions, retention.challenge != self._challenge)
         self._mark, self._challenge = retention.mark, retention.challenge
         self.session_owners.update(retention.session_owners)
         self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
@@ -175,10 +179,18 @@ class Collector:
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)
-        self._collect_models(retention.downloaded_versions)
+        self._collect_models([*self._listed_downloads, *self._download_deadlines])
         await self._collect_aggregated_updates(aggregated_number)
         await self._discard_abandoned_uploads(frozenset(retention.expired_session_ids))
         await self._storage.reclaim_space(self.collected_update_number)
+
+    def _record_downloads(self, download_names: list[str], has_new_challenge: bool) -> None:
+        """Each leader sends a new challenge, and knows of no read before its election."""
+        now = asyncio.get_running_loop().time()
+        deadlines = {name: time for name, time in self._download_deadlines.items() if time > now}
+        if has_new_challenge:
+            deadlines |= dict.fromkeys(self._listed_downloads, now + DOWNLOAD_TIMEOUT_SECONDS)
+        self._listed_downloads, self._download_deadlines = download_names, deadlines
 
     async def _refresh_pending_updates(self, aggregated_number: int, last_update_number: int) -> None:
         self._listed_update_number = max(self._listed_update_number, aggregated_number)
