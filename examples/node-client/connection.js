@@ -9,7 +9,7 @@ const FrameKind = { request: 0, response: 1, error: 2, addressedRequest: 4, prog
 // Without this option, integers above 2^53 would lose their low bits.
 const CODEC_OPTIONS = { useBigInt64: true };
 
-/** An error frame, or `outcome_unknown` for a timeout or a lost connection. */
+/** An error frame, `outcome_unknown` for a timeout or a lost connection, or `untrusted_server`. */
 export class CallError extends Error {
   constructor({ code, message, retry_after_seconds }) {
     super(`${code}: ${message}`);
@@ -62,7 +62,11 @@ export class Connection {
     });
     this.#socket.setNoDelay(true);
     this.#socket.on("data", (data) => this.#receiveData(data));
-    this.#socket.on("error", (error) => this.close(`${address}: ${error.message}`));
+    this.#socket.on("error", (error) => {
+      const message = `${address}: ${error.message}`;
+      const code = this.#socket.authorizationError ? "untrusted_server" : "outcome_unknown";
+      this.close(message, new CallError({ code, message }));
+    });
     this.#socket.on("close", () => this.close(`${address} closed the connection`));
   }
 

@@ -1,6 +1,6 @@
 // Sends a request to a gateway or a key service, and repeats it until its outcome is known.
 
-import { randomInt } from "node:crypto";
+import { randomInt, X509Certificate } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { encode } from "@msgpack/msgpack";
 import { CallError, Connection } from "./connection.js";
@@ -8,8 +8,9 @@ import { CallError, Connection } from "./connection.js";
 const CALL_TIMEOUT_SECONDS = 5;
 const MAX_UNCREDITED_BYTES = 65536;
 const RETRY_DELAY_SECONDS = 0.1;
-const RETRY_TIMEOUT_SECONDS = 120;
-const RETRYABLE_CODES = new Set(["not_leader", "refused", "outcome_unknown", "unreachable"]);
+const AUTHENTICATION_TIMEOUT_SECONDS = 120;
+const WARNING_INTERVAL_SECONDS = 20;
+const RETRYABLE_CODES = new Set(["not_leader", "refused", "outcome_unknown", "unreachable", "untrusted_server"]);
 
 export class Router {
   #tlsCredentials;
@@ -65,7 +66,7 @@ export class Router {
     try {
       return await this.#sendRequest(this.topology.processes[names[index % names.length]], "gateway.bodega", request, addressee);
     } catch (error) {
-      if (error.code === "unreachable" || error.code === "outcome_unknown") this.#gatewayIndex = index + 1;
+      if (["unreachable", "outcome_unknown", "untrusted_server"].includes(error.code)) this.#gatewayIndex = index + 1;
       throw error;
     }
   }
@@ -76,6 +77,9 @@ export class Router {
     const address = process.member_address || process.address;
     const key = `${address} ${Boolean(addressee)}`;
     if (this.#connections.get(key)?.isClosed ?? true) {
+      if (Date.now() > Date.parse(new X509Certificate(this.certificate).validTo)) {
+        throw new Error("the credentials' certificate has expired; ask the operator for new credentials");
+      }
       const runId = process.role === "key-service" ? undefined : this.#runId;
       this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials, runId));
     }
@@ -90,14 +94,20 @@ export class Router {
 
   /** Repeat `attemptCall(attempt)` while it fails with a retryable code or one of `extraCodes`. */
   async retryCall(attemptCall, extraCodes = []) {
-    const deadline = performance.now() + RETRY_TIMEOUT_SECONDS * 1000;
+    let warningTime = performance.now();
+    let untrustedSince = performance.now(); // If no server is trusted, the credentials are another cluster's.
     for (let attempt = 0; ; attempt++) {
       try {
         return await attemptCall(attempt);
       } catch (error) {
         const isRetryable =
           error instanceof CallError && (RETRYABLE_CODES.has(error.code) || extraCodes.includes(error.code));
-        if (!isRetryable || performance.now() > deadline) throw error;
+        if (error.code !== "untrusted_server") untrustedSince = performance.now();
+        if (!isRetryable || performance.now() - untrustedSince > AUTHENTICATION_TIMEOUT_SECONDS * 1000) throw error;
+        if (performance.now() - warningTime > WARNING_INTERVAL_SECONDS * 1000) {
+          warningTime = performance.now();
+          console.error(`still retrying: ${error.message}`);
+        }
         await sleep((error.retryAfterSeconds ?? RETRY_DELAY_SECONDS) * 1000);
         // Repeated failures may mean that the gateways or stores have changed.
         if (attempt % 20 === 19) await this.refreshTopology();

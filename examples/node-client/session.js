@@ -37,7 +37,8 @@ export class Session {
     this.#isMean = isMean;
     this.#id = id;
     // A failed renewal only leaves #leaseDeadline unchanged; checkLease then repeats it and throws its error.
-    const renewInBackground = () => this.#renewLease().catch(() => {});
+    let renewal = null; // At most one, or they would accumulate during an outage.
+    const renewInBackground = () => (renewal ??= this.#renewLease().catch(() => {}).finally(() => (renewal = null)));
     this.#renewalTimer = setInterval(renewInBackground, (leaseSeconds * 1000) / RENEWALS_PER_LEASE);
   }
 

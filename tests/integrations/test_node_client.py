@@ -160,6 +160,36 @@ def test_node_client_refuses_a_character_that_its_unicode_table_lacks(create_clu
     assert f"Node.js has Unicode {node_version}, the run {run_version}" in errors
 
 
+def test_node_client_retries_through_a_long_outage_and_logs_the_cause():
+    script = (
+        'import { CallError } from "./connection.js"; import { Router } from "./router.js";'
+        "let time = 0; performance.now = () => time;"
+        "console.log(await new Router({ tls: {}, manifest: {} }).retryCall(async (attempt) => {"
+        '  if (attempt === 2) return "answered";'
+        '  time += 3600e3; throw new CallError({ code: "unreachable", message: "no leader" });'
+        "}));"
+    )
+    command = ["node", "--input-type=module", "--eval", script]
+    result = subprocess.run(command, cwd=CLIENT_PATH, capture_output=True, text=True)
+    assert (result.stdout, result.stderr) == ("answered\n", 2 * "still retrying: no leader\n")
+
+
+def test_node_client_exits_if_it_trusts_no_server(cluster, tmp_path):
+    cluster.add_member("node", credentials_path := tmp_path / "node.toml")
+    script = (
+        'import { readFileSync } from "node:fs"; import { parse } from "smol-toml";'
+        'import { Router } from "./router.js";'
+        'const credentials = parse(readFileSync(0, "utf-8")); delete credentials.tls.ca_certificate;'
+        "let time = 0; performance.now = () => (time += 5000);"
+        'await new Router(credentials).callGateway({ type: "Ping" }).catch(({ code }) => console.log(code));'
+    )
+    command = ["node", "--input-type=module", "--eval", script]
+    output = subprocess.check_output(
+        command, cwd=CLIENT_PATH, input=credentials_path.read_bytes(), timeout=60
+    )
+    assert output == b"untrusted_server\n"
+
+
 def test_lock_file_names_no_registry():
     packages = json.loads((CLIENT_PATH / "package-lock.json").read_text())["packages"]
     assert len(packages) > 1
