@@ -10,6 +10,7 @@ from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.session import Session
 from bodega.node.self_check import describe_packet_loss
 from bodega.protocol.health_messages import Ping
+from bodega.protocol.process_messages import GetProcessStatus
 from bodega.protocol.tags import compute_shards
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import LEDGER_GROUP
@@ -233,6 +234,23 @@ def test_packet_loss_at_a_high_sending_rate_is_no_defect(monkeypatch, registry_b
         assert (cluster.find_leader(LEDGER_GROUP) is not server) == is_defect
         assert bool((await cluster.router.call_process(gateway.name, Ping())).defects) == is_defect
         assert not (await cluster.router.call_process(store.name, Ping())).defects
+
+    check_scenario(scenario)
+
+
+def test_retransmission_metric_returns_to_zero_after_its_window():
+    async def scenario(cluster):
+        async def get_fraction():
+            status = await cluster.router.call_process(server.name, GetProcessStatus())
+            return status.metrics["tcp_retransmitted_fraction"]
+
+        server = cluster.find_leader(LEDGER_GROUP)
+        cluster.network.packet_loss[server.peer.name] = 0.2
+        await asyncio.sleep(20)
+        cluster.network.packet_loss.clear()
+        assert await get_fraction() > 0.05
+        await asyncio.sleep(13)
+        assert await get_fraction() == 0
 
     check_scenario(scenario)
 

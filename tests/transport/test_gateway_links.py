@@ -10,7 +10,7 @@ import pytest
 from bodega.protocol.errors import RetryableError
 from bodega.protocol.health_messages import Defect, HealthReport, Ping
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.store_messages import BlobChunk, ReadChunk
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
@@ -36,6 +36,7 @@ class Deployment:
         self.backend_indexes = itertools.cycle(range(3))  # The load balancer's choices.
         self.throttles = {}  # By the member's channel.
         self.dial_count = 0
+        self.hung_gateways, self.refused_gateways = "", ""
         self.loop = loop
         member_address = "balancer:1" if is_balanced else ""
         self.gateways = [
@@ -62,7 +63,12 @@ class Deployment:
         self.dial_count += 1
         backend = self.gateways[next(self.backend_indexes)] if process.member_address else process
         await asyncio.sleep(self.connect_seconds)
+        if backend.name in self.refused_gateways:
+            raise ConnectionRefusedError
         channel = protocol_factory()
+        if backend.name in self.hung_gateways:  # A proxy hides its later reset.
+            await asyncio.sleep(HANDSHAKE_TIMEOUT_SECONDS)
+            raise ConnectionAbortedError
         await self._endpoint.connect(backend, lambda: channel)
         self.throttles[channel] = ReceiveThrottle(channel.transport, self.bytes_per_second)
 
@@ -210,6 +216,21 @@ def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds)
         assert await download < 3.1
 
     check_deployment(run_scenario)
+
+
+@pytest.mark.parametrize("hang_seconds", [17, 30, 65])
+@pytest.mark.parametrize(("is_balanced", "refused_gateways"), [(True, ""), (False, ""), (False, "bc")])
+def test_gateway_that_was_reset_in_a_handshake_is_found_again(is_balanced, refused_gateways, hang_seconds):
+    async def run_scenario(deployment):
+        await deployment.open_standbys()
+        deployment.drop_connections(deployment.throttles)
+        deployment.hung_gateways, deployment.refused_gateways = "abc", refused_gateways
+        call = asyncio.create_task(deployment.router.call_gateway(Ping()))
+        await asyncio.sleep(hang_seconds)
+        deployment.hung_gateways = ""
+        await asyncio.wait_for(call, 15)
+
+    check_deployment(run_scenario, is_balanced)
 
 
 def test_slow_transfer_leaves_a_dead_gateway():

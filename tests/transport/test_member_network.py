@@ -1,9 +1,11 @@
 """What a member's network may do to its connections: proxies, load balancers, dead addresses, time."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import datetime
 import socket
+import threading
 from unittest import mock
 
 import msgspec
@@ -85,6 +87,26 @@ def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
                 assert "secret" not in str(refusal.value)
             assert requests[0].startswith("CONNECT registry.test:443 ")
             assert "Basic dXNlcjpzZWNyZXTigqw=" in requests[0]
+
+    asyncio.run(run_scenario())
+
+
+def test_proxy_is_reached_while_the_default_executor_is_full(monkeypatch):
+    async def negotiate_http(reader, writer, _):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+
+    async def run_scenario():
+        loop, step_end = asyncio.get_running_loop(), threading.Event()
+        loop.set_default_executor(concurrent.futures.ThreadPoolExecutor(1))
+        async with serve_gateway() as gateway, serve_relay(gateway.address, negotiate_http) as port:
+            monkeypatch.setenv("https_proxy", f"http://localhost:{port}")
+            published = msgspec.structs.replace(gateway, member_address="registry.test:443")
+            loop.run_in_executor(None, step_end.wait)
+            try:
+                assert await asyncio.wait_for(fetch_identity(published), 20) == MEMBER
+            finally:
+                step_end.set()
 
     asyncio.run(run_scenario())
 

@@ -1,7 +1,9 @@
 """Which combinations of failed peers make an authentication error permanent."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -38,3 +40,19 @@ def test_an_unreachable_peer_is_ignored_only_if_most_serve_another_run(error_typ
         except (BodegaError, OSError) as error:
             last_error = error
     assert type(last_error) is expected_type
+
+
+@pytest.mark.parametrize("is_own_cluster", [True, False])
+def test_the_unreachable_peer_decides_whether_the_credentials_are_wrong(is_own_cluster):
+    """Two reassigned addresses and one restarting gateway look the same as another cluster's credentials."""
+    peers = [SimpleNamespace(role=ProcessRole.GATEWAY, address=f"host-{index}:1") for index in range(3)]
+    foreign_error = AccessDeniedError("another cluster")
+    outcomes = [foreign_error, foreign_error, OSError(), None if is_own_cluster else foreign_error]
+    connector = PeerConnector(SimpleNamespace(connect=mock.AsyncMock(side_effect=outcomes)), lambda _: peers)
+    for peer, error_type in zip(
+        peers, [PeerAuthenticationError, PeerAuthenticationError, OSError], strict=True
+    ):
+        with pytest.raises(error_type):
+            asyncio.run(connector.connect(peer, asyncio.Protocol))
+    with contextlib.nullcontext() if is_own_cluster else pytest.raises(AccessDeniedError):
+        asyncio.run(connector.connect(peers[2], asyncio.Protocol))

@@ -1,5 +1,6 @@
 import asyncio
 import socket
+from types import SimpleNamespace
 
 import pytest
 
@@ -63,7 +64,8 @@ def test_connection_is_closed_only_after_a_long_silence(monkeypatch):
     asyncio.run(run_scenario())
 
 
-def test_keepalive_probes_are_frequent_only_during_the_handshake(monkeypatch):
+@pytest.mark.parametrize("platform", ["linux", "darwin"])
+def test_keepalive_probes_are_frequent_only_during_the_handshake(monkeypatch, platform):
     """A machine that is reset during a handshake answers only a probe, with a reset."""
 
     def get_keepalive_seconds(tcp_socket):
@@ -95,4 +97,7 @@ def test_keepalive_probes_are_frequent_only_during_the_handshake(monkeypatch):
         assert max(handshake_seconds) <= 2 < interval_seconds
         assert idle_seconds == IDLE_TIMEOUT_SECONDS
 
+    monkeypatch.setattr("bodega.transport.tls.sys", SimpleNamespace(platform=platform))
+    if platform == "darwin":  # Its name for the option.
+        monkeypatch.setattr(socket, "TCP_KEEPALIVE", socket.TCP_KEEPIDLE, raising=False)
     asyncio.run(run_scenario())

@@ -32,6 +32,7 @@ _MAINTENANCE_DELAY_RANGE_SECONDS = (2.0, 15.0)
 _MAX_ASKED_GATEWAY_COUNT = 4
 _STANDBY_COUNT = 2  # If two zones are cut off from each other, only the third reaches all leaders.
 _MAX_HANDSHAKE_COUNT = 2  # The loser of two becomes the standby, so neither is wasted.
+_OVERDUE_HANDSHAKE_SECONDS = 2 * CALL_TIMEOUT_SECONDS  # Then another may start.
 # Optional handshakes wait up to this multiple of the time for which the first one queued at the gateway.
 _HANDSHAKE_BACKOFF_FACTOR = 40
 # A connection to a load balancer is replaced at an age of this fraction of the time for which a defect has
@@ -77,6 +78,9 @@ class GatewayLink:
             and not channel.is_closed
             and channel.accept_time < channel.connect_time == math.inf
         )
+
+    def is_handshake_overdue(self, now: float) -> bool:
+        return self.is_in_handshake and now - self.channels[False].open_time >= _OVERDUE_HANDSHAKE_SECONDS
 
     def choose_report(self) -> HealthReport:
         """Return the newest one. Behind a load balancer, a defect of either connection's gateway counts."""
@@ -142,8 +146,7 @@ class GatewayLinks:
         for process in self._runtime.random.sample(added, len(added)):
             self.links.append(GatewayLink(self._connector, process, process.name, self._handle_change))
         if len(self.links) == 1:  # A second connection to a load balancer may reach another gateway.
-            process, name = self.current.process, f"{self.current.name} (second connection)"
-            self.links.append(GatewayLink(self._connector, process, name, self._handle_change))
+            self._add_second_link()
         gateway_counts = collections.Counter(process.address for process in topology.list_member_gateways())
         for link in self.links:
             link.is_balanced = gateway_counts[link.process.address] > 1
@@ -218,6 +221,11 @@ class GatewayLinks:
         self._start_sharing()
         for link in self.links:
             link.close(error)
+
+    def _add_second_link(self) -> None:
+        process, name = self.current.process, f"{self.current.name} (second connection)"
+        self.links.append(GatewayLink(self._connector, process, name, self._handle_change))
+        self.links[-1].is_balanced = self.current.is_balanced
 
     def _rank_other_links(self) -> list[GatewayLink]:
         """Among equally healthy ones the zones alternate, and within a zone the connected come first."""
@@ -330,6 +338,21 @@ class GatewayLinks:
             # A middlebox that has dropped this idle connection has also dropped the standbys.
             error = OutcomeUnknownError(f"{old_link.process.name} does not respond")
             old_link.close_channel(silent_channel is old_link.channels.get(True), error)
+        elif is_search_needed() and old_link.is_handshake_overdue(loop.time()):
+            self._replace_other_connections(loop.time())
+
+    def _replace_other_connections(self, now: float) -> None:
+        """Keepalive probes end at a proxy, so only a new connection finds a gateway that was reset.
+
+        The current link's handshake goes on, since it may merely be queued.
+        """
+        address = self.current.process.address
+        if all(link.process.address != address for link in self.links[1:]):
+            self._add_second_link()
+        for link in self.links[1:]:
+            is_dropped = link.is_connected and now - link.channels[False].receive_time >= MAX_SILENCE_SECONDS
+            if is_dropped or (link.process.address == address and link.is_handshake_overdue(now)):
+                link.close(OutcomeUnknownError(f"{link.process.name} does not respond"))
 
     async def _find_better_link(
         self, is_silent: bool, is_search_needed: Callable[[], bool]
@@ -368,7 +391,7 @@ class GatewayLinks:
         open_times = [link.channels[False].open_time for link in self.links if link.is_in_handshake]
         # A paused gateway also accepts connections, and a session must open within 2 s.
         timeout_seconds = (
-            2 * CALL_TIMEOUT_SECONDS if self._has_connected else _SILENCE_SECONDS / max(1, len(open_times))
+            _OVERDUE_HANDSHAKE_SECONDS if self._has_connected else _SILENCE_SECONDS / max(1, len(open_times))
         )
         recent_count = sum(now - open_time < timeout_seconds for open_time in open_times)
         return recent_count < (1 if self.current.is_in_handshake else _MAX_HANDSHAKE_COUNT)

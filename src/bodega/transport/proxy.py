@@ -7,6 +7,7 @@ import urllib.parse
 import urllib.request
 
 from bodega.protocol.errors import AccessDeniedError, InputError
+from bodega.transport.resolver import Resolver
 
 # By URL scheme: the name of python_socks' ProxyType, and whether the proxy resolves host names.
 _SCHEMES = {
@@ -34,7 +35,13 @@ def find_proxy_url(host: str, port: int) -> str | None:
     return proxy_url
 
 
-async def connect_through_proxy(proxy_url: str, host: str, port: int) -> socket.socket:
+async def _resolve_address(resolver: Resolver, host: str) -> str:
+    """Prefer IPv4, as python_socks does. Its own lookups would queue in the loop's default executor."""
+    infos = await resolver.resolve_host(host, 0)
+    return str(min(infos, key=lambda info: info[0] != socket.AF_INET)[4][0])
+
+
+async def connect_through_proxy(proxy_url: str, host: str, port: int, resolver: Resolver) -> socket.socket:
     """The messages leave `proxy_url` out, because it may hold a password."""
     import python_socks  # Late, to keep the renewal process small.
     from python_socks.async_.asyncio import Proxy
@@ -57,9 +64,11 @@ async def connect_through_proxy(proxy_url: str, host: str, port: int) -> socket.
     if url.scheme != "http" and not (user + password).isascii():
         raise InputError("the user and password of a SOCKS proxy in HTTPS_PROXY or ALL_PROXY must be ASCII")
     proxy_type = python_socks.ProxyType[type_name]
-    proxy = Proxy(proxy_type, url.hostname, proxy_port, user, password, is_resolved_by_proxy)
+    proxy_host = await _resolve_address(resolver, url.hostname)
+    target_host = host if is_resolved_by_proxy else await _resolve_address(resolver, host)
+    proxy = Proxy(proxy_type, proxy_host, proxy_port, user, password, is_resolved_by_proxy)
     try:
-        tcp_socket: socket.socket = await proxy.connect(host, port)
+        tcp_socket: socket.socket = await proxy.connect(target_host, port)
     except python_socks.ProxyError as error:
         is_refused = error.error_code in _REFUSAL_CODES or str(error).startswith(_SOCKS_REFUSALS)
         message = f"the proxy of HTTPS_PROXY or ALL_PROXY did not connect to {host}:{port}: {error}"

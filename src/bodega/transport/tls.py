@@ -192,7 +192,7 @@ class TlsNetwork:
     async def _open_socket(self, host: str, port: int) -> socket.socket:
         if self._role == Role.MEMBER and (proxy_url := find_proxy_url(host, port)):
             async with asyncio.timeout(_PROXY_TIMEOUT_SECONDS):
-                return await connect_through_proxy(proxy_url, host, port)
+                return await connect_through_proxy(proxy_url, host, port, self.resolver)
         addresses = await self.resolver.resolve_host(host, port)
         async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
             tcp_socket = await aiohappyeyeballs.start_connection(
@@ -210,9 +210,12 @@ def _enable_keepalive(
 ) -> None:
     """The kernel keeps an idle standby connection's NAT mapping, and ends it if the peer has vanished."""
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    if sys.platform != "darwin":  # It names the option differently, and the server's probes suffice.
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, round(idle_seconds))
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, interval_seconds)
+    if sys.platform == "darwin":
+        idle_option = socket.TCP_KEEPALIVE
+    else:
+        idle_option = socket.TCP_KEEPIDLE
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, idle_option, round(idle_seconds))
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, interval_seconds)
 
 
 def _get_server_name(process: ProcessInfo, node_name_suffix: str) -> str:
