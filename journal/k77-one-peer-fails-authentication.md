@@ -10,3 +10,6 @@ A gateway of another run is treated alike, with one addition. A model testing th
 So that error is also permanent once most addresses of a role serve another run and the rest have failed.
 
 **Tests.** `tests/cluster/test_peer_authentication.py` and `tests/transport/test_peer_connector.py`. **Cost.** A member with another cluster's credentials retries, and logs the cause, for as long as one gateway is unreachable.
+
+That cost cannot be removed. Such a member sees exactly what one with valid credentials sees when two addresses were reassigned and its third gateway is restarting, and exiting then is the original bug.
+`test_the_unreachable_peer_decides_whether_the_credentials_are_wrong` shows both outcomes after the same three failures.
