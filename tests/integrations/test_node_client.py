@@ -171,7 +171,7 @@ def test_node_client_retries_through_a_long_outage_and_logs_the_cause():
     )
     command = ["node", "--input-type=module", "--eval", script]
     result = subprocess.run(command, cwd=CLIENT_PATH, capture_output=True, text=True)
-    assert (result.stdout, result.stderr) == ("answered\n", 2 * "still retrying: no leader\n")
+    assert (result.stdout, result.stderr) == ("answered\n", 2 * "still retrying: unreachable: no leader\n")
 
 
 def test_node_client_exits_if_it_trusts_no_server(cluster, tmp_path):
