@@ -1,10 +1,15 @@
 """Buffers and integers of a `mean` run, from `submit` to the export."""
 
+import asyncio
+import contextlib
+
 import msgspec
 import numpy as np
 import pytest
 
+import bodega
 from bodega.aggregation.folding import UpdateAccumulator
+from bodega.cli.train import _run_trainer
 from bodega.client.model_copy import Model
 from bodega.client.update_encoding import WeightChange, encode_change
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
@@ -69,6 +74,39 @@ def test_buffer_value_below_the_rounding_of_its_delta_arrives_exactly(config):
     np.testing.assert_equal(fold_changes(config, WeightChange(delta, None, False, values)), INITIAL | values)
     with pytest.raises(InputError, match="shape"):
         fold_changes(config, WeightChange(delta, None, False, {"running_var": values["running_var"][:1]}))
+
+
+@pytest.mark.parametrize("dtype_name", ["BF16", "F16", "F32"])
+@pytest.mark.parametrize(
+    ("initial", "trained", "is_lost"),
+    [(1, 0.001, True), ([1, 1], [1, 0.001], True), ([1, 1e-7], [0.1, 1e-7], False), ([1, -1], [0, 5], False)],
+)
+def test_delta_that_has_lost_a_positive_buffer_is_refused(config, dtype_name, initial, trained, is_lost):
+    base, value = (np.array(values, get_dtype(dtype_name)) for values in (initial, trained))
+    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"running_var": base})))
+    change = WeightChange({"running_var": value - base}, None, False, None, [("running_var", base)])
+    is_refused = is_lost and dtype_name != "F32"
+    with pytest.raises(InputError, match="buffer_values") if is_refused else contextlib.nullcontext():
+        encode_change(change, model, config.manifest)
+
+
+def test_buffer_that_a_trainer_changes_in_place_arrives_exactly(start_new_cluster, tmp_path):
+    def train_model(weights, batches):
+        initial = {name: values.copy() for name, values in weights.items()}
+        for _ in batches:
+            weights["running_var"][:] = 2**-12
+        return {name: values - initial[name] for name, values in weights.items()}
+
+    async def train_and_download():
+        async with bodega.AsyncClient(credentials, bodega.Texts(["text"]), tmp_path / "state") as client:
+            await _run_trainer(client, train_model, 1, 1)
+            return await client.download_model(tmp_path / "export.safetensors")
+
+    (model_path := tmp_path / "model.safetensors").write_bytes(MODEL.data)
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", model_path=model_path)
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    model = decode_tensors(asyncio.run(train_and_download()).path.read_bytes())
+    assert model["running_var"].tolist() == [2**-12] * 2
 
 
 def test_generator_of_buffer_names_is_refused(config):

@@ -151,9 +151,10 @@ async def _run_trainer(
 ) -> None:
     def train_task(task: Task) -> Future[SubmitResult]:
         batches = task.iter_batches(batch_size)
+        weights = task.load_model()  # The submission reads the buffers that were trained in place.
         try:
             with block_interrupts():
-                delta = trainer(task.load_model(), batches)
+                delta = trainer(weights, batches)
         except StopIteration as error:  # A future cannot carry it, so its caller would wait for ever.
             raise RuntimeError(
                 "the trainer raised StopIteration, as next(batches) does at the end"

@@ -38,6 +38,8 @@ class WeightChange(NamedTuple):
     buffer_names: Collection[str] | None  # None for the usual names of running statistics.
     may_change: bool  # The trainer goes on, and may reuse the arrays, before the verdict.
     buffer_values: Delta | None = None  # Sent instead of base + delta. Other tensors in it are ignored.
+    # The buffers that `load_model` returned, by name. The trainer may have trained them in place.
+    loaded_buffers: Collection[tuple[str, npt.NDArray[Any]]] = ()
 
 
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
@@ -131,13 +133,31 @@ def _compute_buffer_values(change: WeightChange, base: Tensors, names: set[str])
     check_argument_type("buffer_values", change.buffer_values, Mapping, NoneType)
     given_values = change.buffer_values or {}
     values = {
-        name: given_values[name]
-        if name in given_values
-        else base[name] + change.delta[name].astype(base[name].dtype)
+        name: given_values[name] if name in given_values else _recover_buffer_value(change, name, base[name])
         for name in names
     }
     validate_update(describe_tensors({name: base[name] for name in names}), view_file(values))
     return values
+
+
+def _recover_buffer_value(change: WeightChange, name: str, base: npt.NDArray[Any]) -> npt.NDArray[Any]:
+    """Return the loaded array that the delta was computed from, or else base + delta."""
+    delta = change.delta[name]
+    for loaded_name, array in change.loaded_buffers:
+        if loaded_name == name and np.array_equal((array - base).astype(delta.dtype), delta):
+            return array.copy()
+    value: npt.NDArray[Any] = base + delta.astype(base.dtype)
+    # A positive statistic is a divisor, so its relative error matters. This allows up to 1/8.
+    if (
+        delta.itemsize == 2
+        and (base > 0).all()
+        and (abs(value) < 4 * np.spacing(abs(delta)))[delta < 0].any()
+    ):
+        raise InputError(
+            f"buffer {name!r} has shrunk too far to be recovered from its {delta.dtype} delta; pass its "
+            "trained value in buffer_values, or write it into the loaded model's array"
+        )
+    return value
 
 
 def _widen_integers(delta: Delta, base: Tensors, model: Model) -> Tensors:
