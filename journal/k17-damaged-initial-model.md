@@ -7,8 +7,10 @@
 **Cause.** The file had no digest.
 
 **Fix.** `init` puts its digest into the manifest. Each aggregator checks its own copy before its first slice of version 0, and fails with the file's path. One with an intact copy can publish instead.
-A run that an earlier release created has no digest, and is not checked.
 
-**Test.** `test_damaged_copy_does_not_become_version_0` in `tests/cluster/test_initial_model.py`.
+A run that an earlier release created has no digest, and has usually published version 0 already. Every release left a copy in the cluster directory, so `audit` and `model export`
+compare version 0's digests with it, and fail if they differ. Members have no such copy, so their downloads and tasks are not checked.
+
+**Tests.** `test_damaged_copy_does_not_become_version_0` and the next in `tests/cluster/test_initial_model.py`.
 
 **Cost.** `init` and each aggregator hash the model once. One new field in the manifest.

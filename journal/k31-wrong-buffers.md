@@ -8,7 +8,7 @@
 | A sharded model's variances went negative | `init` dropped the shards' metadata, and so `bodega.buffer_names` | It merges that of the shards and the index, and refuses conflicts | `tests/cluster/test_initial_model.py` |
 | A BF16 variance of 0.001 arrived as 0 | The client rebuilt it as base + BF16(value − base) | `submit` takes `buffer_values`, which the PyTorch and Flower connectors pass | `test_buffer_value_below_the_rounding_of_its_delta_arrives_exactly` in `tests/client/test_buffers.py` |
 
-A trainer that gives only a delta, as with `bodega train --trainer`, at first still got base + delta. The task now keeps weak references to the buffers that `load_model` returned,
+A trainer that gives only a delta, as with `bodega train --trainer`, at first still got base + delta. The client now keeps weak references to the arrays that `load_model` returned,
 and sends the one whose difference from the base equals the delta. That is exact for the guide's loops. Without such an array, `submit` refuses a 16-bit delta of a positive buffer
 if its rounding may exceed 1/8 of a value; that trainer must pass the values. Refusing every inexact delta would stop correct runs whenever a running mean crosses zero, and
 an F32 delta errs by only 6e-8 of the base. The tests follow the one in the last row.

@@ -11,8 +11,12 @@ only if it has changed or [was rounded](k139-rounded-buffer.md), so a model from
 
 Letting the first update fix the set would have let one broken member lock out all others.
 
-**What remains.** A run that an earlier release created keeps the old rule: its manifest may lack real buffers, and refusing those would end the run.
+**Runs of earlier releases.** A store derives the marks from the manifest when it starts. `save_initial_model` of 0.3.0 declared every buffer, so such a run gets the whole rule.
+In any other, an update must list the declared buffers, and its further ones may have at most half of the floating-point values. That refuses the update of the symptom.
 
-**Tests.** `test_store_refuses_other_buffers_than_those_of_the_initial_model` and the one before it in `tests/client/test_buffers.py`.
+**What remains.** In those other runs, a small weight can still be listed as a buffer. Take two runs with the same file, in which `scale` is a statistic in one and a trained weight in the other.
+An update that lists it follows the guide of 0.3.0 in the first and is wrong in the second, and the stores have the same manifest and bytes in both.
+
+**Tests.** `test_store_refuses_other_buffers_than_those_of_the_initial_model` and its neighbors in `tests/client/test_buffers.py`.
 
 **Cost.** A statistic that is not named like BatchNorm's must be declared in the initial model. New fields in the manifest and the schema.

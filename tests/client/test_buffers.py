@@ -17,9 +17,11 @@ from bodega.node.process_config import read_process_config
 from bodega.protocol.blob_sizes import compute_max_update_bytes
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import Encoding
+from bodega.protocol.manifest import Aggregation, Encoding
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, FROZEN_TENSORS_KEY
 from bodega.protocol.tensors import (
     decode_tensors,
+    describe_tensors,
     encode_tensors,
     encode_update,
     get_dtype,
@@ -27,7 +29,9 @@ from bodega.protocol.tensors import (
     validate_update,
 )
 from bodega.protocol.topology import ProcessRole
+from bodega.store.service import StoreService
 from tests.aggregation.test_folding import create_rounds
+from tests.store.store_cluster import run_scenario
 
 INITIAL = {
     "weight": np.ones(2, np.float32),
@@ -60,6 +64,22 @@ def fold_changes(config, *changes):
     return accumulator.compute_version()[0]
 
 
+def upload_to_earlier_run(directory, metadata, buffer_names):
+    tensors = {"weight": np.ones(8), "bias": np.ones(2), "scale": np.ones(2), "running_var": np.ones(2)}
+    data = encode_update(tensors, b"", buffer_names)
+
+    async def scenario(cluster):
+        manifest = msgspec.structs.replace(
+            cluster.config.manifest, aggregation=Aggregation.MEAN, model_metadata=metadata
+        )
+        cluster.config = msgspec.structs.replace(
+            cluster.config, manifest=manifest, model_schema=describe_tensors(tensors)
+        )
+        validate_update(StoreService(cluster._create_context("store", None))._storage._schema, data)
+
+    run_scenario(directory, scenario)
+
+
 def test_integer_mean_takes_differences_beyond_half_of_the_range(config):
     trained = {"unsigned": np.tile(np.array([200, 44, 0], np.uint8), 10_000), "signed": -INITIAL["signed"]}
     delta = ZEROS | {name: values - INITIAL[name] for name, values in trained.items()}
@@ -84,7 +104,8 @@ def test_buffer_value_below_the_rounding_of_its_delta_arrives_exactly(config):
 def test_delta_that_has_lost_a_positive_buffer_is_refused(config, dtype_name, initial, trained, is_lost):
     base, value = (np.array(values, get_dtype(dtype_name)) for values in (initial, trained))
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"running_var": base})))
-    change = WeightChange({"running_var": value - base}, None, False, None, [("running_var", base)])
+    loaded = model.create_arrays()
+    change = WeightChange({"running_var": value - loaded["running_var"]}, None, False)
     is_refused = is_lost and dtype_name != "F32"
     with pytest.raises(InputError, match="buffer_values") if is_refused else contextlib.nullcontext():
         encode_change(change, model, config.manifest)
@@ -137,11 +158,25 @@ def test_undeclared_buffer_is_not_replaced_with_its_rounded_download(config):
     assert not read_buffer_names(encode_change(change, model, earlier_manifest))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K37: runs of earlier releases have no fixed buffers"
+@pytest.mark.parametrize(
+    ("metadata", "names", "expected_error"),
+    [
+        ({}, ["running_var", "scale"], None),
+        ({}, ["running_var", "scale", "weight"], "most of the model"),
+        ({}, ["scale"], "does not list"),
+        ({BUFFER_NAMES_KEY: '["weight"]'}, ["running_var", "scale", "weight"], None),
+        ({FROZEN_TENSORS_KEY: "{}"}, ["running_var"], None),
+        ({FROZEN_TENSORS_KEY: "{}"}, ["running_var", "scale"], "no buffer"),
+    ],
 )
-def test_weight_is_no_buffer_in_a_run_of_an_earlier_release(config):
-    manifest = msgspec.structs.replace(config.manifest, has_fixed_buffers=False)
-    assert "weight" not in read_buffer_names(
-        encode_change(WeightChange(ZEROS, ["weight"], False), MODEL, manifest)
-    )
+def test_store_checks_the_buffers_in_a_run_of_an_earlier_release(tmp_path, metadata, names, expected_error):
+    with pytest.raises(InputError, match=expected_error) if expected_error else contextlib.nullcontext():
+        upload_to_earlier_run(tmp_path, metadata, names)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K37: an earlier run's own file may declare no buffers"
+)
+def test_small_weight_is_no_buffer_in_an_earlier_run_without_metadata(tmp_path):
+    with pytest.raises(InputError):
+        upload_to_earlier_run(tmp_path, {}, ["running_var", "bias"])

@@ -1,6 +1,9 @@
 """The initial model reaches version 0 whole, with its metadata."""
 
+import asyncio
 import json
+import subprocess
+import sys
 
 import msgspec
 import numpy as np
@@ -9,9 +12,11 @@ import pytest
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.cluster.initial_model import load_initial_model
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.cluster.model import fetch_model
 from bodega.protocol.aggregator_messages import FoldSlice
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, TRAINABLE_COUNT_KEY
+from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.tensors import encode_tensors
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 from tests.store.store_cluster import run_scenario
@@ -61,3 +66,24 @@ def test_damaged_copy_does_not_become_version_0(tmp_path):
         assert (await worker.fold_slice(FoldSlice(None, [], 0))).weights.byte_count == len(data)
 
     run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_audit_and_export_find_a_damaged_version_0_in_a_run_without_a_digest(
+    start_new_cluster, tmp_path, monkeypatch, is_damaged
+):
+    def map_copy(path):
+        data = path.read_bytes()
+        return data[:-8] + bytes(8) if is_damaged else data
+
+    monkeypatch.setattr("bodega.cluster.initialize.hash_blob", lambda _: b"")
+    monkeypatch.setattr("bodega.cluster.initialize.map_file", map_copy)
+    (path := tmp_path / "model.safetensors").write_bytes(
+        encode_tensors({"a": np.ones(MIN_SLICE_BYTES // 8 + 9)})
+    )
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
+    asyncio.run(fetch_model(cluster))
+    for arguments in (["audit"], ["model", "export", "--output", tmp_path / "export.safetensors"]):
+        command = [sys.executable, "-m", "bodega", *arguments, cluster.path]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert bool(result.returncode) == ("version 0 differs" in result.stdout + result.stderr) == is_damaged

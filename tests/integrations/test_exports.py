@@ -19,10 +19,10 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoi
 import bodega
 from bodega.client.model_files import ADAPTER_FILE_NAME, choose_output_file, write_exported_model
 from bodega.cluster.initial_model import load_initial_model
-from bodega.integrations import fingerprint, initial_model
+from bodega.integrations import adapters, fingerprint, initial_model
 from bodega.integrations.model_tensors import convert_to_array, list_tensors, list_wrapped_tensors
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
-from tests.integrations.known_gap import check_gap, expect_gap
+from bodega.protocol.model_metadata import AdapterLayout
 
 SIZES = {
     "vocab_size": 8,
@@ -84,17 +84,32 @@ def test_frozen_tensor_that_the_checkpoint_lacks_is_refused(tmp_path, copy_model
     save_classifier(modules_to_save=["pooler"])
 
 
-@expect_gap
-def test_download_without_a_random_pooler_is_refused_in_a_run_of_release_0_3(
-    start_client, tmp_path, monkeypatch
+@pytest.mark.parametrize(
+    ("base_class", "settings", "is_injected", "expected_error"),
+    [
+        (transformers.BertForMaskedLM, {}, False, r"lack 'bert\.pooler\.dense\.weight'"),
+        (transformers.BertForMaskedLM, {"target_modules": ["dense"]}, False, "pooler"),
+        (transformers.BertForMaskedLM, {"modules_to_save": ["pooler"]}, False, None),
+        (transformers.BertModel, {}, False, None),
+        (transformers.BertModel, {}, True, "lacks the head"),
+    ],
+)
+def test_classifier_of_release_0_3_is_exported_only_if_it_is_complete(
+    tmp_path, monkeypatch, base_class, settings, is_injected, expected_error
 ):
-    monkeypatch.setattr(initial_model, "check_base_checkpoint", lambda *_: None)  # That release has no check.
-    transformers.BertForMaskedLM(transformers.BertConfig(**SIZES)).save_pretrained(tmp_path / "base")
-    base_model = transformers.BertForSequenceClassification.from_pretrained(tmp_path / "base")
-    model = peft.get_peft_model(base_model, peft.LoraConfig(task_type="SEQ_CLS"))
-    with start_client(model) as client, contextlib.suppress(bodega.InputError):
-        tensors = safetensors.torch.load_file(client.download_model(tmp_path / ADAPTER_FILE_NAME).path)
-        check_gap(any("pooler" in name for name in tensors), "the adapter lacks the random pooler")
+    monkeypatch.setattr(initial_model, "check_base_checkpoint", lambda *_: None)
+    monkeypatch.setattr(adapters, "_add_unwrapped_head", lambda *_: None)
+    monkeypatch.setattr(adapters, "AdapterLayout", lambda *fields, **_: AdapterLayout(*fields))
+    base_class(transformers.BertConfig(**SIZES)).save_pretrained(tmp_path / "base")
+    model = transformers.BertForSequenceClassification.from_pretrained(tmp_path / "base")
+    config = peft.LoraConfig(task_type="SEQ_CLS", **settings)
+    model = peft.inject_adapter_in_model(config, model) if is_injected else peft.get_peft_model(model, config)
+    with (
+        pytest.raises(bodega.InputError, match=expected_error) if expected_error else contextlib.nullcontext()
+    ):
+        export_initial_model(model, tmp_path, tmp_path)
+    assert (tmp_path / ADAPTER_FILE_NAME).exists() == (not expected_error)
+    export_initial_model(model, tmp_path / "plain.safetensors", tmp_path)
 
 
 @pytest.mark.parametrize(

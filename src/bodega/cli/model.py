@@ -11,6 +11,7 @@ from bodega.cli.options import json_option, output_option, print_json, print_pro
 from bodega.client.blocking_client import download_model
 from bodega.client.model_export import ExportedModel, export_model
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initial_version import check_initial_version
 from bodega.cluster.lost_updates import discard_updates, find_lost_updates
 from bodega.cluster.members import escape_name
 from bodega.cluster.update_reports import iter_update_reports
@@ -55,6 +56,7 @@ def export_as_operator(
     async def export_version() -> ExportedModel:
         metadata = cluster.read_config().plan.manifest.model_metadata
         async with cluster.connect_as_operator() as router:
+            await check_initial_version(cluster, router)
             return await export_model(
                 router, output_path, metadata, version, allow_incomplete=allow_incomplete
             )

@@ -8,7 +8,9 @@ import tempfile
 import weakref
 from collections.abc import Callable
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
+
+import numpy.typing as npt
 
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetModelVersion, ModelVersion
@@ -35,14 +37,24 @@ class Model:
         self.data = data  # In the safetensors format; not to be changed.
         self.schema = read_schema(data)
         self._file = file
+        self._created_arrays: dict[str, list[weakref.ref[npt.NDArray[Any]]]] = {}
         if file is not None:
             weakref.finalize(self, file.close)
 
     def create_arrays(self) -> Tensors:
         """Return new writable arrays. Those of a file get their own memory page by page, when written."""
         if self._file is None:
-            return decode_tensors(self.data)
-        return view_tensors(mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_COPY))
+            arrays = decode_tensors(self.data)
+        else:
+            arrays = view_tensors(mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_COPY))
+        for name, array in arrays.items():
+            self._created_arrays[name] = list(map(weakref.ref, [*self.list_created_arrays(name), array]))
+        return arrays
+
+    def list_created_arrays(self, name: str) -> list[npt.NDArray[Any]]:
+        """Return those of tensor `name` that a trainer still has."""
+        references = self._created_arrays.get(name, ())
+        return [array for reference in references if (array := reference()) is not None]
 
 
 async def wait_for_base_version(

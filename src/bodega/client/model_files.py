@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from bodega.client.adapter_export import convert_to_adapter
+from bodega.client.classifier_check import check_classifier_adapter
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import (
@@ -80,6 +81,7 @@ def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, st
     """
     if ADAPTER_CONFIG_KEY in metadata and path.name == ADAPTER_FILE_NAME:
         tensors, config = convert_to_adapter(tensors, metadata), metadata[ADAPTER_CONFIG_KEY].encode()
+        check_classifier_adapter(tensors, metadata)
         write_model_file(path.with_name(ADAPTER_CONFIG_FILE_NAME), BufferList([config]))
         metadata = {}
     elif any(_CHECKPOINT_PREFIX in name for name in tensors):

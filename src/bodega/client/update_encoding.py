@@ -13,7 +13,7 @@ from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import encode_delta, find_rounded_names
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, list_buffer_names
+from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, has_declared_buffers, list_buffer_names
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
     WIDE_INTEGER_NAMES,
@@ -38,8 +38,6 @@ class WeightChange(NamedTuple):
     buffer_names: Collection[str] | None  # None for the usual names of running statistics.
     may_change: bool  # The trainer goes on, and may reuse the arrays, before the verdict.
     buffer_values: Delta | None = None  # Sent instead of base + delta. Other tensors in it are ignored.
-    # The buffers that `load_model` returned, by name. The trainer may have trained them in place.
-    loaded_buffers: Collection[tuple[str, npt.NDArray[Any]]] = ()
 
 
 def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None:
@@ -91,7 +89,7 @@ def encode_change(change: WeightChange, model: Model, manifest: RunManifest) -> 
         delta = {
             **delta,
             **_widen_integers(delta, base, model),
-            **_compute_buffer_values(change, base, names),
+            **_compute_buffer_values(change, base, model, names),
         }
         update = view_update(delta, salt, names)
     if manifest.upload_encoding != Encoding.EXACT:  # Once, so that every retry sends the same bytes.
@@ -112,12 +110,8 @@ def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManife
         raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
     float_names = {name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
     rounded_names, base = find_rounded_names(model.schema, manifest), view_tensors(model.data)
-    if not manifest.has_fixed_buffers:  # A rounded download must not replace a constant.
-        return {
-            name
-            for name in float_names.intersection(names)
-            if name not in rounded_names or change.delta[name].any()
-        }
+    if not has_declared_buffers(manifest):  # A rounded download must not replace a constant.
+        return float_names & {*run_names, *(name for name in names if change.delta[name].any())}
     for name in sorted(float_names.intersection(names).difference(run_names)):
         # A constant one may travel as a delta of zero, unless the trainer has got rounded values.
         if change.delta[name].any() or (name in rounded_names and base[name].any()):
@@ -128,23 +122,26 @@ def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManife
     return float_names.intersection(run_names)
 
 
-def _compute_buffer_values(change: WeightChange, base: Tensors, names: set[str]) -> Tensors:
+def _compute_buffer_values(change: WeightChange, base: Tensors, model: Model, names: set[str]) -> Tensors:
     """A mix of valid values, such as variances, is valid. A mix of changes to older values may not be."""
     check_argument_type("buffer_values", change.buffer_values, Mapping, NoneType)
     given_values = change.buffer_values or {}
     values = {
-        name: given_values[name] if name in given_values else _recover_buffer_value(change, name, base[name])
+        name: given_values[name]
+        if name in given_values
+        else _recover_buffer_value(model, name, base[name], change.delta[name])
         for name in names
     }
     validate_update(describe_tensors({name: base[name] for name in names}), view_file(values))
     return values
 
 
-def _recover_buffer_value(change: WeightChange, name: str, base: npt.NDArray[Any]) -> npt.NDArray[Any]:
+def _recover_buffer_value(
+    model: Model, name: str, base: npt.NDArray[Any], delta: npt.NDArray[Any]
+) -> npt.NDArray[Any]:
     """Return the loaded array that the delta was computed from, or else base + delta."""
-    delta = change.delta[name]
-    for loaded_name, array in change.loaded_buffers:
-        if loaded_name == name and np.array_equal((array - base).astype(delta.dtype), delta):
+    for array in model.list_created_arrays(name):
+        if array.shape == base.shape and np.array_equal((array - base).astype(delta.dtype), delta):
             return array.copy()
     value: npt.NDArray[Any] = base + delta.astype(base.dtype)
     # A positive statistic is a divisor, so its relative error matters. This allows up to 1/8.

@@ -14,6 +14,7 @@ import numpy as np
 from bodega.cluster.audit_start import run_for_audit
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import describe_forks
+from bodega.cluster.initial_version import check_initial_version
 from bodega.cluster.status import poll_cluster
 from bodega.node.blob_copies import count_blob_copies, count_version_copies, iter_accepted_updates
 from bodega.node.status_poll import StatusPoll
@@ -65,6 +66,10 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
             report.findings += await cleanup.enter_async_context(run_for_audit(cluster))
         async with cluster.connect_as_operator() as router:
             await _Audit(router, report).run(has_just_started=is_stopped)
+            try:
+                await check_initial_version(cluster, router)
+            except BodegaError as error:
+                report.findings.append(f"the initial model is not confirmed: {error}")
     report.passed = not report.findings
     return report
 

@@ -13,7 +13,12 @@ from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, MODEL_METADATA_PREFIX, list_buffer_names
+from bodega.protocol.model_metadata import (
+    BUFFER_NAMES_KEY,
+    MODEL_METADATA_PREFIX,
+    list_buffer_names,
+    mark_buffers,
+)
 from bodega.protocol.tensors import (
     Tensors,
     describe_tensors,
@@ -57,7 +62,7 @@ def load_initial_model(path: Path | None) -> InitialModel:
         schema, buffer_names = describe_tensors(tensors), list_buffer_names(tensors, metadata)
         if unknown_names := [name for name in buffer_names if name not in schema]:
             raise InputError(f"{BUFFER_NAMES_KEY} has {unknown_names[0]!r}, which is not one of its tensors")
-        norm, _ = validate_update(schema, view_update(tensors, b"", buffer_names))
+        norm, _ = validate_update(mark_buffers(schema, metadata), view_update(tensors, b"", buffer_names))
     except msgspec.DecodeError as error:
         raise InputError(f"{BUFFER_NAMES_KEY} of {path} must be a JSON array of names: {error}") from error
     except (OSError, InputError) as error:

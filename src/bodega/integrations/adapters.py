@@ -30,16 +30,10 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
+    HEAD_NAMES,
     AdapterLayout,
     encode_adapter_layout,
 )
-
-# By task type, the modules that `PeftModel.from_pretrained` expects in an adapter's file.
-HEAD_NAMES = {
-    "SEQ_CLS": ("classifier", "score"),
-    "TOKEN_CLS": ("classifier", "score"),
-    "QUESTION_ANS": ("qa_outputs",),
-}
 
 # They change the base weights by random numbers or calibration data, which `from_pretrained` does not have.
 _UNREPEATABLE_INITIALIZATIONS = ("pissa_niter", "corda", "astra", "lora_ga")
@@ -76,7 +70,9 @@ def describe_adapter(model: Any) -> tuple[set[str], dict[str, str]]:
             names |= {name for name in list_tensors(model) if name.startswith(prefix)}
         metadata = {
             ADAPTER_CONFIG_KEY: json.dumps(config),
-            ADAPTER_LAYOUT_KEY: encode_adapter_layout(AdapterLayout(source_names, prefix)),
+            ADAPTER_LAYOUT_KEY: encode_adapter_layout(
+                AdapterLayout(source_names, prefix, is_base_checked=True)
+            ),
         }
         tensors = {name: tensor for name, tensor in list_tensors(model).items() if name in names}
         _check_export(tensors, metadata, saved_tensors)

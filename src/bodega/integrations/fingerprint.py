@@ -12,7 +12,7 @@ from typing import Any
 
 import torch
 
-from bodega.integrations.adapters import HEAD_NAMES, read_adapter_config
+from bodega.integrations.adapters import read_adapter_config
 from bodega.integrations.frozen_weights import FrozenWeights
 from bodega.integrations.model_tensors import (
     NamedTensors,
@@ -27,6 +27,7 @@ from bodega.protocol.model_metadata import (
     ADAPTER_CONFIG_KEY,
     FROZEN_HASH_KEY,
     FROZEN_TENSORS_KEY,
+    HEAD_NAMES,
     TRAINABLE_COUNT_KEY,
 )
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.manifest import Aggregation, RunManifest, TensorSpec
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, find_buffer_names
 
 MODEL_METADATA_PREFIX = "bodega."
@@ -16,6 +16,13 @@ TRAINABLE_COUNT_KEY = "bodega.trainable_count"  # Of the parameters with require
 BUFFER_NAMES_KEY = "bodega.buffer_names"  # A JSON list. Tasks download these tensors exactly.
 ADAPTER_CONFIG_KEY = "bodega.adapter_config"  # PEFT's adapter_config.json.
 ADAPTER_LAYOUT_KEY = "bodega.adapter_layout"  # An encoded AdapterLayout.
+
+# By task type, the modules that `PeftModel.from_pretrained` expects in an adapter's file.
+HEAD_NAMES = {
+    "SEQ_CLS": ("classifier", "score"),
+    "TOKEN_CLS": ("classifier", "score"),
+    "QUESTION_ANS": ("qa_outputs",),
+}
 
 # Written by release 0.2.0.
 FROZEN_HASH_KEY = "bodega.frozen_weights"  # One hash of all the tensors that members do not exchange.
@@ -37,9 +44,25 @@ def mark_buffers(schema: Mapping[str, TensorSpec], metadata: Mapping[str, str]) 
     }
 
 
+def has_declared_buffers(manifest: RunManifest) -> bool:
+    """Whether the metadata implies all buffers. `save_initial_model` of release 0.3.0 listed them too."""
+    return manifest.has_fixed_buffers or FROZEN_TENSORS_KEY in manifest.model_metadata
+
+
+def create_update_schema(schema: dict[str, TensorSpec], manifest: RunManifest) -> dict[str, TensorSpec]:
+    """Add the marks that are known to the `schema` of an earlier release's run, which has none."""
+    if manifest.aggregation != Aggregation.MEAN:
+        return schema
+    return {
+        name: spec if spec.is_buffer or has_declared_buffers(manifest) else schema[name]
+        for name, spec in mark_buffers(schema, manifest.model_metadata).items()
+    }
+
+
 class AdapterLayout(msgspec.Struct, frozen=True):
     source_names: dict[str, str]  # A name in PEFT's file -> the run's tensor with that value.
     prompt_encoder_prefix: str = ""  # Of the tensors of a module whose output PEFT's file holds.
+    is_base_checked: bool = False  # No frozen tensor is random. Release 0.3.0 did not check that.
 
 
 def encode_adapter_layout(layout: AdapterLayout) -> str:

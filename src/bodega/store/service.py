@@ -13,6 +13,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.model_metadata import create_update_schema
 from bodega.protocol.store_messages import (
     BlobChunk,
     CheckBlob,
@@ -42,7 +43,7 @@ class StoreService:
     def __init__(self, context: ServiceContext) -> None:
         self._name = context.process_name
         settings = context.config.get_settings("store", StoreSettings)
-        schema = context.config.model_schema
+        schema = create_update_schema(context.config.model_schema, context.config.manifest)
         update_byte_count = estimate_update_bytes(schema, context.config.manifest.upload_encoding)
         limits = compute_space_limits(
             settings, update_byte_count, estimate_version_bytes(schema, context.config.manifest)

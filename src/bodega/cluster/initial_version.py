@@ -1,0 +1,35 @@
+"""Checks version 0 of a run whose manifest has no digest, with which an aggregator would have done so."""
+
+import itertools
+
+from bodega.client.model_files import map_file
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.digests import hash_blob
+from bodega.protocol.errors import InputError
+from bodega.protocol.ledger_messages import ListModelVersions, ModelVersion
+from bodega.runtime.tasks import run_blocking
+from bodega.transport.router import Router
+from bodega.transport.service import INITIAL_MODEL_FILE_NAME
+
+_LEDGER_TIMEOUT_SECONDS = 10.0
+
+
+async def check_initial_version(cluster: ClusterDirectory, router: Router) -> None:
+    """Raise InputError if version 0 differs from the copy that `init` left in the cluster directory."""
+    path = cluster.path / INITIAL_MODEL_FILE_NAME
+    if cluster.read_config().plan.manifest.initial_model_digest or not path.exists():
+        return
+    for model in await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS):
+        if not await run_blocking(_matches_digests, model, map_file(path)):
+            raise InputError(
+                f"model version 0 differs from {path}, so the run started from damaged weights, or that "
+                "file is damaged; compare it with the model given to `init`, and move it away to go on"
+            )
+
+
+def _matches_digests(model: ModelVersion, data: memoryview) -> bool:
+    offsets = [0, *itertools.accumulate(part.byte_count for part in model.slices[:-1]), len(data)]
+    return all(
+        hash_blob(data[start:stop], location.digest) == location.digest
+        for location, (start, stop) in zip(model.weight_locations, itertools.pairwise(offsets), strict=True)
+    )
