@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from bodega import InputError
+from bodega.client.pipeline.backlog import Backlog
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags, TagState
 from bodega.protocol.tags import TAG_BYTES
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
@@ -254,3 +255,25 @@ async def test_rows_identical_to_a_declined_one_take_no_task(harness, reads_rows
         reads_rows,
         600 - reads_rows,
     )
+
+
+@simulate()
+async def test_no_thread_can_see_a_complete_client_while_a_duplicate_is_untrained(harness, monkeypatch):
+    def set_and_observe(backlog, name, value):
+        object.__setattr__(backlog, name, value)
+        observations.append(client.get_statistics().is_complete)
+
+    async def find_no_rows(corpus, comparison):
+        return comparison.duplicates[:0]
+
+    observations = []
+    monkeypatch.setattr("bodega.client.pipeline.claimer.find_identical_rows", find_no_rows)
+    async with harness.create_client(2 * TEXTS[:1]) as client:
+        task = await anext(tasks := client.iter_tasks())
+        async for batch in task.iter_batches():
+            batch.mark_declined()
+        with monkeypatch.context() as patch:
+            patch.setattr(Backlog, "__setattr__", set_and_observe)
+            await task.submit(harness.compute_delta([]))
+            await anext(tasks)
+    assert set(observations) == {False}

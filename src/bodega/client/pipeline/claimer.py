@@ -136,20 +136,19 @@ class Claimer:
         self.held_record_count += len(duplicates)
         self._backlog.skipped_record_count -= len(duplicates)
 
-    def _pop_comparison(self) -> RowComparison:
-        comparison = self._comparisons.popleft()
-        self._backlog.skipped_record_count += len(comparison.duplicates)
-        return comparison
+    def _pop_comparison(self) -> None:
+        """Call this after the subtractions, or another thread may briefly see every record as settled."""
+        self._backlog.skipped_record_count += len(self._comparisons.popleft().duplicates)
 
     async def _decline_identical_rows(self) -> None:
         while self._corpus is not None:
             await self._backlog.changed.wait_until(lambda: self._comparisons)
-            identical = await find_identical_rows(self._corpus, self._comparisons[0])
-            comparison = self._pop_comparison()
+            identical = await find_identical_rows(self._corpus, comparison := self._comparisons[0])
             self._offset_filters[comparison.shard].discard_duplicates(identical)
             self._backlog.skipped_record_count -= len(identical)
             self._release_offsets(comparison.shard, comparison.declined)
             self.record_declined(len(identical))
+            self._pop_comparison()
 
     def adopt_entries(self, entries: Entries) -> None:
         """Account for entries that a task has won by itself in this session."""
@@ -168,12 +167,12 @@ class Claimer:
         They count as freed, since the watcher may already have searched for this session's freed tags.
         The duplicates of records that are not done move too, since those records may yet be declined.
         """
-        while self._comparisons:
-            self._pop_comparison()
         for shard, offset_filter in enumerate(self._offset_filters):
             duplicates = offset_filter.pop_pending_duplicates()
             self._backlog.skipped_record_count -= len(duplicates)
             self._backlog.append_entries(Stage.UNIQUE, shard, duplicates)
+        while self._comparisons:
+            self._pop_comparison()
         for call in self.calls.remove_all_calls():
             self._backlog.append_entries(Stage.FREED, call.shard, call.entries)
         self._backlog.distribute_entries(Stage.FREED, self.hot_queue.pop_entries(len(self.hot_queue)))
