@@ -53,7 +53,12 @@ def _select_token(text: str, name: str | None) -> EnrollmentToken:
 
 @click.command()
 @click.option("--credentials", "path", required=True, type=PATH, metavar="FILE", help="Rewritten in place.")
-def refresh_credentials(path: Path) -> None:
+@click.option(
+    "--state-directory",
+    type=PATH,
+    help="That of `bodega train`, which has the addresses of machines added since FILE was written.",
+)
+def refresh_credentials(path: Path, state_directory: Path | None) -> None:
     """Point a credentials file at the run that the cluster now serves, and at its current addresses."""
-    credentials = asyncio.run(enrollment.refresh_credentials(path))
+    credentials = asyncio.run(enrollment.refresh_credentials(path, state_directory))
     print_progress(f"{path} is now for run {credentials.manifest.run_id}.")

@@ -64,6 +64,7 @@ def remove_nodes(cluster: ClusterDirectory, node_names: tuple[str, ...], timeout
     print_progress("Moving data off the nodes...")
     asyncio.run(nodes.remove_nodes(cluster, node_names, timeout_seconds, print_progress))
     print_progress(f"Removed {', '.join(node_names)}. Stop `bodega serve` there, and erase the directories.")
+    print_progress("A member that knows only removed machines needs a file from `bodega member renew`.")
 
 
 @manage_nodes.command("replace")

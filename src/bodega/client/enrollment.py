@@ -11,6 +11,8 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from bodega.client.opening import load_credentials
+from bodega.client.saved_topology import add_saved_addresses
+from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
 from bodega.protocol.enrollment_messages import DescribeRun, EnrollMember, RunDescription
 from bodega.protocol.enrollment_token import EnrollmentToken
@@ -22,7 +24,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.request import Request, ResponseT
-from bodega.protocol.topology import ProcessInfo, Topology
+from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file
 from bodega.runtime.disk import Disk
 from bodega.transport.certificates import check_identity, encode_private_key, load_private_key
@@ -45,7 +47,7 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
             return credentials
     if os.path.lexists(output_path):
         raise InputError(f"{output_path} already exists; it was not overwritten, and the token was not used")
-    run = await _fetch_run(token.tls, token.gateways, token.tag_public_key)
+    run = await _fetch_run(token.tls, token.gateways + token.key_services, token.tag_public_key)
     if not key_path.exists():
         create_private_file(key_path, encode_private_key(ec.generate_private_key(ec.SECP256R1())).encode())
     key = load_private_key(private_key := key_path.read_text(errors="replace"), str(key_path))
@@ -53,7 +55,9 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
         serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
     )
     certificate = await _call_any_gateway(
-        token.tls, token.gateways, EnrollMember(token.secret, point, token.tls.certificate)
+        token.tls,
+        run.topology.list_member_gateways(),
+        EnrollMember(token.secret, point, token.tls.certificate),
     )
     tls = TlsIdentity(token.tls.ca_certificate, certificate + token.issuer_certificate, private_key)
     try:
@@ -74,20 +78,23 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
     return credentials
 
 
-async def refresh_credentials(path: Path) -> Credentials:
+async def refresh_credentials(path: Path, state_directory: Path | None = None) -> Credentials:
     """Replace the file's manifest and addresses. Its certificate authority and tag public key stay pinned."""
     credentials = load_credentials(path)
-    gateways = credentials.topology.list_member_gateways()
-    run = await _fetch_run(credentials.tls, gateways, credentials.manifest.tags.public_key)
+    state_root = state_directory or get_default_state_directory(credentials)
+    topology = add_saved_addresses(credentials, state_root).topology
+    processes = topology.list_member_gateways()
+    processes += [topology.processes[name] for name in topology.get_process_names(ProcessRole.KEY_SERVICE)]
+    run = await _fetch_run(credentials.tls, processes, credentials.manifest.tags.public_key)
     credentials = msgspec.structs.replace(credentials, manifest=run.manifest, topology=run.topology)
     write_config_file(path, credentials)
     return credentials
 
 
 async def _fetch_run(
-    tls: TlsIdentity, gateways: Iterable[ProcessInfo], tag_public_key: bytes
+    tls: TlsIdentity, processes: Iterable[ProcessInfo], tag_public_key: bytes
 ) -> RunDescription:
-    run = await _call_any_gateway(tls, gateways, DescribeRun())
+    run = await _call_any_gateway(tls, processes, DescribeRun())
     if run.manifest.tags.public_key != tag_public_key:
         raise TagKeyMismatchError(
             f"run {run.manifest.run_id} has another tag public key than the one that this member was given"
@@ -96,12 +103,13 @@ async def _fetch_run(
 
 
 async def _call_any_gateway(
-    tls: TlsIdentity, gateways: Iterable[ProcessInfo], request: Request[ResponseT]
+    tls: TlsIdentity, processes: Iterable[ProcessInfo], request: Request[ResponseT]
 ) -> ResponseT:
+    """If the gateways among `processes` have been replaced, a key service names their successors."""
     runtime = create_runtime(tls)
     check_identity(tls)
-    topology = Topology(0, {gateway.name: gateway for gateway in gateways}, {})
-    if not topology.processes:
+    topology = Topology(0, {process.name: process for process in processes}, {})
+    if not topology.list_member_gateways():
         raise OutcomeUnknownError(
             "no gateway answered, so repeat this command later: the credentials name no gateway"
         )
@@ -111,6 +119,9 @@ async def _call_any_gateway(
             return await router.call_gateway(request)
     except TimeoutError:
         cause = router.last_error or "no connection was made"
-        raise OutcomeUnknownError(f"no gateway answered, so repeat this command later: {cause}") from None
+        raise OutcomeUnknownError(
+            f"no gateway answered, so repeat this command later: {cause}; if the cluster has moved to other "
+            "addresses, ask its operator for credentials from `bodega member renew`"
+        ) from None
     finally:
         await router.close()

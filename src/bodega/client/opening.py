@@ -1,5 +1,6 @@
 """Builds a member's router, tagger and corpus from its credentials and source."""
 
+import asyncio
 import contextlib
 import dataclasses
 import os
@@ -9,6 +10,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from bodega.client.saved_topology import add_saved_addresses, save_topology_changes
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import get_default_state_directory, lock_state_directory
@@ -17,6 +19,7 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.executors import run_in_thread
+from bodega.runtime.tasks import cancel_tasks
 from bodega.tagging.tagger import Tagger
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
@@ -89,10 +92,15 @@ async def open_member_corpus(
     root = get_default_state_directory(credentials) if state_directory is None else Path(state_directory)
     root = root.absolute()  # The trainer may change the working directory.
     with lock_state_directory(root, source) as directory:
+        credentials = await run_in_thread(add_saved_addresses, credentials, root)
         async with open_tagger(credentials, tagging_worker_count) as (router, tagger):
             corpus = await run_in_thread(
                 CachedCorpus, source, options, tagger, credentials.manifest.tags, directory, state_root=root
             )
             with contextlib.closing(corpus):
-                yield MemberCorpus(router, tagger, corpus, directory)
+                saving = asyncio.create_task(save_topology_changes(router, credentials, directory))
+                try:
+                    yield MemberCorpus(router, tagger, corpus, directory)
+                finally:
+                    await cancel_tasks([saving])
                 await run_in_thread(corpus.warn_of_unread_data)

@@ -22,6 +22,7 @@ class EnrollmentToken(msgspec.Struct, frozen=True, array_like=True):
     secret: bytes
     fake_trainer_seed: bytes
     shared_tag_key: bytes  # Only with the shared-key scheme. No server has it.
+    key_services: list[ProcessInfo] = []
 
     def __repr__(self) -> str:
         return f"EnrollmentToken(name={self.name!r})"

@@ -4,6 +4,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from bodega.protocol.identity import Role
 from bodega.protocol.latency import LatencyHistogram
 from bodega.protocol.limits import MAX_SERVER_FRAME_BYTES
 from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Count, Request, WaitSeconds
@@ -11,7 +12,7 @@ from bodega.protocol.topology import Topology
 
 
 class GetTopology(Request[Topology]):
-    roles = EVERYONE
+    roles = EVERYONE | {Role.APPLICANT}
 
 
 class OfferTopology(Request[None]):
