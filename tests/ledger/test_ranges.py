@@ -1,11 +1,13 @@
 import tracemalloc
+from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from bodega.ledger.ranges import contains_ranges, count_offsets, merge_ranges
+from bodega.ledger.ranges import AcceptedRanges, contains_ranges, count_offsets, merge_ranges
 from bodega.protocol.errors import InputError
 
 offset_sets = st.sets(st.integers(0, 40), min_size=1)
@@ -56,12 +58,32 @@ def test_checking_a_repeated_update_does_not_copy_the_accepted_ranges():
         tracemalloc.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K65: a new update copies its session's ranges")
 def test_merging_a_new_update_does_not_copy_the_accepted_ranges():
-    accepted = np.arange(2**20, dtype="<u4").tobytes()
+    accepted = merge_ranges(b"", ranges := np.arange(2**20, dtype="<u4").tobytes())
     tracemalloc.start()
     try:
         merge_ranges(accepted, pack_bounds(1, 2))
-        assert tracemalloc.get_traced_memory()[1] < len(accepted) // 10
+        assert tracemalloc.get_traced_memory()[1] < len(ranges) // 10
     finally:
         tracemalloc.stop()
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.sets(st.integers(0, 40), min_size=1, max_size=4), min_size=8))
+def test_chunks_decide_like_their_union_after_a_checkpoint(updates):
+    accepted, accepted_updates = b"", []
+    for offsets in updates:
+        with mock.patch("bodega.ledger.ranges._CHUNK_BYTES", 8):
+            merged = merge_ranges(accepted, pack_offsets(offsets))
+        assert (merged is None) == any(offsets & other for other in accepted_updates)
+        if merged is not None:
+            assert not contains_ranges(accepted, pack_offsets(offsets))
+            accepted = msgspec.msgpack.decode(msgspec.msgpack.encode(merged), type=AcceptedRanges)
+            accepted_updates.append(offsets)
+    assert all(contains_ranges(accepted, pack_offsets(offsets)) for offsets in accepted_updates)
+
+
+def test_range_that_reaches_into_the_next_chunk_overlaps():
+    chunks = (pack_bounds(0, 2), pack_bounds(5, 6))
+    assert merge_ranges(chunks, pack_bounds(3, 6)) is None
+    assert merge_ranges(chunks, pack_bounds(2, 5)) == (pack_bounds(0, 5), pack_bounds(5, 6))

@@ -250,7 +250,8 @@ class LedgerLeader:
 
         if request.wait_seconds and not is_published():
             self._awaited_update_numbers[min_number] += 1
-            self._update_signal.notify_waiters()
+            if min_number <= live.update_count:  # Otherwise that update's acceptance notifies them.
+                self._update_signal.notify_waiters()
             try:
                 await self._wait_until(self._model_signal, is_published, request.wait_seconds)
             finally:

@@ -4,6 +4,7 @@ import msgspec
 
 from bodega.ledger.history import UpdateEntry
 from bodega.ledger.outliers import OutlierState
+from bodega.ledger.ranges import AcceptedRanges
 from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.weighting import Sample, Weighting
 from bodega.protocol.contributions import LostLease, MemberTotals
@@ -21,7 +22,7 @@ class Session(msgspec.Struct, array_like=True, gc=False):
     progress_time_ms: int  # When `progress` last changed.
     progress: int = 0
     accepted_record_count: int = 0
-    accepted_ranges: dict[int, bytes] = {}  # By shard. Never mutated, so that a checkpoint can share it.
+    accepted_ranges: dict[int, AcceptedRanges] = {}  # By shard. Never mutated: checkpoints share it.
     opening_id: int = 0
     last_task_number: int = 0
     # The largest (length, id) of its accepted updates; None if an earlier release opened it. Ids usually

@@ -340,7 +340,7 @@ class LedgerState:
             return AccessDeniedError(f"member {session.member_name!r} has been revoked")
         merged_ranges = {}
         for shard, ranges in command.shard_ranges.items():
-            merged = merge_ranges(session.accepted_ranges.get(shard, b""), ranges)
+            merged = merge_ranges(session.accepted_ranges.get(shard, b""), ranges, live.rule_version >= 4)
             if merged is None:
                 return self._reject_overlap(command)
             merged_ranges[shard] = merged
