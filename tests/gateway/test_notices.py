@@ -15,6 +15,7 @@ from bodega.gateway.notices import Notices
 from bodega.protocol.gateway_messages import GroupEvents, ShardEvents, WatchRecords
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.shard_messages import FreedTagPage
+from bodega.protocol.tags import SHARING_HINT_DTYPE
 from bodega.runtime.tasks import cancel_tasks
 from tests.gateway.test_queues import run_in_virtual_time
 
@@ -232,5 +233,20 @@ def test_a_shard_may_be_listed_twice():
         await asyncio.sleep(0.001)
         gateway.report_ended_claims(expired_ids=[7])
         assert (await poll).ended_claim_ids == {0: [7]}
+
+    run_with_gateway(run_scenario)
+
+
+def test_pending_hints_of_one_member_are_bounded():
+    async def run_scenario(gateway):
+        polls = [await gateway.start_poll([], watcher_id=index) for index in range(300)]
+        other_poll = await gateway.start_poll([], member_number=2)
+        hints = np.zeros(2**15, SHARING_HINT_DTYPE)
+        hints["registrant"] = 1 + np.arange(len(hints)) % 2
+        gateway.notices.record_events(0, None, ShardEvents(0, 0, 0, [], [], hints.tobytes()))
+        byte_counts = [len(reply.sharing_hints) for reply in await asyncio.gather(*polls)]
+        assert 0 < sum(byte_counts) <= 16 * 2**20
+        assert not any(count % SHARING_HINT_DTYPE.itemsize for count in byte_counts)
+        assert len((await other_poll).sharing_hints) == hints.nbytes // 2
 
     run_with_gateway(run_scenario)

@@ -41,6 +41,7 @@ _MAX_CHECKS_PER_POLL = 16_384  # Claim ids in one request to a registry process:
 _INCOMPLETE_WAIT_SECONDS = 2.0
 _HINT_INTERVAL_SECONDS = 0.05
 _MAX_HINT_BYTES = 2**17  # That wait for one watcher. Further ones are dropped.
+_MAX_HINT_BYTES_PER_MEMBER = 2**24
 
 
 @dataclasses.dataclass(eq=False, slots=True)
@@ -226,9 +227,14 @@ class Notices:
             registrants = np.fromiter(map(get_registrant_value, self._watchers), np.int64)
             starts, stops = hints["registrant"].searchsorted([registrants, registrants + 1]).tolist()
             for watchers, start, stop in zip(self._watchers.values(), starts, stops, strict=True):
-                for watcher in watchers.values() if start < stop else ():
-                    data = watcher.sharing_hints + hints[start:stop].tobytes()
-                    watcher.sharing_hints = data[:_MAX_HINT_BYTES]
+                if start == stop or not watchers:
+                    continue
+                max_count = (
+                    min(_MAX_HINT_BYTES, _MAX_HINT_BYTES_PER_MEMBER // len(watchers)) // hints.itemsize
+                )
+                for watcher in watchers.values():
+                    data = watcher.sharing_hints + hints[start:stop][:max_count].tobytes()
+                    watcher.sharing_hints = data[: max_count * hints.itemsize]
                     self._hint_wakeups.add_item(watcher)
             await asyncio.sleep(max(_HINT_INTERVAL_SECONDS, len(registrants) / 1000))
 
