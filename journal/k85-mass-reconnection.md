@@ -10,7 +10,9 @@ shows that others are queued, and pauses the clock for 1/300 of a lease. Only th
 One member must not stop the clock with its many sessions. The first version therefore counted each member once per half lease. That saved 4,000 members in two of two runs, where the old code lost 1,335 and 1,034 leases.
 But the original case has four members with 1,000 sessions each, and still lost 455 and 497. Now a member only never counts twice in a row, and that case lost none in its one run.
 
-**Tests.** The last three of tests/simulation/test_lease_scenarios.py.
+A model testing that version stopped the clock for good: twelve members past their progress timeout repeated renewals that were refused. Now a renewal counts only if it has extended its lease by over a half.
 
-**Cost.** A dead member's lease expires later during such a storm, by the storm's length and up to a fifth of a lease. Two members that keep sending overdue renewals, ten per second in all, can delay every expiry.
-Below that rate the clock only slows down, so servers that complete fewer handshakes can still lose leases.
+**Tests.** The last four of tests/simulation/test_lease_scenarios.py.
+
+**Cost.** A dead member's lease expires later during such a storm, by the storm's length and up to a fifth of a lease. Two members with many sessions that always renew late can slow every expiry.
+Below ten overdue renewals per second the clock only slows down, so servers that complete fewer handshakes can still lose leases.

@@ -25,9 +25,12 @@ class LedgerClock:
         self._last_overdue_member: int | None = None
         self._pending_ms = 0.0  # Rounding each tick would let ledger time drift ahead.
 
-    def record_renewal(self, member_number: int, remaining_ms: int, now: float) -> None:
-        """A member never counts twice in a row, so its many sessions cannot stop the clock."""
-        is_overdue = remaining_ms < 1000 * _OVERDUE_LEASE_FRACTION * self._lease_seconds
+    def record_renewal(self, member_number: int, extension_ms: int, now: float) -> None:
+        """A member never counts twice in a row, so its many sessions cannot stop the clock.
+
+        `extension_ms` is what the renewal was granted. A session thus counts again only after time has run.
+        """
+        is_overdue = extension_ms > 1000 * _OVERDUE_LEASE_FRACTION * self._lease_seconds
         if is_overdue and member_number != self._last_overdue_member:
             self._last_overdue_member = member_number
             self._pause_end_time = min(

@@ -159,12 +159,15 @@ class LedgerLeader:
                 del pending[key]
 
     async def renew_session(self, peer: Peer, request: messages.RenewSession) -> Any:
-        if session := self._live.sessions.get(request.session_id):
-            now = asyncio.get_running_loop().time()
-            self._clock.record_renewal(peer.member_number, session.deadline_ms - self._live.time_ms, now)
-        return await self._request_lease(
+        session = self._live.sessions.get(request.session_id)
+        deadline_ms = session.deadline_ms if session else 0
+        lease = await self._request_lease(
             commands.Renewal(request.session_id, peer.member_number, request.progress, request.send_time_ms)
         )
+        if session:
+            now = asyncio.get_running_loop().time()
+            self._clock.record_renewal(peer.member_number, session.deadline_ms - deadline_ms, now)
+        return lease
 
     async def close_session(self, peer: Peer, request: messages.CloseSession) -> None:
         await self._commit_command(commands.CloseCommand(request.session_id, peer.member_number))
