@@ -8,7 +8,13 @@ A model following other testers' leads found four faults.
 
 **Tests.** `test_iter_tasks_ends_after_stop_during_an_outage` and `test_settings_that_would_hang_or_crash_are_refused`. **Cost.** None.
 
-**Still open, with no fix tried.** Elections restart a slow download.
+## Elections restarted a slow download
+
+Only the ledger's leader knew which versions were being read. A new leader listed none, so the stores deleted their slices.
+
+**Fix.** A store keeps the previous leader's list for another 30 s. It recognizes a new leader by its new challenge.
+
+**Test.** `test_downloaded_version_outlasts_elections_until_its_timeout`. **Cost.** After an election, such a version takes disk space for up to 30 s longer.
 
 ## An exhausted key quota stranded tagged records
 

@@ -7,11 +7,13 @@ import random
 
 import pytest
 
-from bodega.protocol.errors import RetryableError
+from bodega.protocol.errors import OutcomeUnknownError, RetryableError, SessionExpiredError
 from bodega.protocol.health_messages import Defect, HealthReport, Ping
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.ledger_messages import AcceptUpdate, ShardClaims
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.store_messages import BlobChunk, ReadChunk
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
@@ -44,13 +46,19 @@ class Deployment:
             for name in "abc"
         ]
         store = ProcessInfo("store", "store", ProcessRole.STORE, "store:1")
-        topology = Topology(1, {process.name: process for process in [*self.gateways, store]}, {})
+        topology = Topology(1, {process.name: process for process in [*self.gateways, store]}, {"ledger": []})
 
         async def get_topology(peer, request):
             return topology
 
+        async def accept_update(peer, request):
+            if request.update_id == "unanswered":
+                await asyncio.Event().wait()
+            raise SessionExpiredError("the ledger has answered")
+
+        handlers = {GetTopology: get_topology, AcceptUpdate: accept_update}
         self.servers = [
-            RpcServer(Endpoint(network, loop, Peer(Role.GATEWAY, gateway.name)), {GetTopology: get_topology})
+            RpcServer(Endpoint(network, loop, Peer(Role.GATEWAY, gateway.name)), handlers)
             for gateway in self.gateways
         ]
         for server in self.servers:
@@ -231,6 +239,21 @@ def test_gateway_that_was_reset_in_a_handshake_is_found_again(is_balanced, refus
         await asyncio.wait_for(call, 15)
 
     check_deployment(run_scenario, is_balanced)
+
+
+@pytest.mark.parametrize(
+    ("update_id", "error_type"), [("answered", SessionExpiredError), ("unanswered", OutcomeUnknownError)]
+)
+def test_total_timeout_starts_once_a_large_request_has_arrived(update_id, error_type):
+    async def run_scenario(deployment):
+        await deployment.open_standbys()
+        ReceiveThrottle(deployment.links.current.channels[False].transport.remote, MEGABIT_BYTES)
+        claims = ShardClaims(0, bytes(15 * MEGABIT_BYTES), ClaimReceipt(0, bytes(16)))
+        request = AcceptUpdate(1, update_id, 0, [claims], bytes(32), [])
+        with pytest.raises(error_type):
+            await asyncio.wait_for(deployment.router.call_leader(request, 4), 20)
+
+    check_deployment(run_scenario)
 
 
 def test_slow_transfer_leaves_a_dead_gateway():

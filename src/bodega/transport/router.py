@@ -56,6 +56,7 @@ class Attempt:
     timeout_seconds: float
     store: str | None  # The addressee, if the caller can turn to another store.
     was_store_reported: bool  # Then the caller had no better one, so the report does not end the call.
+    is_large: bool
 
 
 class Router:
@@ -136,20 +137,44 @@ class Router:
 
         A slow attempt is not abandoned: after `hedge_delay_seconds` the other replicas are asked too.
         They redirect to the same leader if it is only busy, so load is not duplicated, and to its
-        successor if it is paused or cut off.
+        successor if it is paused or cut off. The timeout also waits for a large request on a slow link.
         """
         if request.group not in self.topology.replicas:
             raise InputError(f"the cluster has no group {request.group}")
         if timeout_seconds is None:
             return await self._call_until_answered(request, hedge_delay_seconds, slack_seconds)
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        timer: asyncio.TimerHandle
+
+        def check_timeout() -> None:
+            nonlocal timer
+            end_time = self._get_transfer_time(type(request), deadline) + timeout_seconds
+            if end_time > loop.time():
+                timer = loop.call_at(end_time, check_timeout)
+            else:
+                timeout.reschedule(loop.time())
+
+        timer = loop.call_at(deadline, check_timeout)
         try:
-            async with asyncio.timeout(timeout_seconds):
+            async with asyncio.timeout(None) as timeout:
                 return await self._call_until_answered(request, hedge_delay_seconds, slack_seconds)
         except TimeoutError:
             raise OutcomeUnknownError(
                 f"{request.group} did not answer {type(request).__name__} within {timeout_seconds:g} s"
                 + (f": {self.last_error}" if self.last_error else "")
             ) from None
+        finally:
+            timer.cancel()
+
+    def _get_transfer_time(self, request_type: type[Request[Any]], max_start_time: float) -> float:
+        """Return when a long frame last moved on a connection with an unanswered large request."""
+        times = (
+            attempt.channel.slow_transfer_time
+            for call, attempt in self._attempts.items()
+            if attempt.is_large and call.request_type is request_type and attempt.start_time < max_start_time
+        )
+        return max(times, default=-math.inf)
 
     def start_background_task(self, coroutine: Coroutine[Any, Any, ResponseT]) -> asyncio.Task[ResponseT]:
         """Run calls that outlive their caller. `close` cancels them."""
@@ -310,11 +335,12 @@ class Router:
     ) -> asyncio.Future[Any]:
         report_outcome = self.runtime.observe_call(request) if self.runtime.observe_call else None
         call, wait_seconds = FutureCall(channel.loop, request), getattr(request, "wait_seconds", 0.0)
+        body = _encode_request(request)
         call_id = channel.start_encoded_call(
             call,
             FrameKind.ADDRESSED_REQUEST if prefix else FrameKind.REQUEST,
             prefix,
-            _encode_request(request),
+            body,
             slack_seconds=slack_seconds,
             timeout_seconds=timeout_seconds + wait_seconds,
         )
@@ -332,6 +358,7 @@ class Router:
             timeout_seconds,
             store,
             is_reported,
+            len(body) > limits.MAX_UNCREDITED_BYTES,
         )
         if self._check_timer is None:
             self._check_timer = channel.loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
