@@ -7,6 +7,7 @@ A model testing the client used `multiprocessing.Pool` in a trainer. The command
 **Fix.** A fork hook drops the descriptor and restores the default SIGTERM handler. Both signals are blocked across the fork, since `terminate` may directly follow `start`. SIGINT stays without effect in
 workers, so that Ctrl-C still lets the current batch finish.
 A model testing the client again showed that Ctrl-C still ended *spawned* workers, since `exec` resets handlers. The trainer's thread now blocks SIGINT, and its children inherit that mask.
+That left them running after a second Ctrl-C, as the fix's tester showed, so the command now terminates them.
 
 **Tests.** `test_trainer_may_terminate_a_forked_worker`, `test_ctrl_c_lets_a_spawned_worker_finish_the_batch`.
 

@@ -7,7 +7,7 @@ found that an `AsyncClient` takes nothing over while a step blocks its event loo
 And `AsyncClient` ran its pipeline on the caller's loop.
 
 **Fix.** The search reads through a mapping, a million records per step, and rewrites blocks without NumPy. `AsyncClient` runs its pipeline on its own thread, as `Client` does.
-`from_parts` and `bodega train`, whose loops nothing blocks, stay on one thread.
+`from_parts` and `bodega train`, whose loops nothing blocks, stay on one thread. The fix's tester found that a client which was never closed then outlived `asyncio.run`; it now ends with the caller's loop.
 
 Seconds for one search of every shard, single runs on a loaded machine, beside a thread in `re.findall`:
 

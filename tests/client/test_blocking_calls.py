@@ -1,13 +1,14 @@
 """Blocking calls do not deadlock the client's event loop or its worker threads."""
 
 import asyncio
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import bodega
 from bodega.client.fake_trainer import compute_fake_delta
-from tests.client.real_processes import expect_trained_once
+from tests.client.real_processes import expect_trained_once, list_sessions
 from tests.cluster.commands import wait_until
 
 
@@ -76,3 +77,15 @@ def test_submission_that_is_cancelled_at_once_is_still_sent(cluster, create_memb
     with expect_trained_once(cluster, data):
         asyncio.run(cancel_submissions())
     assert len(trained_texts) == 10
+
+
+def test_client_that_is_left_open_ends_with_its_event_loop(cluster, create_member):
+    credentials, data = create_member("a", range(10))
+    asyncio.run(bodega.AsyncClient(credentials, data).open())
+    wait_until(lambda: not list_sessions(cluster, credentials))
+
+
+def test_record_filter_that_exits_does_not_hang_the_client(create_member):
+    client = bodega.Client(*create_member("a", range(10)), record_filter=lambda row: sys.exit(7))
+    with pytest.raises(SystemExit), client:
+        next(client.iter_tasks())

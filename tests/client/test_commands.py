@@ -275,3 +275,25 @@ def test_ctrl_c_lets_a_spawned_worker_finish_the_batch(create_member):
     )
     assert "KeyboardInterrupt" not in process.stderr
     assert json.loads(process.stdout)["trained_record_count"] > 0
+
+
+SUBPROCESS_TRAINER_SOURCE = """
+import subprocess
+
+def train(weights, batches):
+    worker = subprocess.Popen(["sleep", "120"])
+    print("worker", worker.pid, flush=True)
+    worker.wait()
+"""
+
+
+def test_second_ctrl_c_ends_the_trainers_subprocess(create_member):
+    credentials, data = create_member("a", range(10))
+    (data.parent / "custom.py").write_text(SUBPROCESS_TRAINER_SOURCE)
+    command = [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train"]
+    with subprocess.Popen(command, cwd=data.parent, stderr=subprocess.PIPE, text=True) as process:
+        for expected_text in ("worker", "press Ctrl-C again"):
+            next(line for line in process.stderr if expected_text in line)
+            process.send_signal(signal.SIGINT)
+        process.communicate(timeout=60)  # The worker has the pipe too.
+    assert process.returncode == -signal.SIGINT

@@ -255,7 +255,7 @@ async def test_repair_finishes_on_a_disk_that_cannot_hold_two_copies(tmp_path):
         await cluster.check_convergence()
 
 
-@pytest.mark.parametrize("fault", ["old_frame", "newest_segment", "missing_segment", "metadata"])
+@pytest.mark.parametrize("fault", ["old_frame", "newest_segment", "missing_segment", "metadata", "directory"])
 @pytest.mark.parametrize("voters", ["a", "abc"])
 @run_async
 async def test_running_replicas_rewrite_their_damaged_logs(tmp_path, voters, fault):
@@ -272,6 +272,8 @@ async def test_running_replicas_rewrite_their_damaged_logs(tmp_path, voters, fau
             segments = list_segments(tmp_path / name)
             if fault == "missing_segment":
                 segments[-1].unlink()
+            elif fault == "directory":
+                shutil.rmtree(segments[0].parent)
             elif fault == "metadata":
                 flip_bit(tmp_path / name / GROUP / "log/metadata", 20)
             else:

@@ -107,15 +107,13 @@ def test_one_members_overdue_sessions_do_not_delay_an_expiry():
     check_scenario(run_faults, lease_seconds=30.0)
 
 
-def test_renewals_that_extend_nothing_do_not_stop_the_clock():
+def test_refused_renewals_do_not_stop_the_clock():
     async def run_faults(cluster):
         members = [await ScriptedMember(cluster).open_session() for _ in range(20)]
-        expiry_time = cluster.scheduler.now + 30
+        expiry_time = cluster.scheduler.now + 30 + 30
         while cluster.scheduler.now < expiry_time + 1:
-            renewals = (
-                member.router.call_leader(RenewSession(member.session_id, 0, 0)) for member in members
-            )
-            await asyncio.gather(*renewals, asyncio.sleep(0.5), return_exceptions=True)
+            renewals = (member.router.call_leader(RenewSession(member.session_id, 0)) for member in members)
+            await asyncio.gather(*renewals, asyncio.sleep(1), return_exceptions=True)
         assert await count_lost_leases(cluster) == len(members)
 
-    check_scenario(run_faults, lease_seconds=30.0)
+    check_scenario(run_faults, lease_seconds=30.0, progress_timeout_seconds=30.0)

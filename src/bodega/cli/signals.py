@@ -10,6 +10,7 @@ from multiprocessing import resource_tracker
 from typing import Any, TypeVar
 
 import click
+import psutil
 
 ResultT = TypeVar("ResultT")
 
@@ -77,3 +78,13 @@ def block_interrupts() -> Iterator[None]:
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def exit_with_children(signal_number: int, _: object) -> None:
+    """A handler that also ends the processes that `block_interrupts` has kept Ctrl-C from."""
+    signal.signal(signal_number, signal.SIG_DFL)
+    for child in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error, ProcessLookupError):
+            if os.getpgid(child.pid) == os.getpgrp():
+                child.terminate()
+    signal.raise_signal(signal_number)

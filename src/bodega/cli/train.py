@@ -19,7 +19,7 @@ import msgspec
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
-from bodega.cli.signals import block_interrupts, isolate_forked_processes
+from bodega.cli.signals import block_interrupts, exit_with_children, isolate_forked_processes
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
@@ -196,11 +196,11 @@ async def _run_client(client: AsyncClient, train: Callable[[], Coroutine[Any, An
     loop = asyncio.get_running_loop()
 
     def stop_training() -> None:
-        logger.warning("stopping after the current batch; press Ctrl-C again to exit without submitting")
         client.stop()
         for number in _STOP_SIGNALS:
             loop.remove_signal_handler(number)
-            signal.signal(number, signal.SIG_DFL)
+            signal.signal(number, exit_with_children)
+        logger.warning("stopping after the current batch; press Ctrl-C again to exit without submitting")
 
     for number in _STOP_SIGNALS:
         loop.add_signal_handler(number, stop_training)

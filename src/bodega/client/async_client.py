@@ -102,6 +102,7 @@ class AsyncClient:
         self._engine: Engine | None = None
         self._thread: LoopThread | None = None
         self._needs_thread = True
+        self._lifetime: asyncio.Task[object] | None = None
         self._pid = os.getpid()
         self._is_opened = False
         self.is_stopping = False
@@ -160,8 +161,11 @@ class AsyncClient:
         """Start tagging, and wait for a session. An unreachable service is logged and retried for ever."""
         if self._is_opened:
             return
-        if self._needs_thread:
-            self._start_thread()
+        if self._needs_thread and self._thread is None:
+            thread = self._start_thread()
+            # `asyncio.run` cancels this task at its end, so a client that is left open frees its claims.
+            self._lifetime = asyncio.create_task(asyncio.Event().wait())
+            self._lifetime.add_done_callback(lambda _: thread.request_stop())
         try:
             await await_on_loop(self._get_loop(), self._pid, self._open_engine())
         except BaseException:
@@ -202,6 +206,8 @@ class AsyncClient:
                 await asyncio.sleep(0)  # Lets a submission that was passed to create_task start.
             finally:
                 self._thread.request_stop()
+                if self._lifetime is not None:
+                    self._lifetime.cancel()
                 await asyncio.wrap_future(self._thread.completion)
 
     async def _close_engine(self) -> None:

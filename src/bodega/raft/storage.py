@@ -76,6 +76,10 @@ class ReplicaDirectory:
         self._disk.sync_directory(self.path.parent)
         return store
 
+    def create_log_directory(self) -> None:
+        self.log_path.mkdir(exist_ok=True)
+        self._disk.sync_directory(self.path)
+
     def install_snapshot(self, store: SegmentStore, metadata: LogMetadata) -> None:
         """Replace the log and state by the synced snapshot in incoming/. The metadata is the commit point."""
         store.write_metadata(metadata)

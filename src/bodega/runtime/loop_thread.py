@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import threading
 from collections.abc import Awaitable, Callable
 
@@ -35,7 +36,10 @@ class LoopThread:
 
         try:
             with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
-                runner.run(close_after_stop())
+                main_task = runner.get_loop().create_task(close_after_stop())
+                while not main_task.done():
+                    with contextlib.suppress(SystemExit, KeyboardInterrupt):  # A task's awaiter gets it too.
+                        self.loop.run_until_complete(main_task)
         except BaseException as error:
             self.completion.set_exception(error)
         else:

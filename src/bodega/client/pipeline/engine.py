@@ -364,7 +364,7 @@ class Engine:
                 # Opening a session proves that the tags are this run's, and not those of an earlier one.
                 await self.changed.wait_until(lambda: self._session_count)
                 tasks.create_task(self._registrar.run())
-        except Exception as error:
+        except (Exception, SystemExit) as error:  # A `record_filter` may call `sys.exit`.
             self._error = self._error or list_leaf_errors(error)[0]
             for task in self._tasks:
                 task.is_lost = True

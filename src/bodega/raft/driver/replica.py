@@ -221,6 +221,7 @@ class Replica:
                     await self._load_missing_entries()
                 log.compact(checkpoint_index)
                 metadata, location = store.plan_rewrite(log.base, batch)
+                await self._run_with_retries(self._context.directory.create_log_directory)
                 await self._run_with_retries(store.write_frame)
                 store.record_frame(location)
                 await self._run_with_retries(store.write_metadata, metadata)
