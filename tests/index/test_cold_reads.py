@@ -5,7 +5,6 @@ import mmap
 import multiprocessing
 import os
 import resource
-import signal
 
 import numpy as np
 import pytest
@@ -185,12 +184,9 @@ def look_up_with_eviction_after_residency_test(directory):
     asyncio.run(run_scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K75: a late eviction can still cause SIGBUS")
 def test_unreadable_page_that_is_evicted_after_its_residency_test_raises_an_error(tmp_path):
     context = multiprocessing.get_context("spawn")
     process = context.Process(target=look_up_with_eviction_after_residency_test, args=(tmp_path,))
     process.start()
     process.join()
-    if process.exitcode not in (0, -signal.SIGBUS):
-        pytest.fail(f"the lookup ended with exitcode={process.exitcode}")
     assert process.exitcode == 0

@@ -21,10 +21,14 @@ _pread = types.ExternalFunction("pread", types.int64(types.int32, types.int64, t
 
 @compile_kernel
 def _read_ranges(
-    descriptors: IntegerArray, offsets: IntegerArray, sizes: IntegerArray, addresses: IntegerArray
+    descriptors: IntegerArray,
+    offsets: IntegerArray,
+    sizes: IntegerArray,
+    addresses: IntegerArray,
+    is_cached: bool,
 ) -> int:
     """Queue all reads, then wait for each. Return the first one that is incomplete, or -1."""
-    for row in range(len(offsets)):
+    for row in range(0 if is_cached else len(offsets)):
         _fadvise(np.int32(descriptors[row]), offsets[row], sizes[row], np.int32(_POSIX_FADV_WILLNEED))
     for row in range(len(offsets)):
         if _pread(np.int32(descriptors[row]), addresses[row], sizes[row], offsets[row]) != sizes[row]:
@@ -35,7 +39,9 @@ def _read_ranges(
 class BufferedReader:
     """For one thread at a time. It blocks."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_cached: bool = False) -> None:
+        """`is_cached` tells that the ranges are expected in the page cache."""
+        self._is_cached = is_cached
         self._buffer = ScratchBuffer()
 
     def read_ranges(
@@ -44,7 +50,7 @@ class BufferedReader:
         """Return the addresses of the ranges, valid until the next call."""
         buffer = self._buffer.get_bytes(int(sizes.sum()) + _PADDING_BYTES)
         addresses: IntegerArray = buffer.ctypes.data + sizes.cumsum() - sizes
-        if (row := _read_ranges(descriptors, offsets, np.array(sizes), addresses)) >= 0:
+        if (row := _read_ranges(descriptors, offsets, np.array(sizes), addresses, self._is_cached)) >= 0:
             os.pread(descriptors[row], sizes[row], offsets[row])  # Raises the error, if it recurs.
             raise CorruptionError(f"cannot read {sizes[row]} bytes at offset {offsets[row]} of a run file")
         return addresses

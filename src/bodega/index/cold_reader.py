@@ -18,6 +18,7 @@ RangeReader: TypeAlias = BufferedReader | DirectReader
 class ColdReader:
     def __init__(self, workers: WorkerThreads, counters: Counter[str], settings: IndexSettings) -> None:
         self.sampler = ResidencySampler()
+        self.cached_reader = BufferedReader(is_cached=True)  # Only for the event loop.
         self._reader_type = DirectReader if settings.direct_reads else BufferedReader
         self._workers = workers
         self._counters = counters

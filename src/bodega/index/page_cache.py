@@ -1,7 +1,7 @@
-"""Keeps reads of mapped files off the disk.
+"""Keeps the event loop's reads off the disk.
 
-A major page fault blocks the event loop, and on a bad sector it kills the process with SIGBUS. So each read
-is first tested with mincore(2). If a whole sample of a batch misses, the rest counts as uncached untested.
+Each read is first tested with mincore(2). If a whole sample of a batch misses, the rest counts as uncached
+untested. A run is mapped only for this test: a read through the mapping raises SIGBUS on a bad sector.
 """
 
 import mmap

@@ -88,7 +88,7 @@ class _OpenFile:
 
 
 class Run:
-    """An immutable run, mapped for lookups. It is unmapped with its last reference."""
+    """An immutable run, mapped for residency tests. It is unmapped with its last reference."""
 
     def __init__(self, directory: RunDirectory, descriptor: RunDescriptor) -> None:
         self.descriptor = descriptor

@@ -36,6 +36,8 @@ _ADDRESS, _SIZE, _TAG_INDEX, _RUN_INDEX, _BUCKET = range(5)
 # Prefetching a whole group and then using it keeps more misses in flight than a fixed distance does.
 _LINE_GROUP_SIZE = 256
 _BUCKET_GROUP_SIZE = 48
+_CACHED_BATCH_SIZE = 512  # Bounds the buffer for the copies of cached buckets.
+_NO_ADDRESSES = np.zeros(0, np.int64)
 
 
 @compile_kernel
@@ -46,7 +48,7 @@ def compute_keys(tags: TagArray, seed: np.uint64, key_shift: np.uint64, keys: Wo
 
 @compile_kernel
 def list_mapped_lines(layouts: LayoutArray, keys: WordArray, extents: ExtentArray) -> int:
-    """List the lines that `find_candidates` will read from the files, and return their count."""
+    """List the lines that `find_candidates` needs from the files, and return their count."""
     count = 0
     for run_index in range(len(layouts)):
         run: Any = layouts[run_index]
@@ -61,9 +63,14 @@ def list_mapped_lines(layouts: LayoutArray, keys: WordArray, extents: ExtentArra
 
 
 @compile_kernel
-def find_candidates(layouts: LayoutArray, keys: WordArray, candidates: ExtentArray) -> int:
-    """Return the number of candidates, or -1 if a line is damaged; candidate 0 then names it."""
-    count = 0
+def find_candidates(
+    layouts: LayoutArray, keys: WordArray, line_addresses: IntegerArray, candidates: ExtentArray
+) -> int:
+    """Return the number of candidates, or -1 if a line is damaged; candidate 0 then names it.
+
+    `line_addresses` point to copies of the extents of `list_mapped_lines`, in their order.
+    """
+    count = copy_count = 0
     key_count = len(keys)
     matches = np.empty(key_count, np.int64)
     for run_index in range(len(layouts)):
@@ -89,7 +96,8 @@ def find_candidates(layouts: LayoutArray, keys: WordArray, candidates: ExtentArr
             index = matches[match]
             bucket = compute_bucket(keys[index], bucket_count)
             is_loaded = bucket + 1 < run.loaded_line_count
-            address = (filter_address if is_loaded else run.lines_address) + bucket * LINE_BYTES
+            address = filter_address + bucket * LINE_BYTES if is_loaded else line_addresses[copy_count]
+            copy_count += not is_loaded
             first_entry = np.int64(load_word(address) & LOW_HALF)
             end_entry = np.int64(load_word(address + LINE_BYTES) & LOW_HALF)
             # The checksum of the bucket covers `end_entry`; the bounds keep the read inside the file.
@@ -162,7 +170,7 @@ class RunSet:
         Return the indexes of the tags that have other candidates, and the number of buckets read.
         """
         keys = self._compute_keys(tags)
-        uncached, cached_count = self._search_cached_buckets(tags, keys, values, cold_reader)
+        uncached, cached_count = self._search_cached_buckets(tags, keys, _NO_ADDRESSES, values, cold_reader)
         return uncached[:, _TAG_INDEX], cached_count
 
     async def lookup_values(
@@ -170,10 +178,10 @@ class RunSet:
     ) -> int:
         """Combine the values of read-only `tags` into `values`. Return the number of buckets read."""
         keys = self._compute_keys(tags)
+        line_addresses = _NO_ADDRESSES
         if not self.is_loaded:
-            lines = np.empty((len(tags) * len(self.runs), 5), np.int64)
-            await self._cache_lines(lines[: list_mapped_lines(self._layouts, keys, lines)], cold_reader)
-        uncached, cached_count = self._search_cached_buckets(tags, keys, values, cold_reader)
+            line_addresses, _line_reader = await self._read_lines(keys, cold_reader)
+        uncached, cached_count = self._search_cached_buckets(tags, keys, line_addresses, values, cold_reader)
 
         def search_uncached(reader: RangeReader) -> None:
             # A tag that occurs several times, as boilerplate does, is read once.
@@ -195,16 +203,24 @@ class RunSet:
         return keys
 
     def _search_cached_buckets(
-        self, tags: TagArray, keys: WordArray, values: WordArray, cold_reader: ColdReader
+        self,
+        tags: TagArray,
+        keys: WordArray,
+        line_addresses: IntegerArray,
+        values: WordArray,
+        cold_reader: ColdReader,
     ) -> tuple[ExtentArray, int]:
         """Return the candidates that are not in the page cache, and the number of the others."""
         candidates = np.empty((len(tags) * len(self.runs), 5), np.int64)
-        count = find_candidates(self._layouts, keys, candidates)
+        count = find_candidates(self._layouts, keys, line_addresses, candidates)
         if count < 0:
             raise self._describe_corruption(candidates[0])
         rows = cold_reader.sampler.find_uncached(candidates := candidates[:count])
         cached = np.delete(candidates, rows, axis=0) if len(rows) else candidates
-        self._search_candidates(tags, keys, cached, values)
+        for start in range(0, len(cached), _CACHED_BATCH_SIZE):
+            group = cached[start : start + _CACHED_BATCH_SIZE]
+            group[:, _ADDRESS] = self._read_extents(cold_reader.cached_reader, group)
+            self._search_candidates(tags, keys, group, values)
         return candidates[rows], len(cached)
 
     def _search_candidates(
@@ -213,12 +229,24 @@ class RunSet:
         if (row := search_buckets(self._layouts, tags, keys, candidates, values)) >= 0:
             raise self._describe_corruption(candidates[row])
 
-    async def _cache_lines(self, lines: ExtentArray, cold_reader: ColdReader) -> None:
-        def read_lines(_: RangeReader) -> None:
-            self._read_extents(BufferedReader(), uncached_lines)  # A direct read would not cache them.
+    async def _read_lines(
+        self, keys: WordArray, cold_reader: ColdReader
+    ) -> tuple[IntegerArray, BufferedReader]:
+        """Copy the lines that are not loaded. Return their addresses, and the reader that holds them."""
+        lines = np.empty((len(keys) * len(self.runs), 5), np.int64)
+        lines = lines[: list_mapped_lines(self._layouts, keys, lines)]
+        uncached_count = len(cold_reader.sampler.find_uncached(lines))
+        reader = BufferedReader(is_cached=not uncached_count)  # A direct read would not cache them.
+        addresses = np.empty(len(lines), np.int64)
 
-        if len(uncached_lines := lines[cold_reader.sampler.find_uncached(lines)]):
-            await cold_reader.run_with_reader(read_lines, len(uncached_lines), is_bulk=False)
+        def read_lines(_: RangeReader) -> None:
+            addresses[:] = self._read_extents(reader, lines)
+
+        if uncached_count:
+            await cold_reader.run_with_reader(read_lines, uncached_count, is_bulk=False)
+        else:
+            read_lines(reader)
+        return addresses, reader
 
     def _read_extents(self, reader: RangeReader, extents: ExtentArray) -> IntegerArray:
         """Copy mapped `extents` from their files, and return the addresses of the copies. Blocks."""

@@ -29,7 +29,7 @@ def compile_kernels() -> None:
     extents = np.zeros((0, 5), np.int64)
     run_set.compute_keys(tags, np.uint64(0), np.uint64(0), words)
     run_set.list_mapped_lines(layout, words, extents)
-    run_set.find_candidates(layout, words, extents)
+    run_set.find_candidates(layout, words, np.zeros(0, np.int64), extents)
     run_set.search_buckets(layout, tags, words, extents, words)
     no_rows = page_cache.ResidencySampler().find_uncached(extents)
     BufferedReader().read_ranges(no_rows, no_rows, no_rows)
