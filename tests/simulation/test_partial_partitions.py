@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from bodega.protocol.blobs import format_model_blob_name
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.ledger_messages import GetModelVersion, RenewSession
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.transport.blobs import locate_blobs
@@ -61,15 +63,45 @@ def test_receipts_count_from_stores_that_the_leader_cannot_call():
     check_scenario(scenario, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K101: a new version has two copies for 10 s")
-def test_three_of_five_servers_have_the_newest_version():
+def kill_nodes(cluster, stores):
+    for store in stores:
+        for server in cluster.get_node_servers(cluster.router.topology.processes[store].node):
+            server.kill(loses_power=True)
+
+
+@pytest.mark.parametrize("zone_count", [1, 3])
+def test_three_of_five_servers_have_the_newest_version(zone_count):
     async def scenario(cluster, member):
         await member.train_texts(["text"])
         [location] = (await cluster.router.call_leader(GetModelVersion(1, 10.0))).weight_locations
-        stores = [
-            name for name in cluster.router.topology.active_stores if name not in location.receipt_stores[:2]
-        ]
-        stores_by_key, _ = await locate_blobs(cluster.router, stores, [location.key])
-        assert stores_by_key[location.key]
+        stores_by_key, _ = await locate_blobs(
+            cluster.router, cluster.router.topology.active_stores, [location.key]
+        )
+        assert len(stores_by_key[location.key]) == 3
+
+    check_scenario(scenario, replace(SHAPE, node_count=5, zone_count=zone_count))
+
+
+def test_three_of_five_servers_aggregate_an_update_that_was_just_accepted():
+    async def scenario(cluster, member):
+        request = await member.prepare_update(["text"])
+        assert (await member.router.call_leader(request)).accepted
+        kill_nodes(cluster, [receipt.store for receipt in request.blob_receipts[:2]])
+        assert (await cluster.router.call_leader(GetModelVersion(1, 30.0))).version == 1
 
     check_scenario(scenario, replace(SHAPE, node_count=5))
+
+
+@pytest.mark.parametrize("byte_count", [100, 3 * 2**20])
+@pytest.mark.parametrize("numbers", [(1, 4), (2, 3)], ids=["one_zone", "two_zones"])
+def test_uploads_go_on_without_two_of_five_servers(numbers, byte_count):
+    async def scenario(cluster, member):
+        kill_nodes(cluster, [f"server-{number}-store" for number in numbers])
+        router, data = cluster.get_node_servers("aggregator-1")[0].server.context.router, bytes(byte_count)
+        name = format_model_blob_name(9, hash_blob(data))
+        loop = cluster.get_node_servers("aggregator-1")[0].endpoint.loop
+        upload = loop.create_task(upload_blob(router, name, data))
+        await cluster.wait_until(upload.done, 20)
+        assert len({*upload.result().receipt_stores}) == 3
+
+    check_scenario(scenario, replace(SHAPE, node_count=5, zone_count=3))

@@ -91,7 +91,8 @@ def test_uploads_and_publication_go_on_after_a_zone_is_lost(monkeypatch, zone, c
     check_scenario(scenario, ZONED_SHAPE)
 
 
-def test_receipts_from_one_zone_are_refused():
+@pytest.mark.parametrize(("node_count", "quorum_size"), [(4, 2), (7, 3)])
+def test_receipts_from_one_zone_are_refused(node_count, quorum_size):
     async def scenario(cluster, member):
         request = await member.prepare_update(["text"])
         data = create_update(cluster, ["text"])
@@ -102,14 +103,14 @@ def test_receipts_from_one_zone_are_refused():
             (await member.router.call_process(f"{node}-store", chunk)).receipts[0]
             for node in list_zone_nodes(cluster, "zone-1")
         ]
-        assert len(receipts) == 2
+        assert len(receipts) == len(request.blob_receipts) == quorum_size
         with pytest.raises(ConflictError, match="no quorum"):
             await member.router.call_leader(msgspec.structs.replace(request, blob_receipts=receipts))
         assert (await member.router.call_leader(request)).accepted
         [update] = await cluster.router.call_leader(ListUpdates(0))
-        assert len({cluster.router.topology.processes[store].zone for store in update.receipt_stores}) == 2
+        assert len({cluster.router.topology.processes[store].zone for store in update.receipt_stores}) >= 2
 
-    check_scenario(scenario, ZONED_SHAPE)
+    check_scenario(scenario, msgspec.structs.replace(ZONED_SHAPE, node_count=node_count))
 
 
 def test_store_that_is_cut_off_from_the_ledger_leader_delays_no_update():

@@ -61,7 +61,7 @@ def test_removal_waits_for_a_retained_version_on_silent_stores(remedy):
             [1, 2] if remedy == "start" else [2]
         )
 
-    check_scenario(scenario, SHAPE)
+    check_scenario(scenario, replace(SHAPE, node_count=4))  # The most servers with two receipt stores.
 
 
 def test_update_on_stores_that_are_being_removed_can_be_skipped():

@@ -100,6 +100,4 @@ class Submissions:
 
 
 def _create_quorum_error(key: BlobKey) -> ConflictError:
-    return ConflictError(
-        f"no quorum of stores, on two nodes or in two zones, confirms a copy of blob {key[0]}"
-    )
+    return ConflictError(f"no quorum of stores, on different nodes, confirms a copy of blob {key[0]}")

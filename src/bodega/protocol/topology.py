@@ -3,6 +3,7 @@
 import enum
 import functools
 import hashlib
+from collections import Counter
 from collections.abc import Iterable
 
 import msgspec
@@ -104,9 +105,12 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
         return stores[:RETAINED_COPY_COUNT] if self.is_blob_quorum(stores[:RETAINED_COPY_COUNT]) else stores
 
     def is_blob_quorum(self, stores: Iterable[str]) -> bool:
-        """Tell whether copies on `stores` survive the loss of any one zone, or without zones of any node."""
+        """Tell whether copies on `stores` survive the loss of one zone, or of a minority of the nodes."""
         domains = self._failure_domains
-        return len({domains[store] for store in stores if store in domains}) >= self._quorum_domain_count
+        node_domains = {self.processes[store].node: domains[store] for store in stores if store in domains}
+        return len(node_domains) >= self.blob_quorum_size and len({*node_domains.values()}) >= min(
+            2, self.blob_quorum_size
+        )
 
     @functools.cached_property
     def requires_two_zones(self) -> bool:
@@ -123,8 +127,15 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
         return {store.name: store.zone if self.requires_two_zones else store.node for store in stores}
 
     @functools.cached_property
-    def _quorum_domain_count(self) -> int:
-        return 2 if len(set(self._failure_domains.values())) > 1 else 1
+    def blob_quorum_size(self) -> int:
+        """Three nodes if the ledger survives the loss of two, and that loss or a zone's leaves three."""
+        node_domains = {self.processes[store].node: domain for store, domain in self._failure_domains.items()}
+        node_counts = Counter(node_domains.values())
+        minority_count = (len(self.replicas.get(LEDGER_GROUP, ())) - 1) // 2
+        remaining_count = len(node_domains) - max([minority_count, *node_counts.values()])
+        if minority_count >= 2 and remaining_count >= BLOB_REPLICA_COUNT:
+            return BLOB_REPLICA_COUNT
+        return 2 if len(node_counts) > 1 else 1
 
 
 class ControlState(msgspec.Struct, frozen=True):

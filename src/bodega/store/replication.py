@@ -1,4 +1,4 @@
-"""Copies what this store receives to a second one: in another zone if one is up, and on another node.
+"""Copies what this store receives to the rest of a quorum: on other nodes, and in other zones if possible.
 
 A replication follows the local copy, and reads a chunk only when its peer's window has room. So a slow peer
 costs time, and no memory. It tries a few peers once; if all fail, the uploader gets a refusal and tries
@@ -39,11 +39,14 @@ class Replication:
     request_time: float = 0.0  # When the uploader's last request ended.
     request_count: int = 0  # In progress.
     task: asyncio.Task[None] | None = None
-    peer: str = ""
-    peer_offset: int = 0
-    # The peer's receipt, none if this store alone is a quorum, or why there is no second copy.
+    peer_offsets: dict[str, int] = dataclasses.field(default_factory=dict)  # Without the failed peers.
+    # The peers' receipts, none if this store alone is a quorum, or why there is no quorum.
     outcome: list[BlobReceipt] | str | None = None
     changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
+
+    @property
+    def peer(self) -> str:
+        return next(iter(self.peer_offsets), "")
 
 
 class Replicator:
@@ -83,14 +86,18 @@ class Replicator:
     async def wait_for_peer(
         self, replication: Replication, offset: int, timeout_seconds: float
     ) -> list[BlobReceipt] | None:
-        """Return the peer's receipts if the local copy, which has reached `offset`, and its own are complete.
+        """Return the peers' receipts if the local copy, which has reached `offset`, and theirs are complete.
 
         Before that, hold the uploader back, so that little is sent again if it must continue at the peer.
         """
         is_complete = offset == replication.info.byte_count
         min_offset = offset + 1 if is_complete else offset - _MAX_LAG_CHUNKS * MAX_BLOB_CHUNK_BYTES
         await replication.changed.wait_until(
-            lambda: replication.outcome is not None or replication.peer_offset >= min_offset, timeout_seconds
+            lambda: (
+                replication.outcome is not None
+                or min(replication.peer_offsets.values(), default=0) >= min_offset
+            ),
+            timeout_seconds,
         )
         outcome = replication.outcome
         if isinstance(outcome, str):
@@ -109,7 +116,7 @@ class Replicator:
             replication.task.cancel()
 
     async def _run_replication(self, replication: Replication) -> None:
-        outcome: list[BlobReceipt] | str = "no other store is active"
+        outcome: list[BlobReceipt] | str = "the replication was cancelled"
         try:
             if self._router.topology.is_blob_quorum((self._name,)):
                 outcome = []
@@ -127,23 +134,45 @@ class Replicator:
                         processes[peer].zone in zones,
                     ),
                 )
-            for _ in range(min(_MAX_PEER_COUNT, len(peers))):
-                replication.peer, *peers = self._router.health.rank_peers(peers)
-                try:
-                    outcome = await self._send_blob(replication)
-                    return
-                except LookupError as error:
-                    outcome = str(error)
-                    return
-                except BodegaError as error:
-                    outcome = str(error.with_traceback(None))
+            copy_blob = functools.partial(self._copy_blob, replication, self._router.topology, list(peers))
+            if (peer_count := self._router.topology.blob_quorum_size - 1) <= 1:
+                outcome = await copy_blob()  # Saves a task for each update.
+                return
+            results = await asyncio.gather(*(copy_blob() for _ in range(peer_count)))
+            receipts = [receipt for result in results if isinstance(result, list) for receipt in result]
+            outcome = next((result for result in results if isinstance(result, str)), receipts)
         finally:
             replication.outcome, replication.task = outcome, None
             replication.changed.notify_waiters()
 
-    async def _send_blob(self, replication: Replication) -> list[BlobReceipt]:
+    async def _copy_blob(
+        self, replication: Replication, topology: Topology, untried_peers: list[str]
+    ) -> list[BlobReceipt] | str:
+        """Add one copy, or return why that failed. Concurrent calls share `untried_peers`."""
+
+        def extends_quorum(peer: str) -> bool:
+            stores = (self._name, *replication.peer_offsets, peer)
+            return len(stores) < topology.blob_quorum_size or topology.is_blob_quorum(stores)
+
+        failure = "too few other stores are active"
+        for _ in range(_MAX_PEER_COUNT):
+            peer = next(filter(extends_quorum, self._router.health.rank_peers(untried_peers)), None)
+            if peer is None:
+                break
+            untried_peers.remove(peer)
+            replication.peer_offsets[peer] = 0
+            try:
+                return await self._send_blob(replication, peer)
+            except LookupError as error:
+                return str(error)
+            except BodegaError as error:
+                failure = str(error.with_traceback(None))
+                del replication.peer_offsets[peer]
+        return failure
+
+    async def _send_blob(self, replication: Replication, peer: str) -> list[BlobReceipt]:
         """Raise LookupError if the local copy is gone."""
-        info, sender = replication.info, self._get_sender(replication.peer)
+        info, sender = replication.info, self._get_sender(peer)
 
         async def read_chunk(offset: int) -> UploadChunk:
             data = await self._storage.read_written_chunk(info, offset) if offset < info.byte_count else b""
@@ -158,7 +187,7 @@ class Replicator:
             )
 
         def record_progress(progress: UploadProgress) -> None:
-            replication.peer_offset = progress.next_offset
+            replication.peer_offsets[peer] = progress.next_offset
             replication.changed.notify_waiters()
 
         sender.blob_byte_count += info.byte_count
@@ -186,6 +215,8 @@ class Replicator:
 
     def _filter_peers(self, stores: list[str]) -> list[str]:
         topology = self._router.topology
-        peers = [store for store in stores if topology.is_blob_quorum((self._name, store))]
+        if self._name not in topology.active_stores:  # Its own copy does not count.
+            return [store for store in stores if topology.is_blob_quorum((store,))]
         processes = topology.processes
+        peers = [store for store in stores if processes[store].node != processes[self._name].node]
         return sorted(peers, key=lambda store: processes[store].zone == processes[self._name].zone)

@@ -13,7 +13,7 @@ class StoreSettings(msgspec.Struct, frozen=True):
     commit_interval_seconds: float = 0.03  # The longest delay between fsyncs of the log.
     partial_timeout_seconds: float = 300.0
     collection_interval_seconds: float = 1.0
-    # A blob is accepted with two copies. It gets a third if it is still needed after this long.
+    # A blob that was accepted with two copies gets a third if it is still needed after this long.
     third_copy_delay_seconds: float = 10.0
     # A superseded model version is kept this long, and for as long as members keep downloading it.
     model_retention_seconds: float = 5.0
