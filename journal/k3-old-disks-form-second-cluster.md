@@ -14,12 +14,17 @@ the first contact the markers of [K2](k2-old-sole-voter-overwrites-majority.md) 
 
 **A related hole.** Seed 1198 of the Raft simulator lost a committed entry: a replica returned to an earlier machine, and a peer that had
 become a voter after the move confirmed its old lineage. A peer with a later change of voters now confirms nothing, even if that change is uncommitted (seed 6211). A former voter
-that missed both the move and its own removal still does: to both, that looks like a restart with one voter down. Expected failures show both limits.
+that missed both the move and its own removal did so too, even with the later topology within reach, because a replica with a mark asked no witness. A sole voter that returned forked in the same way.
+Now a replica with a mark also waits for one round of the witnesses, and for a majority of the desired voters, unless it has peers and all of them have answered.
+
+If neither reaches a newer process, no fix is possible. Take the voters a, b and c. In one history a is cut off and b restarts, and the group must resume. In the other, c is cut off, d replaces it,
+b moves away and returns, and b reaches only c. Both b and c have the same disks, marks and messages in the two histories, so they resume in both. The later logs refuse that branch, and the first contact reports it.
+Expected failures show both limits.
 
 **Tests.** `tests/simulation/test_old_topologies.py`, and
-`test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move` in `tests/raft/test_restart_rules.py`.
+`test_earlier_machine_is_not_confirmed_by_a_peer_that_became_a_voter_after_the_move` and the tests of a removed voter in `tests/raft/test_restart_rules.py`.
 
-**Cost.** Three new waits, all only without a mark, and all ended by `force-recovery`: up to 2 s if a witness does not answer; a single
-server waits about 30 s if no other node answers; and a replica waits while a majority of its desired voters is down. The first version made
+**Cost.** Three new waits, all ended by `force-recovery`: up to 2 s if a witness does not answer; a single
+server without a mark waits about 30 s if no other node answers; and a replica waits while a majority of its desired voters is down. The first version made
 the audit of a stopped single server time out, because it starts no other node. The audit now waives the witnesses.
 That wait also had no limit at first, and a model reviewing the fix showed a single server waiting for a dead aggregator.

@@ -40,11 +40,9 @@ def adopt_run(cluster, manifest, topology_version):
     """Give a new cluster the manifest and the keys of the stored run."""
     config = cluster.read_config()
     shared = {"manifest": manifest, "topology": replace(config.plan.topology, version=topology_version)}
-    shared["requires_run_marker"] = False  # As in the configuration files of that release.
+    shared["requires_run_id"] = False  # As in the configuration files of that release.
     keys = dict.fromkeys(("receipt_key", "fake_trainer_seed", "shared_tag_key"), _PUBLIC_KEY_BYTES)
     write_config_file(cluster.config_path, replace(config, plan=replace(config.plan, **shared, **keys)))
-    for path in list(cluster.path.rglob("run-id-*")):
-        path.unlink()
     for directory in cluster.list_node_directories():
         update_node_config(directory, lambda node: replace(node, **shared, receipt_key=_PUBLIC_KEY_BYTES))
 

@@ -6,7 +6,6 @@ import random
 from msgspec.structs import replace
 
 from bodega.raft.consensus.core import RaftCore
-from bodega.raft.consensus.log import Log
 from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.messages import AppendRequest, Branch, Entry, LogBase, Membership, VoteRequest, VoteResponse
 from bodega.raft.settings import RaftSettings
@@ -57,9 +56,7 @@ class ScriptedGroup:
         disk = self.disks[name] = disk or self.disks[name]
         if is_reboot:
             self.marks[name] = HighWaterMark()
-        log = Log(disk.base)
-        log.append_entries(disk.entries)
-        log.written_index = log.durable_index = log.last_index
+        log = disk.load_log()
         mark = copy.deepcopy(self.marks[name])
         core = self.cores[name] = RaftCore(name, log, disk.term, self.settings, self.random, mark, damage)
         core.is_state_machine_open = True

@@ -13,7 +13,7 @@ import itertools
 import random
 import sys
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from msgspec.structs import replace as replace_fields
 
@@ -38,12 +38,20 @@ class DiskImage:
     term: int = 0
     base: LogBase = field(default_factory=LogBase)
     entries: tuple = ()
+    committed_membership_index: int = 0
+
+    def load_log(self):
+        log = Log(self.base)
+        log.append_entries(self.entries)
+        log.record_commit(self.committed_membership_index)
+        log.written_index = log.durable_index = log.last_index
+        return log
 
     def apply_batch(self, batch):
         entries = self.entries
         if batch.entries:
             entries = entries[: batch.first_index - 1 - self.base.index] + tuple(batch.entries)
-        return DiskImage(batch.term, self.base, entries)
+        return DiskImage(batch.term, self.base, entries, batch.committed_membership_index)
 
 
 @dataclass
@@ -125,9 +133,7 @@ class Simulation:
     def start_node(self, node):
         if node.core:
             return
-        log = Log(node.disk.base)
-        log.append_entries(node.disk.entries)
-        log.written_index = log.durable_index = log.last_index
+        log = node.disk.load_log()
         node.core = RaftCore(
             node.name, log, node.disk.term, self.settings, self.random, copy.deepcopy(node.mark)
         )
@@ -244,7 +250,7 @@ class Simulation:
         if core and core.applied_index > disk.base.index:
             index = self.random.randint(disk.base.index + 1, core.applied_index)
             core.log.compact(index)
-            node.disk = DiskImage(disk.term, core.log.base, disk.entries[index - disk.base.index :])
+            node.disk = replace(disk, base=core.log.base, entries=disk.entries[index - disk.base.index :])
 
     def _fetch_snapshot(self, node, source):
         node.core.snapshot_source = None

@@ -2,6 +2,7 @@
 
 import pytest
 
+from bodega.raft.consensus.branches import have_conflicting_commits
 from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.consensus.recovery import Phase
 from bodega.raft.messages import (
@@ -142,8 +143,8 @@ def test_earlier_machine_is_not_confirmed_by_a_peer_whose_promotion_is_uncommitt
     assert core.recovery is not None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: a removed voter confirms an ended lineage")
-def test_earlier_machine_is_not_confirmed_by_a_peer_that_missed_its_own_removal():
+def return_to_machine_from_before_a_removal():
+    """d replaces c, which misses that. Then b moves to another machine and back."""
     group = start_led_group(spares="d")
     earlier_disk, earlier_mark = group.disks["b"], group.marks["b"]
     group["a"].desired_voters = tuple("abd")
@@ -152,8 +153,49 @@ def test_earlier_machine_is_not_confirmed_by_a_peer_that_missed_its_own_removal(
     group.run_rounds("abd", 5)
     group.marks["b"] = earlier_mark
     group.start_replica("b", earlier_disk, desired_voters="abc")
+    return group
+
+
+def test_removed_voter_confirms_nothing_once_a_witness_names_its_successor():
+    group = return_to_machine_from_before_a_removal()
+    core = group["b"]
+    core.awaited_witnesses, core.has_polled_witnesses = ("store",), False
+    group.run_rounds("bc", 3)
+    assert core.recovery.get_status() == (Phase.POLLING, ("store",))
+    core.desired_voters, core.has_polled_witnesses = tuple("abd"), True
+    group.run_rounds("bc", 3)
+    assert core.recovery.get_status() == (Phase.POLLING, ("a", "d"))
+    group.run_rounds("abcd", 5)
+    assert core.recovery is None
+    assert group.disks["b"].entries == group.disks["a"].entries
+
+
+def test_fork_with_a_removed_voter_replaces_no_log_and_shows_at_first_contact():
+    group = return_to_machine_from_before_a_removal()
+    entries = group.disks["a"].entries
+    group.exchange_messages("bc")
+    group.elect_leader("b", "bc")
+    for name in "ad":
+        group.start_replica(name, is_reboot=True)
+    group.run_rounds("abcd", 30)
+    assert all(group.disks[name].entries[: len(entries)] == entries for name in "ad")
+    assert have_conflicting_commits(group["a"].branch, group["b"].branch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: a removed voter confirms an ended lineage")
+def test_earlier_machine_is_not_confirmed_by_a_peer_that_missed_its_own_removal():
+    group = return_to_machine_from_before_a_removal()
     group.exchange_messages("bc")
     assert group["b"].recovery is not None
+
+
+def test_fetch_that_needs_a_snapshot_gets_no_entries():
+    group = start_led_group()
+    commit_command(group, "abc")
+    group["a"].log.compact(2)
+    for previous_index, entry_count in [(1, 0), (2, 1)]:
+        (response,) = group.deliver_message("b", "a", FetchRequest(0, previous_index))
+        assert (response.is_log_start, len(response.entries)) == (True, entry_count)
 
 
 def test_mark_keeps_the_vote_that_an_old_disk_lacks():

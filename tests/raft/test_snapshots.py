@@ -4,17 +4,22 @@ import asyncio
 import errno
 import random
 import shutil
+from collections import defaultdict
+from pathlib import Path
+from unittest import mock
 
 import pytest
 import xxhash
 
 from bodega.protocol.errors import InvariantError
-from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver import snapshots
+from bodega.raft.driver.context import ReplicaContext, SnapshotLink
 from bodega.raft.driver.snapshots import SnapshotReceiver
 from bodega.raft.messages import ChunkRequest, ChunkResponse, LogBase, SnapshotManifest, SnapshotRequest
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
+from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from tests.raft.host_cluster import GROUP, HostCluster
 from tests.raft.test_host import run_async
 from tests.waiting import wait_until
@@ -53,6 +58,109 @@ async def test_short_chunk_or_silent_sender_ends_the_transfer(tmp_path):
         await receive_snapshot(tmp_path / "first", "file", [(b"dat", b"dat")])
     with pytest.raises(TimeoutError, match="no response"):
         await receive_snapshot(tmp_path / "second", "file", [])
+
+
+def test_transfers_that_share_a_slow_link_send_each_chunk_once(tmp_path):
+    """A chunk takes 3 s, so each of 12 transfers waits longer for its turn than for a silent sender."""
+    settings, links, sent_offsets = RaftSettings(snapshot_chunk_bytes=1), defaultdict(SnapshotLink), []
+
+    async def run_transfers():
+        queue, receivers = asyncio.Queue(), {}
+
+        async def answer_requests():
+            while True:
+                request = await queue.get()
+                receiver = receivers[request.transfer_id]
+                if isinstance(request, SnapshotRequest):
+                    receiver.handle_message(
+                        SnapshotManifest(request.transfer_id, LogBase(), [("file", 4)], 0)
+                    )
+                elif isinstance(request, ChunkRequest):
+                    if data := b"data"[request.offset :][: request.byte_count]:
+                        sent_offsets.append(request.offset)
+                        await asyncio.sleep(3)
+                    checksum = xxhash.xxh3_64_intdigest(data)
+                    receiver.handle_message(
+                        ChunkResponse(request.transfer_id, 0, request.offset, checksum, data)
+                    )
+
+        for index in range(12):
+            (path := tmp_path / str(index)).mkdir()
+            context = ReplicaContext(
+                "a",
+                GROUP,
+                ReplicaDirectory(Disk(), path),
+                Disk(),
+                random.Random(index),
+                settings,
+                None,
+                lambda _, request: queue.put_nowait(request),
+                None,
+                links,
+            )
+            receiver = SnapshotReceiver(context, "b")
+            receivers[receiver.transfer_id] = receiver
+        async with asyncio.TaskGroup() as tasks:
+            link = tasks.create_task(answer_requests())
+            await asyncio.gather(*(receiver.run() for receiver in receivers.values()))
+            link.cancel()
+
+    scheduler = Scheduler(random.Random(0))
+    scheduler.run_until_done(task := ProcessLoop(scheduler, "a").create_task(run_transfers()))
+    task.result()
+    assert sorted(sent_offsets) == sorted([*range(4)] * 12)
+    assert [path.read_bytes() for path in tmp_path.glob("*/incoming/file")] == [b"data"] * 12
+
+
+async def leave_replica_behind(cluster):
+    """Stop c with a checkpoint, and compact the entries that it lacks."""
+    await cluster.commit_commands(100)
+    await cluster.check_convergence()
+    await cluster.stop_host("c")
+    await cluster.commit_commands(150)
+
+
+@run_async
+async def test_stalled_transfer_yields_to_a_new_leader(tmp_path, monkeypatch):
+    monkeypatch.setattr(snapshots, "_SNAPSHOT_RETRY_COUNT", 10**6)
+    async with HostCluster(tmp_path, checkpoint_bytes=3000, follower_retention_ticks=1) as cluster:
+        await leave_replica_behind(cluster)
+        leader = await cluster.wait_for_leader()
+        cluster.hosts[leader]._get_replica(GROUP).runner.handle_snapshot_message = handle_message = (
+            mock.Mock()
+        )
+        cluster.start_host("c", is_reboot=False)
+        await wait_until(lambda: handle_message.called)
+        await cluster.stop_host(leader)
+        await asyncio.wait_for(cluster.check_convergence(), 30)
+
+
+@pytest.mark.parametrize("has_room_for_one_copy", [False, True])
+@run_async
+async def test_state_is_given_up_only_if_the_snapshot_then_fits(tmp_path, has_room_for_one_copy):
+    def count_state_bytes(name):
+        return sum(path.stat().st_size for path in (tmp_path / name).glob("**/state/data/list"))
+
+    def get_free_bytes(directory):
+        return max(0, capacity_bytes - count_state_bytes("c"))
+
+    def write_unless_full(descriptor, data, offset):
+        is_snapshot = "incoming" in Path(f"/proc/self/fd/{descriptor}").readlink().parts
+        if is_snapshot and offset + len(data) > get_free_bytes(None):
+            raise OSError(errno.ENOSPC, "injected write error")
+        Disk().write_at(descriptor, data, offset)
+
+    async with HostCluster(tmp_path, checkpoint_bytes=3000, follower_retention_ticks=1) as cluster:
+        await leave_replica_behind(cluster)
+        capacity_bytes = 27_000 if has_room_for_one_copy else 20_000  # The snapshot has about 25,600.
+        cluster.start_host("c", is_reboot=False)
+        cluster.disks["c"].get_free_bytes, cluster.disks["c"].write_at = get_free_bytes, write_unless_full
+        if has_room_for_one_copy:
+            await cluster.check_convergence()
+        else:
+            await wait_until(lambda: "injected" in (cluster.get_status("c").error or ""))
+            assert cluster.get_status("c").role == "follower"
+            assert count_state_bytes("c")
 
 
 @pytest.mark.parametrize("is_absolute", [False, True])

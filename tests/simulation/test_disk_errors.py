@@ -3,16 +3,20 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import shutil
 from unittest import mock
 
 import pytest
 
+from bodega.cluster.planning import OPERATOR
 from bodega.node.status_poll import StatusPoll
-from bodega.protocol.errors import CorruptionError
+from bodega.protocol.errors import CorruptionError, RetryableError
+from bodega.protocol.ledger_messages import GetModelVersion, ListUpdates
 from bodega.protocol.process_messages import GetStateDigest
-from bodega.protocol.shard_messages import LookUpTags
+from bodega.protocol.shard_messages import CountDoneTags, LookUpTags
 from bodega.protocol.topology import LEDGER_GROUP
+from bodega.raft.driver.runner import _SnapshotReadyError
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.simulation.deterministic.runner import run_scenario
@@ -63,6 +67,68 @@ def test_unreadable_sector_in_an_audit_starts_a_repair():
         with pytest.raises(CorruptionError, match="injected"):
             await cluster.router.call_process(server.name, GetStateDigest(SHARD_GROUP))
         await cluster.wait_until(lambda: host.get_status()[SHARD_GROUP].damage_count == 1, 5)
+
+    check_scenario(run_faults)
+
+
+@pytest.mark.parametrize("step_count", range(1, 4))
+@pytest.mark.parametrize(
+    "call",
+    [
+        GetStateDigest(LEDGER_GROUP),
+        GetStateDigest(SHARD_GROUP),
+        CountDoneTags(0, 1, 10),
+        LookUpTags(0, compute_simulated_tags(["record"]).tobytes()),
+        ListUpdates(1, wait_seconds=5.0),
+        GetModelVersion(9, 5.0),
+    ],
+    ids=lambda call: f"{type(call).__name__}-{call.group}",
+)
+def test_handler_that_outlives_a_snapshot_neither_crashes_nor_starts_a_repair(call, step_count):
+    async def replace_state_during_call(server):
+        replica = get_host(server)._get_replica(call.group)
+        runner, directory = replica.runner, replica._context.directory
+        directory.incoming_path.mkdir()
+        await runner._export_snapshot(directory.incoming_path)
+        handler = server.server.registry.get_handlers()[type(call)](OPERATOR, call)
+        with contextlib.suppress(StopIteration, RetryableError):
+            for step in itertools.count(1):
+                future = handler.send(None)
+                if step == step_count:
+                    runner._end_run(_SnapshotReadyError())
+                    with mock.patch.object(replica, "_install_snapshot") as install_snapshot:
+                        install_snapshot.side_effect = lambda _: directory._swap_state(replica._store)
+                        while replica.runner is None:
+                            await asyncio.sleep(0.01)
+                try:
+                    await (asyncio.sleep(0) if future is None else asyncio.wait([future]))
+                except asyncio.CancelledError:  # The handler's own timeout.
+                    future.cancel()
+
+    async def run_faults(cluster):
+        await start_servers(cluster)
+        await (await ScriptedMember(cluster).open_session()).train_texts(["record"])
+        await asyncio.sleep(3)
+        server = cluster.find_leader(call.group)
+        task = server.endpoint.loop.create_task(replace_state_during_call(server))
+        await cluster.wait_until(task.done, 10)
+        task.result()
+        await asyncio.sleep(1)
+        assert get_host(server).get_status()[call.group].damage_count == 0
+
+    check_scenario(run_faults)
+
+
+@pytest.mark.parametrize("error", [FileNotFoundError(), CorruptionError("a run file is missing")])
+def test_error_from_a_replaced_state_machine_does_not_stop_its_successor(error):
+    async def run_faults(cluster):
+        await start_servers(cluster)
+        registry = cluster.find_leader(SHARD_GROUP).server.registry
+        with (
+            pytest.raises(RetryableError, match="closed its state"),
+            registry._report_damage(SHARD_GROUP, object()),
+        ):
+            raise error
 
     check_scenario(run_faults)
 

@@ -1,11 +1,13 @@
 """Disks and saved topologies from different times, after the ledger has moved to other nodes."""
 
 import asyncio
+import copy
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
+from bodega.cluster.audit import AuditReport, _Audit
 from bodega.cluster.forks import describe_forks
 from bodega.cluster.status import poll_cluster
 from bodega.node.control import CONTROL_FORMAT_VERSION, SavedControlState
@@ -145,7 +147,8 @@ def test_sole_voter_waits_a_limited_time_for_another_node_after_a_power_loss(run
 
 @pytest.mark.parametrize("has_power_loss", [False, True])
 @pytest.mark.parametrize(
-    ("old_numbers", "new_numbers"), [([1], [1, 2, 3]), ([1], [2, 3, 4]), ([1, 2, 3], [3, 4, 5])]
+    ("old_numbers", "new_numbers"),
+    [([1], [1, 2]), ([1], [1, 2, 3]), ([1], [2, 3, 4]), ([1, 2, 3], [3, 4, 5])],
 )
 def test_fork_of_isolated_old_images_is_reported_and_moved_aside(
     run_with_cluster, old_numbers, new_numbers, has_power_loss
@@ -165,6 +168,9 @@ def test_fork_of_isolated_old_images_is_reported_and_moved_aside(
             }
         await asyncio.sleep(10)
         assert "ledger has two histories" in "".join(await list_fork_descriptions(cluster))
+        audit = asyncio.create_task(_Audit(cluster.router, report := AuditReport()).run(False))
+        await cluster.wait_until(lambda: "ledger has two histories" in "".join(report.findings), 10)
+        audit.cancel()
         cluster.clear_faults()
         await wait_for_placement(cluster, new_numbers)
         assert await look_up_record(cluster, "after the copy") == TagState.DONE
@@ -292,6 +298,31 @@ def test_forked_ledger_awaits_the_voters_that_have_not_opened_their_logs(run_wit
         assert {server.name for server in intact} <= (await poll_cluster(cluster.router)).statuses.keys()
         voters = await list_awaited_voters(cluster.router, stale.name, cluster.router.topology)
         assert sorted(voters) == [server.name for server in intact]
+
+    run_with_cluster(scenario)
+
+
+def test_sole_voter_that_returns_to_an_earlier_machine_asks_its_witnesses(run_with_cluster):
+    async def scenario(cluster):
+        await move_groups(cluster, [1])
+        server, marks = get_registry(cluster, 1), {}
+        for group in cluster.router.topology.replicas:
+            marks[group] = copy.deepcopy(get_host(server)._get_replica(group).core._mark)
+        copy_servers(cluster)
+        await move_groups(cluster, [1, 2, 3])
+        await train_record(cluster, "after the copy")
+        for group, mark in marks.items():
+            get_host(server)._get_replica(group)._marks.save_mark(mark)
+        server.kill()
+        restore_files(server, "data", "run")
+        others = [other for other in cluster.servers.values() if other is not server]
+        for is_paused in (True, False):  # The witnesses answer after a second.
+            for other in others:
+                other.set_paused(is_paused)
+            server.start()
+            await asyncio.sleep(1)
+        await wait_for_placement(cluster, [1, 2, 3])
+        assert await list_fork_descriptions(cluster) == []
 
     run_with_cluster(scenario)
 

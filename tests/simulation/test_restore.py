@@ -160,14 +160,13 @@ def test_process_that_runs_through_a_restore_gets_and_keeps_every_revocation(run
     run_with_cluster(scenario)
 
 
-def test_process_starts_after_losing_its_run_markers_while_running_or_one_while_stopped(run_with_cluster):
+@pytest.mark.parametrize("name", ["server-1-store", "server-1-registry-1"])
+def test_process_starts_after_losing_the_top_level_files_of_its_directory(run_with_cluster, name):
     async def scenario(cluster):
-        server = cluster.servers["server-1-store"]
-        for path in list(server.data_directory.glob("run-id-*")):
-            path.unlink()
-        await asyncio.sleep(2)
+        server = cluster.servers[name]
         server.kill(loses_power=True)
-        min(server.data_directory.glob("run-id-*")).unlink()
+        for path in [path for path in server.data_directory.iterdir() if path.is_file()]:
+            path.unlink()
         server.start()
         await cluster.wait_until(lambda: server.server and server.server.rpc_server.listening.is_set(), 10)
 

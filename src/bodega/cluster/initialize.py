@@ -31,7 +31,6 @@ from bodega.cluster.revocation import write_revocations_to_nodes
 from bodega.cluster.settings import validate_settings
 from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.node import layout
-from bodega.node.run_marker import write_run_marker
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.digests import hash_blob
@@ -147,7 +146,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         fake_trainer_seed=previous.plan.fake_trainer_seed if previous else secrets.token_bytes(32),
         shared_tag_key=tag_key if is_key_shared else b"",
         settings=options.settings,
-        requires_run_marker=True,
+        requires_run_id=True,
     )
     authority = create_authority(manifest.run_id)
     if previous is not None:  # A node of the previous run that still runs must not join this one's groups.
@@ -300,8 +299,7 @@ def _bootstrap_replicas(cluster: ClusterDirectory, topology: Topology, run_id: s
             node_directory = cluster.get_node_directory(topology.processes[name].node)
             group_directory = layout.get_group_directory(node_directory, name, group)
             group_directory.parent.mkdir(parents=True, exist_ok=True)
-            write_run_marker(disk, layout.get_data_directory(node_directory, name), run_id)
-            bootstrap_replica(disk, group_directory, voters)
+            bootstrap_replica(disk, group_directory, voters, run_id)
 
     def finish_directory(path: Path) -> None:
         path.chmod(0o700)

@@ -25,7 +25,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     fake_trainer_seed: bytes
     shared_tag_key: bytes = b""  # Only with the shared-key scheme.
     settings: dict[str, dict[str, Any]] = {}
-    requires_run_marker: bool = False  # See NodeConfig.
+    requires_run_id: bool = False  # See NodeConfig.
 
     def __repr__(self) -> str:
         return f"ClusterPlan(run_id={self.manifest.run_id!r})"
@@ -77,7 +77,7 @@ def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_
         tag_key=tag_key if ProcessRole.KEY_SERVICE in roles else b"",
         listen_host=machine.listen_host,
         settings=plan.settings,
-        requires_run_marker=plan.requires_run_marker,
+        requires_run_id=plan.requires_run_id,
     )
 
 
@@ -90,7 +90,7 @@ def plan_gateway_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity) -
         tls,
         listen_host=machine.listen_host,
         is_gateway=True,
-        requires_run_marker=plan.requires_run_marker,
+        requires_run_id=plan.requires_run_id,
     )
 
 

@@ -19,7 +19,7 @@ _RETRY_SECONDS = 1.0
 
 
 class SavedControlState(ControlState, frozen=True):
-    run_id: str = ""  # Empty unless the node's configuration has `requires_run_marker`.
+    run_id: str = ""  # Empty unless the node's configuration has `requires_run_id`.
 
 
 def load_control_state(path: Path, configured_topology: Topology, run_id: str = "") -> ControlState:

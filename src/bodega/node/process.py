@@ -54,7 +54,7 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     network = TlsNetwork(bind_to_run(config), Role.NODE)
     server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
     server.rpc_server.requires_alpn = bool(config.tls.node_name_suffix)
-    if config.requires_run_marker:  # A run that release 0.3.0 created has certificates without the qualifier.
+    if config.requires_run_id:  # A run that release 0.3.0 created has certificates without the qualifier.
         server.rpc_server.required_run_qualifier = config.tls.node_name_suffix
     record_expiry_time(config.tls)
     if server.registry:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, cast
 from bodega.node.control import follow_control_state, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
-from bodega.node.run_marker import claim_data_directory, maintain_run_marker
+from bodega.node.run_identity import claim_store_directory
 from bodega.node.self_check import SelfCheck
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
@@ -51,10 +51,10 @@ class ServerProcess:
         for directory in (self._control_path.parent, data_directory.parent, data_directory):
             directory.mkdir(mode=0o700, exist_ok=True)
             runtime.disk.sync_directory(directory.parent)
-        if info.role in (ProcessRole.REGISTRY, ProcessRole.STORE):
-            claim_data_directory(runtime.disk, data_directory, config)
+        if info.role == ProcessRole.STORE:
+            claim_store_directory(runtime.disk, data_directory, config)
 
-        self._run_id = config.manifest.run_id if config.requires_run_marker else ""
+        self._run_id = config.manifest.run_id if config.requires_run_id else ""
         control = load_control_state(self._control_path, config.topology, self._run_id)
         router = Router(runtime, control.topology, is_server=True)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
@@ -91,9 +91,6 @@ class ServerProcess:
                 )
                 tasks.create_task(self._self_check.run())
                 tasks.create_task(self._publish_reports())
-                if self.info.role in (ProcessRole.REGISTRY, ProcessRole.STORE):
-                    directory, run_id = self.context.data_directory, self.context.config.manifest.run_id
-                    tasks.create_task(maintain_run_marker(router.runtime.disk, directory, run_id))
                 if self.info.role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):
                     tasks.create_task(follow_gateway_reports(router, self.info))
         finally:

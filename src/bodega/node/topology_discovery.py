@@ -31,7 +31,7 @@ class TopologyDiscovery:
         self._node = node
         self._host = host
         self._configure_groups = configure_groups
-        host.set_awaited_witnesses([process.name for process in self._list_witnesses()])
+        host.set_awaited_witnesses([process.name for process in self._list_witnesses()], has_polled=False)
 
     async def run(self) -> None:
         """Ask once at the start, and then while a replica waits for another process than its leader."""
@@ -43,7 +43,8 @@ class TopologyDiscovery:
             has_answer |= await self._exchange_topologies(awaited_names)
             self._configure_groups()
             has_waited = has_answer or loop.time() >= deadline
-            self._host.set_awaited_witnesses([] if has_waited else self._list_required_witnesses())
+            witnesses = [] if has_waited else self._list_required_witnesses()
+            self._host.set_awaited_witnesses(witnesses, has_polled=True)
             await asyncio.sleep(interval_seconds)
             interval_seconds = min(2 * interval_seconds, _MAX_INTERVAL_SECONDS)
             while not (awaited_names := self._list_awaited_processes()):

@@ -60,7 +60,7 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     settings: dict[str, dict[str, Any]] = {}  # Section name -> overrides of that package's settings.
     revoked_members: list[int] = []  # Revoked while the ledger was unreachable; refused like its own.
     is_gateway: bool = False  # Then this is gateway.toml: a gateway's certificate, and no other secret.
-    requires_run_marker: bool = False  # False for a run from a release whose files did not name their run.
+    requires_run_id: bool = False  # False for a run from a release whose files did not name their run.
 
     def __repr__(self) -> str:
         return f"NodeConfig(name={self.name!r})"

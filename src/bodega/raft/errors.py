@@ -19,6 +19,10 @@ class RepairImpossibleError(Exception):
     """The peers may lack entries of the log that was moved aside after an I/O error."""
 
 
+class SnapshotSpaceError(Exception):
+    """The snapshot that this replica needs fits on the disk only instead of its own data."""
+
+
 def is_resource_error(error: BaseException) -> bool:
     """Tell whether the machine ran out of something, which leaves the stored data intact."""
     return isinstance(error, OSError) and error.errno in _RESOURCE_ERRNOS

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import random
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -15,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import InputError, NotFoundError, check_format_version
-from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.driver.context import ReplicaContext, SnapshotLink
 from bodega.raft.driver.leadership_return import LeadershipReturn
 from bodega.raft.driver.replica import Replica
 from bodega.raft.driver.supervisor import ReplicaSupervisor
@@ -46,6 +47,7 @@ class ReplicaHost:
         send_payload: Callable[[str, bytes], None],
         min_free_disk_bytes: int = 0,
         reserved_disk_bytes: int = 0,
+        run_id: str = "",
     ) -> None:
         """Below `min_free_disk_bytes` or with a defect, a replica leads only if no other voter is ready.
 
@@ -55,6 +57,7 @@ class ReplicaHost:
         self.has_defect = False  # Such as a slow disk.
         self._is_low_on_space = self._is_degraded = False
         self._name = name
+        self._run_id = run_id
         self._disk = disk
         self._random = random
         self._settings = settings
@@ -68,11 +71,13 @@ class ReplicaHost:
         self._tasks: asyncio.TaskGroup | None = None
         self._is_retiring = False
         self._awaited_witnesses: tuple[str, ...] = ()
+        self._has_polled_witnesses = True
         self._leadership_return = LeadershipReturn(settings)
         self._is_flush_scheduled = False
         self._groups_to_flush: dict[str, None] = {}
         self._outboxes: dict[str, list[tuple[str, AnyMessage]]] = {}
         self._heartbeats: dict[str, list[tuple[str, Heartbeat]]] = {}  # Unsent, by peer.
+        self._snapshot_links: defaultdict[str, SnapshotLink] = defaultdict(SnapshotLink)
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(
             tuple[int, str, list[tuple[str, AnyMessage]], list[tuple[str, Heartbeat]]]
@@ -151,19 +156,21 @@ class ReplicaHost:
             context = ReplicaContext(
                 self._name,
                 group,
-                ReplicaDirectory(self._disk, self._directory / group),
+                ReplicaDirectory(self._disk, self._directory / group, self._run_id),
                 self._disk,
                 self._random,
                 self._settings,
                 open_state_machine,
                 partial(self._send_message, group),
                 partial(self._request_flush, group),
+                self._snapshot_links,
             )
             self._supervisors[group] = ReplicaSupervisor(context, voters)
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
         supervisor.is_degraded = self._is_degraded
         supervisor.awaited_witnesses = self._awaited_witnesses
+        supervisor.has_polled_witnesses = self._has_polled_witnesses
         supervisor.configure_core()
         self._start_supervisors()
 
@@ -173,11 +180,12 @@ class ReplicaHost:
             group not in self._removals and (self._directory / group).exists()
         )
 
-    def set_awaited_witnesses(self, names: Sequence[str]) -> None:
-        """Unless `names` is empty, no replica without a high-water mark ends its recovery."""
-        self._awaited_witnesses = tuple(names)
+    def set_awaited_witnesses(self, names: Sequence[str], has_polled: bool) -> None:
+        """Recovery waits until `names` is empty; with a high-water mark, only until `has_polled`."""
+        self._awaited_witnesses, self._has_polled_witnesses = tuple(names), has_polled
         for supervisor in self._supervisors.values():
             supervisor.awaited_witnesses = self._awaited_witnesses
+            supervisor.has_polled_witnesses = has_polled
             supervisor.configure_core()
 
     def report_branch(self, group: str, peer: str, branch: Branch) -> None:

@@ -23,6 +23,7 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     voters: tuple[str, ...] = ()
     learners: tuple[str, ...] = ()
     markers: tuple[BranchMarker, ...] = ()  # All since the group began, oldest first.
+    is_upgraded: bool = False  # The group began without markers, and since then every voter has held one.
 
     @property
     def majority_count(self) -> int:
@@ -63,6 +64,7 @@ class WriteBatch(msgspec.Struct, array_like=True, gc=False):
     term: int
     first_index: int
     entries: list[Entry]
+    committed_membership_index: int = 0
 
 
 class Readiness(enum.IntEnum):

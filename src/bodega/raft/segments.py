@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.consensus.log import Log
@@ -46,6 +47,8 @@ class LogMetadata(msgspec.Struct, frozen=True):
     first_segment: int = 1
     # The received snapshot at `base` may not have replaced the state directory yet.
     is_installing: bool = False
+    run_id: str = ""
+    is_adopted: bool = False  # A release up to 0.3.0 created the log, so `run_id` is assumed.
 
 
 class FrameLocation(NamedTuple):
@@ -63,14 +66,14 @@ class SegmentStore:
     `stage_batch`, `record_frame` and the `plan_` methods do no I/O and must all be called from one thread.
     """
 
-    def __init__(self, disk: Disk, directory: Path, settings: RaftSettings) -> None:
+    def __init__(self, disk: Disk, directory: Path, settings: RaftSettings, run_id: str = "") -> None:
         self._disk = disk
         self._directory = directory
         self._settings = settings
         if not (directory / METADATA_NAME).exists():
             if self._list_segments():
                 raise CorruptionError(f"{directory} has segments but no {METADATA_NAME} file")
-            self.write_metadata(LogMetadata(secrets.token_bytes(8)))
+            self.write_metadata(LogMetadata(secrets.token_bytes(8), run_id=run_id))
         # A killed process may have replaced the metadata without a sync. Nothing may act on it before one.
         disk.sync_directory(directory)
         self.metadata = read_checked_file(directory / METADATA_NAME, LogMetadata, FORMAT_VERSION)
@@ -86,6 +89,8 @@ class SegmentStore:
         self._partial_block = b""
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(WriteBatch)
+        if run_id and not self.metadata.run_id:
+            self.write_metadata(replace(self.metadata, run_id=run_id, is_adopted=True))
 
     def rewrite_last_segment(self) -> None:
         """After a failed sync, a frame may be readable from a cache that no later sync writes back."""
@@ -116,6 +121,7 @@ class SegmentStore:
                     self.record_frame(self._locate_batch(batch, segment, offset, byte_count))
                 else:
                     self._next_number += 1
+                log.record_commit(min(batch.committed_membership_index, log.last_index))
                 offset += byte_count
             while (offset := data.find(self.metadata.marker, offset + 1)) >= 0:
                 if (frame := self._parse_frame(data, offset)) is not None and frame[0] >= self._next_number:
@@ -260,13 +266,15 @@ class SegmentStore:
             : bisect_right(self._locations, segment - 1, key=lambda location: location.segment)
         ]
         log.compact(index)
-        return LogMetadata(self.metadata.marker, log.base, term, segment)
+        return replace(self.metadata, base=log.base, term=term, first_segment=segment)
 
     def plan_reset(self, base: LogBase, term: int) -> LogMetadata:
         """Return the metadata that replaces the whole log by a snapshot. No write may be outstanding."""
         self._locations.clear()
         self.close()
-        return LogMetadata(self.metadata.marker, base, term, self._next_number, is_installing=True)
+        return replace(
+            self.metadata, base=base, term=term, first_segment=self._next_number, is_installing=True
+        )
 
     def plan_rewrite(self, base: LogBase, batch: WriteBatch) -> tuple[LogMetadata, FrameLocation]:
         """Stage `batch` in a new segment, and return the metadata that makes it the whole log."""

@@ -27,12 +27,12 @@ from bodega.runtime.disk import Disk
 DIVERGED_INFIX = ".diverged-"
 
 
-def bootstrap_replica(disk: Disk, directory: Path, voters: Sequence[str]) -> None:
+def bootstrap_replica(disk: Disk, directory: Path, voters: Sequence[str], run_id: str = "") -> None:
     """Create one of the initial replicas of a new group. Each must get the same `voters`."""
     validate_voters(voters)
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"cannot bootstrap a replica in {directory}: the directory is not empty")
-    store = ReplicaDirectory(disk, directory).open_store(RaftSettings())
+    store = ReplicaDirectory(disk, directory, run_id).open_store(RaftSettings())
     try:
         store.stage_batch(WriteBatch(1, 1, [Entry(1, None, Membership(tuple(voters)))]))
         store.write_frame()
@@ -51,8 +51,9 @@ def delete_directory(directory: Path) -> None:
 
 
 class ReplicaDirectory:
-    def __init__(self, disk: Disk, path: Path) -> None:
+    def __init__(self, disk: Disk, path: Path, run_id: str = "") -> None:
         self._disk = disk
+        self._run_id = run_id
         self.path = path
         self.log_path = path / "log"
         self.state_path = path / "state"
@@ -61,12 +62,15 @@ class ReplicaDirectory:
         self.damaged_path = path / "damaged"
         self._repair_path = path / "repair"
 
+    def read_run_id(self) -> str:
+        return read_checked_file(self.log_path / METADATA_NAME, LogMetadata, FORMAT_VERSION).run_id
+
     def open_store(self, settings: RaftSettings) -> SegmentStore:
         has_state = self.state_path.exists() and any(self.state_path.iterdir())
         if has_state and not (self.log_path / METADATA_NAME).exists():
             raise CorruptionError(f"{self.path} has a state machine but no log")
         self.log_path.mkdir(parents=True, exist_ok=True)
-        store = SegmentStore(self._disk, self.log_path, settings)
+        store = SegmentStore(self._disk, self.log_path, settings, self._run_id)
         if store.metadata.is_installing:
             self._swap_state(store)
         delete_directory(self.incoming_path)

@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import contextlib
-import hashlib
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any, Self
@@ -36,7 +35,7 @@ from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.leader import ShardLeader
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import decode_command
-from bodega.shard.storage import ShardStorage
+from bodega.shard.storage import ShardStorage, derive_index_seed
 from bodega.shard.successor_cache import SuccessorCache
 from bodega.shard.takeovers import TakeoverSamples
 from bodega.transport.health import CHECK_INTERVAL_SECONDS
@@ -94,14 +93,12 @@ class ShardService:
         settings = msgspec.structs.replace(
             settings, checkpoint_log_bytes=round(settings.checkpoint_log_bytes * (1 + spread))
         )
-        # Unknown to members and equal on all replicas, whose fingerprints therefore agree.
-        seed = hashlib.blake2b(b"index seed %d" % shard, key=config.receipt_key, digest_size=8).digest()
         storage = await ShardStorage.open(
             directory,
             context.runtime.disk,
             settings,
             config.get_settings("index", IndexSettings),
-            int.from_bytes(seed),
+            derive_index_seed(config.receipt_key, shard),
             context.scheduler,
         )
         return cls(context, shard, settings, storage, subscription)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import itertools
 import struct
 from collections.abc import Iterator
@@ -213,6 +214,16 @@ def _join_items(items: Iterator[bytes]) -> Iterator[bytes]:
             yield b"".join(part)
             part, byte_count = [], 0
     yield b"".join(part)
+
+
+def derive_index_seed(receipt_key: bytes, shard: int) -> int:
+    """It is unknown to members and equal on all replicas, whose fingerprints therefore agree."""
+    return int.from_bytes(hashlib.blake2b(b"index seed %d" % shard, key=receipt_key, digest_size=8).digest())
+
+
+def has_other_index_seed(directory: Path, seed: int) -> bool:
+    manifest = read_checked_file(directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION).done
+    return manifest is not None and manifest.seed != seed
 
 
 def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:

@@ -2,7 +2,7 @@
 
 A file is a sequence of records: many in a log segment, one for a blob of several chunks. A record is
 the metadata's length (uint32) and XXH3-64, the MessagePack metadata, padding to a multiple of 8
-bytes, then the blob. The file `format` in the data directory holds the format version.
+bytes, then the blob. The file `format` in the data directory holds the format version and the run id.
 """
 
 import contextlib
@@ -20,6 +20,7 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
 
 STORE_FORMAT_VERSION = 1
+FORMAT_FILE_NAME = "format"
 CHECKSUM_BYTES = 8
 # Of a lost file, sector or inode. Others, such as EMFILE, say nothing of the copy.
 DAMAGE_ERRNOS = frozenset({errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN})

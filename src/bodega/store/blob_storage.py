@@ -409,11 +409,11 @@ class BlobStorage:
 
     def _create_directory(self) -> None:
         self._directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        format_path = self._directory.parent / "format"
+        format_path = self._directory.parent / blob_format.FORMAT_FILE_NAME
         try:
             read_checked_file(format_path, str, STORE_FORMAT_VERSION)
         except (FileNotFoundError, CorruptionError):
-            write_checked_file(self._disk, format_path, "bodega update store", STORE_FORMAT_VERSION)
+            write_checked_file(self._disk, format_path, "", STORE_FORMAT_VERSION)
         self._directory.mkdir(mode=0o700, exist_ok=True)
         for directory in self._directory.parents[:2]:
             self._disk.sync_directory(directory)

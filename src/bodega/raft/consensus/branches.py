@@ -4,15 +4,13 @@ Old disks that are all the voters of an earlier membership can elect a leader am
 log, and both branches use the same terms and indexes, so Raft's own comparisons no longer tell them apart.
 """
 
-import itertools
-
 from bodega.raft.messages import Branch, BranchMarker
 
 
 def lacks_committed_marker(branch: Branch, reference: Branch) -> bool:
     """Then `branch` cannot be the log of a current leader, whatever its term."""
     markers = _list_exclusive_markers(reference, branch)
-    return bool(markers) and markers[0].index <= _get_committed_index(reference)
+    return bool(markers) and markers[0].index <= reference.commit_index
 
 
 def lacks_voter_change(branch: Branch, reference: Branch) -> bool:
@@ -20,9 +18,8 @@ def lacks_voter_change(branch: Branch, reference: Branch) -> bool:
 
 
 def _lacks_committed_voter_change(branch: Branch, reference: Branch) -> bool:
-    committed_index = _get_committed_index(reference)
     markers = _list_exclusive_markers(reference, branch)
-    return any(marker.changes_voters and marker.index <= committed_index for marker in markers)
+    return any(marker.changes_voters and marker.index <= reference.commit_index for marker in markers)
 
 
 def has_diverged(branch: Branch, reference: Branch) -> bool:
@@ -34,7 +31,7 @@ def has_diverged(branch: Branch, reference: Branch) -> bool:
 
 def have_conflicting_commits(first: Branch, second: Branch) -> bool:
     markers = _list_exclusive_markers(first, second) + _list_exclusive_markers(second, first)
-    committed_index = min(_get_committed_index(first), _get_committed_index(second))
+    committed_index = min(first.commit_index, second.commit_index)
     return any(marker.index <= committed_index for marker in markers)
 
 
@@ -56,11 +53,3 @@ def is_superseded(branch: Branch, reference: Branch) -> bool:
 def _list_exclusive_markers(branch: Branch, other: Branch) -> list[BranchMarker]:
     other_markers = set(other.membership.markers)
     return [marker for marker in branch.membership.markers if marker not in other_markers]
-
-
-def _get_committed_index(branch: Branch) -> int:
-    """A restart loses the commit index, but voters change only after the preceding marker is committed."""
-    pairs = itertools.pairwise(branch.membership.markers)
-    return max(
-        [branch.commit_index, *(marker.index for marker, following in pairs if following.changes_voters)]
-    )

@@ -154,16 +154,29 @@ class RaftCore(ReplicaState):
         log = self.log
         last_index = log.last_index
         if self._write_ticks is not None or (
-            log.written_index >= last_index and self._written_term == self.term
+            log.written_index >= last_index
+            and self._written_term == self.term
+            and self._find_committed_marker_index() <= log.committed_membership_index
         ):
             return None
         batch = WriteBatch(self.term, log.written_index + 1, [])
         if log.written_index < last_index:
             batch.entries = log.get_entries(batch.first_index, last_index, self.settings.max_in_flight_bytes)
         log.written_index += len(batch.entries)
+        batch.committed_membership_index = self._find_committed_marker_index()
+        log.record_commit(batch.committed_membership_index)
         self._written_term = self.term
         self._write_ticks = 0
         return batch
+
+    def _find_committed_marker_index(self) -> int:
+        """Return the index of the last marker that is committed and written, or 0."""
+        log = self.log
+        max_index = min(max(self.commit_index, log.committed_membership_index), log.written_index)
+        for marker in reversed(log.membership.markers):
+            if marker.index <= max_index:
+                return marker.index
+        return 0
 
     def complete_write(self) -> None:
         self.recent_write_ticks.append(self.write_age_ticks)
@@ -286,6 +299,10 @@ class RaftCore(ReplicaState):
     def _check_branch(self, peer: str, branch: Branch) -> bool:
         """Return whether `branch` may replace entries. Raise SupersededLogError if it replaces this log."""
         own_branch = self.branch
+        is_unverified = self.is_log_adopted and not own_branch.membership.markers
+        if is_unverified and branch.membership.is_upgraded and self.name in branch.membership.voters:
+            # Its terms and indexes may match by chance.
+            raise SupersededLogError(f"this log is from another run, or from before the upgrade of {peer}")
         if is_stale := is_superseded(own_branch, branch):
             if not branch.is_recovering:
                 raise SupersededLogError(
@@ -530,6 +547,7 @@ class RaftCore(ReplicaState):
             self._mark.lineage if recovery is None else None,
             is_confirmed,
             None if recovery is None else recovery.damage,
+            self.branch.commit_index,
         )
         self.send_message(peer, response)
 

@@ -160,6 +160,8 @@ class Leader:
 
     def send_requests(self) -> None:
         log, settings = self._log, self._settings
+        if self._state.is_promotion_unsynced:
+            return
         for peer, progress in self.followers.items():
             if (
                 peer in self.deferred_peers
@@ -282,6 +284,15 @@ class Leader:
             and state.desired_voters[:1] == (state.name,)
             and (state.desired_voters == membership.voters or {*state.desired_voters} == {*membership.voters})
             and not membership.learners
+            and not self._is_upgrade_due()
+        )
+
+    def _is_upgrade_due(self) -> bool:
+        membership = self._log.membership
+        return (
+            self._state.is_log_adopted
+            and not membership.is_upgraded
+            and all(progress.counted_index >= self.first_index for progress in self.followers.values())
         )
 
     def reconcile_group(self) -> None:
@@ -359,8 +370,8 @@ class Leader:
         """Take one step: set the learners, promote one, remove one voter, or hand over leadership."""
         voters, name = self._log.membership.voters, self._state.name
         learners = tuple(member for member in desired_voters if member not in voters)
-        if learners != self._log.membership.learners:
-            self._append_internal_entry(Membership(voters, learners))
+        if (is_upgrade_due := self._is_upgrade_due()) or learners != self._log.membership.learners:
+            self._append_internal_entry(Membership(voters, learners, is_upgraded=is_upgrade_due))
             return
         # A leader never removes itself; it hands over and its successor removes it.
         surplus_voters = [voter for voter in voters if voter not in desired_voters and voter != name]
@@ -402,7 +413,8 @@ class Leader:
             index, changes_voters = log.last_index + 1, membership.voters != log.membership.voters
             if changes_voters or index == self.first_index:
                 markers += (BranchMarker(index, self._state.incarnation ^ self.term, changes_voters),)
-            membership = Membership(membership.voters, membership.learners, markers)
+            is_upgraded = membership.is_upgraded or log.membership.is_upgraded
+            membership = Membership(membership.voters, membership.learners, markers, is_upgraded)
         log.append_entries((Entry(self.term, None, membership),))
         self._update_followers()
 

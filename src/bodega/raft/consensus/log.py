@@ -21,6 +21,8 @@ class Log:
         self.last_index = base.index
         self.written_index = base.index  # Handed to the disk, perhaps not yet synced.
         self.durable_index = base.index
+        # The memberships up to here are known to be committed. Unlike the commit index, it is stored.
+        self.committed_membership_index = base.index
         # Set when get_entries needs an evicted entry; the driver answers with add_loaded_entries.
         self.missing_index: int | None = None
         # Both lists start at base.index; the second holds cumulative sizes.
@@ -101,9 +103,19 @@ class Log:
             self.last_index += 1
             self._terms.append(entry.term)
             self._end_offsets.append(self._end_offsets[-1] + entry.byte_count)
-            if entry.membership is not None:
-                self._memberships.append((self.last_index, entry.membership))
+            if (membership := entry.membership) is not None:
+                previous = self.membership
+                if (membership.voters, membership.learners) != (previous.voters, previous.learners):
+                    # A leader changes the members only after the previous membership is committed.
+                    self.record_commit(self.membership_index)
+                if len(previous.voters) == 1 < len(membership.voters) and membership.markers:
+                    # A sole voter sends this entry only once it is durable, so every later leader has it.
+                    self.record_commit(self.last_index)
+                self._memberships.append((self.last_index, membership))
         self._cached_entries += entries
+
+    def record_commit(self, index: int) -> None:
+        self.committed_membership_index = max(self.committed_membership_index, index)
 
     def truncate_after(self, index: int) -> None:
         del self._cached_entries[max(0, len(self._cached_entries) - (self.last_index - index)) :]
@@ -115,6 +127,7 @@ class Log:
         self.last_index = index
         self.written_index = min(self.written_index, index)
         self.durable_index = min(self.durable_index, index)
+        self.committed_membership_index = min(self.committed_membership_index, index)
 
     def evict_entries(self, cache_bytes: int, last_unneeded_index: int = 0) -> None:
         """Entries up to `last_unneeded_index` could serve only a new leader, so fewer of them are kept."""

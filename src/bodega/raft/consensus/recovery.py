@@ -112,7 +112,10 @@ class Recovery:
         if superseding_peers := self._list_superseding_peers():
             return RecoveryStatus(Phase.POLLING, superseding_peers)
         if self._is_lineage_confirmed(membership):
-            return RecoveryStatus(Phase.PROVEN)
+            # The confirming peers may have missed their own removal, which a silent voter would know.
+            has_silent_voter = not {self._name, *self._answers}.issuperset(voters)
+            witnesses = self._list_missing_witnesses() if has_silent_voter else ()
+            return RecoveryStatus(Phase.POLLING if witnesses else Phase.PROVEN, witnesses)
         # An old disk may predate the second voter, so a sole voter also waits for the desired ones.
         candidates = voters if len(voters) > 1 else (*voters, *self._state.desired_voters)
         peers = [p for p in dict.fromkeys(candidates) if p != self._name and p not in self.ignored_peers]
@@ -180,7 +183,7 @@ class Recovery:
         silent_voters = tuple(voter for voter in state.desired_voters if voter not in heard)
         if len(silent_voters) >= Membership(state.desired_voters).majority_count:
             return silent_voters
-        if self._poll.lineage is not None:
+        if self._poll.lineage is not None and state.has_polled_witnesses:
             return ()
         return tuple(name for name in state.awaited_witnesses if name not in self.ignored_peers)
 
@@ -238,11 +241,14 @@ class Recovery:
 
 
 def build_fetch_response(state: ReplicaState, request: FetchRequest, branch: Branch) -> FetchResponse | None:
-    """Return None if the entries must be loaded from disk first."""
+    """Return None if the entries must be loaded or synced first."""
+    if state.is_promotion_unsynced:
+        return None
     log = state.log
     index = max(log.base.index, min(request.previous_index, log.last_index))
     entries: list[Entry] = []
-    if index < log.last_index:
+    # A requester that is behind the base needs a snapshot, and repeats its request during that transfer.
+    if log.base.index <= request.previous_index < log.last_index:
         entries = log.get_entries(index + 1, log.last_index, state.settings.max_append_bytes)
         if not entries:
             return None

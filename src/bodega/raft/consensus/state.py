@@ -34,6 +34,8 @@ class ReplicaState:
         self.desired_voters: tuple[str, ...] = ()
         # Processes outside the group that may still report other desired voters.
         self.awaited_witnesses: tuple[str, ...] = ()
+        self.has_polled_witnesses = True  # Each has answered or failed once.
+        self.is_log_adopted = False  # A release that stored no run id created the log.
         self.is_state_machine_open = False
         self.is_retiring = False
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
@@ -55,8 +57,14 @@ class ReplicaState:
     def is_disk_stalled(self) -> bool:
         return self.write_age_ticks >= self.settings.disk_stall_ticks
 
+    @property
+    def is_promotion_unsynced(self) -> bool:
+        """Then no entry may be sent: a second voter takes its promotion as committed."""
+        return self.log.committed_membership_index > max(self.log.durable_index, self.commit_index)
+
     def get_branch(self, is_recovering: bool = False) -> Branch:
-        return Branch(self.log.membership, self.commit_index, is_recovering)
+        commit_index = max(self.commit_index, self.log.committed_membership_index)
+        return Branch(self.log.membership, commit_index, is_recovering)
 
     def send_message(self, peer: str, message: AnyMessage) -> None:
         """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""

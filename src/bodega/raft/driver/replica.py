@@ -215,7 +215,7 @@ class Replica:
             self._is_installing = True
             try:
                 await self._writer.wait_until_idle()
-                batch = WriteBatch(self.core.term, checkpoint_index + 1, [])
+                batch = WriteBatch(self.core.term, checkpoint_index + 1, [], log.committed_membership_index)
                 while (index := batch.first_index + len(batch.entries)) <= log.durable_index:
                     batch.entries += log.get_entries(index, log.durable_index, sys.maxsize)
                     await self._load_missing_entries()

@@ -14,7 +14,7 @@ from bodega.raft.driver.leadership import TermLeadership
 from bodega.raft.driver.snapshots import SnapshotReceiver, SnapshotSender
 from bodega.raft.errors import is_damage_error
 from bodega.raft.interface import StateMachine
-from bodega.raft.messages import LogBase, SnapshotMessage, SnapshotRequest
+from bodega.raft.messages import ChunkRequest, LogBase, SnapshotClose, SnapshotMessage, SnapshotRequest
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 
@@ -111,6 +111,8 @@ class StateMachineRunner:
         if source is not None and self._receiver is None:
             self._receiver = SnapshotReceiver(context, source)
             self._start_task(self._receive_snapshot(self._receiver))
+        elif self._receiver is not None and self._receiver.is_stalled and self._receiver.peer != source:
+            self._receiver.abandon_transfer()
 
     def _apply_entries(self) -> None:
         core, leadership = self._core, self._leadership
@@ -238,6 +240,8 @@ class StateMachineRunner:
         elif isinstance(message, SnapshotRequest):
             self._senders[peer] = SnapshotSender(self._context, peer, message.transfer_id)
             self._start_task(self._send_snapshot(peer))
+        elif isinstance(message, ChunkRequest):
+            self._context.send_message(peer, SnapshotClose(message.transfer_id))
 
     async def _send_snapshot(self, peer: str) -> None:
         try:

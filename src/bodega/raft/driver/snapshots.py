@@ -10,9 +10,11 @@ from functools import partial
 from pathlib import Path, PurePosixPath
 
 import xxhash
+from msgspec.structs import replace
 
-from bodega.protocol.errors import InvariantError
+from bodega.protocol.errors import CorruptionError, InvariantError
 from bodega.raft.driver.context import ReplicaContext
+from bodega.raft.errors import SnapshotSpaceError
 from bodega.raft.messages import (
     ChunkRequest,
     ChunkResponse,
@@ -25,9 +27,11 @@ from bodega.raft.messages import (
 from bodega.raft.storage import delete_directory
 from bodega.runtime.tasks import run_blocking
 
-_SNAPSHOT_WINDOW_CHUNKS = 8
+_SNAPSHOT_WINDOW_CHUNKS = 8  # Divided among a process's transfers from one peer.
 _SNAPSHOT_SYNC_BYTES = 32 * 2**20
-_SNAPSHOT_RETRY_COUNT = 4
+# Retries without a chunk from the peer: until another source is preferred, and until the transfer ends.
+_STALL_RETRY_COUNT = 4
+_SNAPSHOT_RETRY_COUNT = 30
 # A sender deletes its export if the receiver asks for nothing for this long.
 _SNAPSHOT_EXPORT_TIMEOUT_SECONDS = 30.0
 
@@ -48,7 +52,7 @@ class SnapshotSender:
         if isinstance(message, SnapshotRequest):
             self._send(self._manifest)
         elif isinstance(message, ChunkRequest) and message.export_id != self._export_id:
-            return  # The receiver times out, and starts a new transfer.
+            self._send(SnapshotClose(self.transfer_id))
         elif not self._requests.full():
             self._requests.put_nowait(message)
 
@@ -82,17 +86,24 @@ class SnapshotSender:
             "rb", buffering=0
         ) as file:
             data = os.pread(file.fileno(), request.byte_count, request.offset)
+        if len(data) != request.byte_count:
+            raise CorruptionError(f"exported file {file.name} shrank at offset={request.offset}")
         checksum = xxhash.xxh3_64_intdigest(data)
         return ChunkResponse(self.transfer_id, request.file_index, request.offset, checksum, data)
 
 
 class SnapshotReceiver:
-    """Copies one snapshot into `directory`, durably. Raises TimeoutError if the sender goes silent."""
+    """Copies one snapshot into `directory`, durably. Raises TimeoutError if the sender goes silent.
+
+    A late chunk may be queued on a slow link, so the receiver first sends a *probe*: a request for none of
+    its bytes. The sender answers in order, so only a probe that is answered before the chunk shows a loss.
+    """
 
     def __init__(self, context: ReplicaContext, peer: str) -> None:
         self.peer = peer
         self.transfer_id = context.random.getrandbits(62)
         self._directory = context.directory.incoming_path
+        self._state_path = context.directory.state_path
         self._disk = context.disk
         self._settings = context.settings
         self._send = partial(context.send_message, peer)
@@ -102,6 +113,16 @@ class SnapshotReceiver:
         self._chunks: dict[tuple[int, int], bytes | None] = {}
         self._has_response = asyncio.Event()
         self._retry_count = 0
+        self._probed_requests: dict[tuple[int, int], ChunkRequest] = {}
+        self._link = context.snapshot_links[peer]
+        self._is_abandoned = False
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._retry_count > _STALL_RETRY_COUNT
+
+    def abandon_transfer(self) -> None:
+        self._is_abandoned = True
 
     def handle_message(self, message: SnapshotMessage) -> None:
         if isinstance(message, SnapshotManifest):
@@ -111,11 +132,19 @@ class SnapshotReceiver:
             key = (message.file_index, message.offset)
             if key not in self._chunks or xxhash.xxh3_64_intdigest(message.data) != message.checksum:
                 return
-            self._chunks[key] = message.data
+            request = self._probed_requests.pop(key, None)
+            if message.data:
+                self._chunks[key] = message.data
+                self._link.chunk_count += 1
+            elif request is not None:
+                self._send(request)
+        elif isinstance(message, SnapshotClose):
+            self.abandon_transfer()
         self._retry_count = 0
         self._has_response.set()
 
     async def run(self) -> LogBase:
+        self._link.transfer_count += 1
         try:
             await run_blocking(delete_directory, self._directory)
             self._send(SnapshotRequest(self.transfer_id))
@@ -125,17 +154,23 @@ class SnapshotReceiver:
             base, file_sizes = self._manifest.base, self._manifest.file_sizes
             export_id = self._manifest.export_id
             paths = await run_blocking(self._create_files, [name for name, _ in file_sizes])
-            await self._copy_chunks(paths, [size for _, size in file_sizes], export_id)
+            sizes = [size for _, size in file_sizes]
+            await run_blocking(self._check_free_space, sum(sizes))
+            await self._copy_chunks(paths, sizes, export_id)
             return base
         finally:
+            self._link.transfer_count -= 1
             self._send(SnapshotClose(self.transfer_id))
 
     async def _wait_for_response(self) -> bool:
+        if self._is_abandoned:
+            raise TimeoutError("the sender has no such export, or another source has replaced it")
         self._has_response.clear()
+        chunk_count = self._link.chunk_count
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._settings.snapshot_retry_seconds):
                 return await self._has_response.wait()
-        self._retry_count += 1
+        self._retry_count = self._retry_count + 1 if self._link.chunk_count == chunk_count else 0
         if self._retry_count > _SNAPSHOT_RETRY_COUNT:
             raise TimeoutError(f"no response after {_SNAPSHOT_RETRY_COUNT} retries")
         return False
@@ -150,7 +185,8 @@ class SnapshotReceiver:
         window: deque[ChunkRequest] = deque()
         send_time = self._loop.time()
         while True:
-            while len(window) < _SNAPSHOT_WINDOW_CHUNKS and (request := next(requests, None)):
+            window_size = _SNAPSHOT_WINDOW_CHUNKS / self._link.transfer_count
+            while len(window) < window_size and (request := next(requests, None)):
                 if (delay_seconds := send_time - self._loop.time()) > 0:
                     await asyncio.sleep(delay_seconds)
                 interval_seconds = request.byte_count / settings.snapshot_bytes_per_second
@@ -165,8 +201,9 @@ class SnapshotReceiver:
             while (data := self._chunks[head.file_index, head.offset]) is None:
                 if not await self._wait_for_response():
                     for request in window:
-                        if self._chunks[request.file_index, request.offset] is None:
-                            self._send(request)
+                        if self._chunks[key := (request.file_index, request.offset)] is None:
+                            self._probed_requests[key] = request
+                            self._send(replace(request, byte_count=0))
             if len(data) != head.byte_count:
                 raise InvariantError(f"exported file {paths[head.file_index].name} shrank at {head.offset=}")
             await run_blocking(
@@ -174,6 +211,16 @@ class SnapshotReceiver:
             )
             del self._chunks[head.file_index, head.offset]
             window.popleft()
+
+    def _check_free_space(self, byte_count: int) -> None:
+        """If deleting the replica's own data would not be enough either, the transfer waits for space."""
+        free_bytes = self._disk.get_free_bytes(self._directory)
+        if 0 < free_bytes < byte_count:  # A repair begins with a write.
+            own_bytes = sum(path.stat().st_size for path in self._state_path.rglob("*") if path.is_file())
+            if byte_count <= free_bytes + own_bytes:
+                raise SnapshotSpaceError(
+                    f"a snapshot of {byte_count} bytes does not fit beside {self._state_path}; {free_bytes=}"
+                )
 
     def _create_files(self, names: list[str]) -> list[Path]:
         self._directory.mkdir()

@@ -13,7 +13,7 @@ from bodega.raft.consensus.recovery import Phase
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.mark_store import MarkStore
 from bodega.raft.driver.replica import Replica
-from bodega.raft.errors import RepairImpossibleError, SupersededLogError, is_damage_error
+from bodega.raft.errors import RepairImpossibleError, SnapshotSpaceError, SupersededLogError, is_damage_error
 from bodega.raft.messages import Damage
 from bodega.raft.status import ReplicaStatus, Role
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
@@ -29,6 +29,7 @@ class ReplicaSupervisor:
         self.replica: Replica | None = None
         self.desired_voters = desired_voters
         self.awaited_witnesses: tuple[str, ...] = ()
+        self.has_polled_witnesses = True
         self.is_retiring = False
         self.is_degraded = False
         self._context = context
@@ -66,6 +67,7 @@ class ReplicaSupervisor:
         core = RaftCore(
             context.name, self._log, term, context.settings, context.random, marks.load_mark(), damage
         )
+        core.is_log_adopted = store.metadata.is_adopted
         self.replica = Replica(context, store, marks, core)
         self.configure_core()
         if damage is None:
@@ -83,6 +85,7 @@ class ReplicaSupervisor:
         if self.replica is not None:
             self.replica.core.desired_voters = self.desired_voters
             self.replica.core.awaited_witnesses = self.awaited_witnesses
+            self.replica.core.has_polled_witnesses = self.has_polled_witnesses
             self.replica.core.is_retiring = self.is_retiring
             self.replica.core.is_degraded = self.is_degraded
 
@@ -96,7 +99,7 @@ class ReplicaSupervisor:
             if isinstance(error, FormatVersionError):
                 self._error = str(error)
                 raise error
-        damage_errors = list(filter(is_damage_error, errors))
+        damage_errors = [e for e in errors if is_damage_error(e) or isinstance(e, SnapshotSpaceError)]
         error = (damage_errors or errors)[0]
         self._error = f"{type(error).__name__}: {error}"
         logger.error("group %s: replica stopped: %s", self._context.group, self._error, exc_info=error)
@@ -112,7 +115,7 @@ class ReplicaSupervisor:
         if voters == (self._context.name,):
             self._error += "; no other voter has a copy, so the data stays in place"
             return
-        is_io_error = all(isinstance(error, OSError) for error in damage_errors)
+        is_io_error = all(isinstance(error, OSError | SnapshotSpaceError) for error in damage_errors)
         damage = Damage(None if log is None else log.durable_position, is_io_error)
         try:
             await run_blocking(self._context.directory.quarantine_data, damage)

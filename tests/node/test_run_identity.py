@@ -1,0 +1,126 @@
+"""A process uses only the data and the saved topology of its own run."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from bodega.cluster.initialize import ClusterOptions, initialize_cluster
+from bodega.index.manifest import IndexSettings
+from bodega.node import layout
+from bodega.node.control import CONTROL_FORMAT_VERSION
+from bodega.node.process_config import read_process_config
+from bodega.node.server import ServerProcess
+from bodega.protocol.errors import InputError
+from bodega.protocol.topology import ControlState
+from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.disk import Disk
+from bodega.runtime.environment import Runtime
+from bodega.shard.settings import ShardSettings
+from bodega.shard.storage import ShardStorage, derive_index_seed
+
+REGISTRY, STORE = "server-1-registry-1", "server-1-store"
+
+
+@pytest.fixture
+def node_directories(tmp_path):
+    previous = initialize_cluster(
+        tmp_path / "previous", ClusterOptions(tag_scheme="shared-key", shard_count=1)
+    )
+    following = initialize_cluster(tmp_path / "next", ClusterOptions(previous_run_path=previous.path))
+    return [cluster.get_node_directory("server-1") for cluster in (previous, following)]
+
+
+def create_server(node_directory, name, **config_fields):
+    async def construct_server():
+        config = replace(read_process_config(node_directory, name), **config_fields)
+        return ServerProcess(node_directory, config, name, Runtime(None, Disk(), random.Random(0)))
+
+    return asyncio.run(construct_server())
+
+
+@pytest.mark.parametrize("name", [REGISTRY, STORE])
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_data_of_the_previous_run_is_refused_and_an_empty_directory_is_not(node_directories, name, is_merged):
+    previous, following = node_directories
+    for directory in node_directories:
+        create_server(directory, name)
+    if not is_merged:
+        shutil.rmtree(following / "data")
+    shutil.copytree(previous / "data", following / "data", dirs_exist_ok=True)
+    with pytest.raises(InputError, match="holds data of run"):
+        create_server(following, name)
+    shutil.rmtree(layout.get_data_directory(following, name))
+    for _ in range(2):
+        create_server(following, name)
+
+
+def remove_run_ids(node_directory):
+    """Rewrite the files that name the run as release 0.3.0 wrote them."""
+    for path in node_directory.glob("data/*/groups/*/log/metadata"):
+        metadata = read_checked_file(path, dict, 1)
+        write_checked_file(Disk(), path, {"marker": metadata["marker"]}, 1)
+    (store_directory := layout.get_data_directory(node_directory, STORE)).mkdir(exist_ok=True)
+    write_checked_file(Disk(), store_directory / "format", "bodega update store", 1)
+
+
+@pytest.mark.parametrize("name", [REGISTRY, STORE])
+def test_released_data_is_refused_on_top_of_a_new_run_and_adopted_by_its_own(node_directories, name):
+    previous, following = node_directories
+    create_server(following, name)
+    remove_run_ids(previous)
+    shutil.copytree(previous / "data", following / "data", dirs_exist_ok=True)
+    with pytest.raises(InputError, match="holds data of another run"):
+        create_server(following, name)
+    create_server(previous, name, requires_run_id=False)
+
+
+def test_run_of_an_earlier_release_tells_its_data_by_the_seed_of_the_index(node_directories):
+    async def save_checkpoint(directory):
+        seed = derive_index_seed(read_process_config(directory).receipt_key, 0)
+        (path,) = directory.glob("data/*/groups/shard-0")
+        storage = await ShardStorage.open(path / "state", Disk(), ShardSettings(), IndexSettings(), seed)
+        await storage.save_checkpoint()
+        await storage.close()
+        return path.parents[1].name
+
+    previous, following = node_directories
+    name = asyncio.run(save_checkpoint(previous))
+    remove_run_ids(previous)
+    shutil.copytree(previous / "data", following / "data", dirs_exist_ok=True)
+    with pytest.raises(InputError, match="holds data of another run"):
+        create_server(following, name, requires_run_id=False)
+    create_server(previous, name, requires_run_id=False)
+
+
+@pytest.mark.parametrize(("name", "pattern"), [(REGISTRY, "groups/*/log/metadata"), (STORE, "format")])
+@pytest.mark.parametrize("damage_file", [Path.unlink, lambda path: path.write_bytes(b"damaged")])
+def test_damaged_run_id_does_not_stop_the_start(node_directories, name, pattern, damage_file):
+    create_server(node_directories[0], name)
+    damage_file(min(layout.get_data_directory(node_directories[0], name).glob(pattern)))
+    create_server(node_directories[0], name)
+
+
+def test_saved_topology_of_another_run_is_ignored_but_its_revocations_are_not(node_directories):
+    directory = node_directories[1]
+    topology = read_process_config(directory, STORE).topology
+    path = layout.get_control_path(directory, STORE)
+    path.parent.mkdir(exist_ok=True)
+    write_checked_file(Disk(), path, ControlState(replace(topology, version=9), [7]), CONTROL_FORMAT_VERSION)
+    server = create_server(directory, STORE)
+    assert (server.context.router.topology, server.rpc_server.revoked_members) == (topology, {7})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K119: only a checkpoint identifies 0.3.0's data"
+)
+def test_run_of_an_earlier_release_refuses_released_data_without_a_checkpoint(node_directories):
+    previous, following = node_directories
+    remove_run_ids(previous)
+    shutil.copytree(previous / "data", following / "data", dirs_exist_ok=True)
+    with contextlib.suppress(InputError):
+        assert create_server(following, REGISTRY, requires_run_id=False) is None

@@ -1,0 +1,139 @@
+"""One scenario per rule by which a replica refuses the log of another history."""
+
+import contextlib
+
+import pytest
+
+from bodega.raft.consensus.branches import have_conflicting_commits
+from bodega.raft.errors import SupersededLogError
+from bodega.raft.messages import (
+    AppendRequest,
+    Branch,
+    Entry,
+    FetchResponse,
+    LogBase,
+    Membership,
+    VoteRequest,
+    WriteBatch,
+)
+from bodega.raft.storage import ReplicaDirectory, bootstrap_replica
+from bodega.runtime.disk import Disk
+from tests.raft.scripted_group import SETTINGS, ScriptedGroup, start_led_group
+from tests.raft.simulator import DiskImage
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize(
+    "create_message",
+    [
+        lambda branch: AppendRequest(9, 1, 1, False, [Entry(9, b"other")], 0, 2, 0, branch),
+        lambda branch: VoteRequest(9, False, 0, (9, 9), branch),
+        lambda branch: FetchResponse(9, 1, 1, False, [Entry(9, b"other")], 0, 1, (9, 2), branch),
+    ],
+    ids=["append", "vote", "fetch"],
+)
+def test_message_from_a_log_without_a_committed_marker_is_ignored(create_message, is_rebooted):
+    group = start_led_group()
+    if is_rebooted:
+        group.start_replica("b", is_reboot=True)
+    disk, membership = group.disks["b"], Membership(tuple("abc"))
+    assert group.deliver_message("c", "b", create_message(Branch(membership, 2))) == []
+    assert group.disks["b"] == disk
+    assert not group["b"].is_snapshot_needed(LogBase(9, 9, membership))
+
+
+def serve_alone(group, image):
+    """Run a on `image` until its term is above all others."""
+    group.start_replica("a", image, is_reboot=True)
+    for _ in range(3):
+        group.elect_leader("a", "a")
+        group.propose_command("a", b"forked")
+
+
+@pytest.mark.parametrize("has_learner", [False, True])
+def test_image_from_before_a_growth_to_two_voters_is_superseded_after_a_power_loss(has_learner):
+    group = start_led_group("a", spares="b")
+    group["a"].desired_voters = tuple("ab")
+    group.run_rounds("a", has_learner)
+    image = group.disks["a"]
+    group.run_rounds("ab", 5)
+    group.propose_command("a")
+    group.run_rounds("ab", 1)
+    entries = group.disks["b"].entries
+    group.start_replica("b", is_reboot=True)
+    serve_alone(group, image)
+    group["a"].desired_voters = tuple("ab")
+    with pytest.raises(SupersededLogError, match="b has the later history"):
+        group.run_rounds("ab", 30)
+    assert group.disks["b"].entries == entries
+
+
+def test_second_voter_gets_its_promotion_only_once_it_is_durable_and_never_gives_it_up():
+    group = start_led_group("a", spares="b")
+    group["a"].leader._append_internal_entry(Membership(("a",), ("b",)))
+    group.run_rounds("ab", 3)
+    image = group.disks["a"]
+    group.stalled_disks.add("a")
+    group["a"].leader._append_internal_entry(Membership(tuple("ab")))
+    group.run_rounds("ab", 2)
+    assert group["b"].log.membership.voters == ("a",)
+    group.resume_disk("a")
+    group.exchange_messages("ab", lambda message: isinstance(message, AppendRequest))
+    assert group.start_replica("b", is_reboot=True).log.membership.voters == tuple("ab")
+    serve_alone(group, image)
+    with pytest.raises(SupersededLogError):
+        group.run_rounds("ab", 30)
+
+
+@pytest.mark.parametrize("voters", ["ab", "abc"])
+def test_image_from_before_a_growth_without_markers_replaces_no_log(voters):
+    group = ScriptedGroup("a", spares=voters[1:])
+    image = DiskImage(2, LogBase(), (*group.disks["a"].entries, Entry(2)))
+    steps = [Membership(tuple(voters[:n]), tuple(voters[n:])) for n in range(1, len(voters) + 1)]
+    entries = (*image.entries, *(Entry(2, None, step) for step in steps), Entry(2, b"command"))
+    for name in voters[1:]:
+        group.start_replica(name, DiskImage(2, LogBase(), entries), is_reboot=True)
+    serve_alone(group, image)
+    group["a"].desired_voters = tuple(voters)
+    group.run_rounds(voters, 30)
+    assert all(group.disks[name].entries[: len(entries)] == entries for name in voters[1:])
+    assert have_conflicting_commits(group["a"].branch, group["b"].branch)
+
+
+def start_adopted_group(live_names):
+    group = ScriptedGroup()
+    for core in group.cores.values():
+        core.is_log_adopted, core.desired_voters = True, tuple("abc")
+    group.elect_leader("a", live_names)
+    group.run_rounds(live_names, 5)
+    return group
+
+
+def test_adopted_log_that_appears_after_the_upgrade_is_not_matched_by_its_terms():
+    group = start_adopted_group("abc")
+    foreign_disk = DiskImage(2, LogBase(), (group.disks["c"].entries[0], Entry(2), Entry(2, b"foreign")))
+    group.start_replica("c", foreign_disk, is_reboot=True).is_log_adopted = True
+    with pytest.raises(SupersededLogError, match="another run"):
+        group.run_rounds("abc", 5)
+
+
+def test_adopted_log_of_a_voter_that_is_upgraded_late_is_kept():
+    group = start_adopted_group("ab")
+    group.run_rounds("abc", 10)
+    assert group.disks["c"].entries == group.disks["a"].entries
+    assert group["c"].log.membership.is_upgraded
+
+
+def test_log_files_keep_the_run_id_and_the_committed_membership_index(tmp_path):
+    def open_store(run_id):
+        return contextlib.closing(ReplicaDirectory(Disk(), tmp_path, run_id).open_store(SETTINGS))
+
+    bootstrap_replica(Disk(), tmp_path, ["a"])
+    with open_store("first") as store:
+        store.load_log()
+        store.write_metadata(store.plan_reset(LogBase(5, 2), 2))
+        store.stage_batch(WriteBatch(2, 6, [Entry(2), Entry(2)], 6))
+        store.write_frame()
+    with open_store("second") as store:
+        assert store.load_log()[0].committed_membership_index == 6
+        assert (store.metadata.run_id, store.metadata.is_adopted) == ("first", True)
