@@ -54,7 +54,7 @@ class ScriptedLedger:
         self.topology = Topology(1, {}, {})  # It stands in for the router.
         self.events = []
         self.update_count = 0
-        self.topology = types.SimpleNamespace(replicas={"ledger": []})
+        self.topology = types.SimpleNamespace(version=1, replicas={"ledger": []})
         self.health = types.SimpleNamespace(is_suspect=bool)
         self._signal = ChangeSignal()
 

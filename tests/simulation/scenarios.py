@@ -220,12 +220,11 @@ async def race_requests_against_expiry(cluster):
         return kind, False
 
     kinds = ("renew", "claim", "submit")
-    outcomes = await asyncio.gather(*(race_request(kind, number) for kind in kinds for number in range(30)))
+    numbers = range(60)  # Two ticks, and the pauses for these overdue renewals, delay the expiry up to 0.6 s.
+    outcomes = await asyncio.gather(*(race_request(kind, number) for kind in kinds for number in numbers))
     assert set(outcomes) == {(kind, has_won) for kind in kinds for has_won in (True, False)}
-    all_texts = [
-        text for kind in kinds for number in range(30) for text in create_texts(f"{kind} {number}", 2)
-    ]
-    start_client(cluster, all_texts + create_texts("late", 30), delay_seconds_per_record=0)
+    all_texts = [text for kind in kinds for number in numbers for text in create_texts(f"{kind} {number}", 2)]
+    start_client(cluster, all_texts + create_texts("late", len(numbers)), delay_seconds_per_record=0)
 
 
 @register_scenario(progress_timeout_seconds=5.0)

@@ -288,6 +288,7 @@ def test_successors_are_warm_and_groups_return_one_at_a_time_with_loaded_filters
         for group in groups:
             for name in replicas[group][:2]:
                 shard = get_host(cluster.servers[name]).get_state_machine(group)
+                await cluster.wait_until(lambda shard=shard: shard.get_metrics()["done_index_run_count"], 1)
                 assert shard.get_metrics()["done_index_filter_bytes"] > 0
         await asyncio.sleep(1)  # The third voter is deferred, and gets the last entries up to 0.5 s late.
         for group in groups:

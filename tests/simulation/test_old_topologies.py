@@ -2,7 +2,9 @@
 
 import asyncio
 import copy
+import dataclasses
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,11 +15,12 @@ from bodega.cluster.status import poll_cluster
 from bodega.node.control import CONTROL_FORMAT_VERSION, SavedControlState
 from bodega.node.layout import get_control_path
 from bodega.node.topology_restore import list_awaited_voters, supersede_lost_topology
-from bodega.protocol.ledger_messages import GetModelVersion, SetTopology, WatchControlState
+from bodega.protocol.ledger_messages import FeedCursor, GetModelVersion, SetTopology, WatchControlState
 from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP, Topology
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.shard.feed_subscription import FeedSubscription
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from tests.simulation.scripting import ScriptedMember, get_host
 from tests.simulation.test_restore import copy_servers, create_scenario_runner
@@ -277,6 +280,29 @@ def test_intact_stores_delete_nothing_on_the_word_of_a_forked_ledger(run_with_cl
         cluster.clear_faults()
         await wait_for_placement(cluster, [1, 2, 3])
         assert (await cluster.router.call_leader(GetModelVersion(1, 30.0))).last_update_number == 1
+
+    run_with_cluster(scenario)
+
+
+def test_forked_ledger_gives_no_verdict_on_a_shard_of_the_later_history(run_with_cluster):
+    async def scenario(cluster):
+        await copy_and_move(cluster, [1], [1, 2, 3])
+        later_server = get_registry(cluster, 2).server
+        mark = get_host(get_registry(cluster, 2)).get_state_machine(LEDGER_GROUP)._state.live.get_mark()
+        for server in cluster.servers.values():
+            server.kill(loses_power=True)
+        restore_files(stale := get_registry(cluster, 1), "data", "run")
+        stale.start()
+        await asyncio.sleep(45)
+        await poll_cluster(cluster.router)
+        feed = mock.Mock(shard=0, get_cursor=lambda: FeedCursor(0, 0, 0, mark))
+        subscription = FeedSubscription(
+            dataclasses.replace(later_server.context, router=cluster.router), lambda: 1
+        )
+        with subscription.subscribe_feed(feed):
+            await subscription._read_events(0.0)
+        assert has_leading_replica(stale)
+        assert feed.method_calls == []
 
     run_with_cluster(scenario)
 

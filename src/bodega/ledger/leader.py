@@ -307,8 +307,7 @@ class LedgerLeader:
     async def get_blob_retention(
         self, peer: Peer, request: messages.GetBlobRetention
     ) -> messages.BlobRetention:
-        if self._live.get_topology(self._config.topology).version < request.topology_version:
-            raise RequestRefusedError(f"this ledger lacks topology version {request.topology_version}")
+        self._check_topology_version(request.topology_version)
         await self._check_marks([request.mark])
         self._submissions.is_store_low_on_space[request.store] = request.is_low_on_space
         challenge = self._submissions.incarnations.record_report(
@@ -331,6 +330,7 @@ class LedgerLeader:
     # The event feed and control
 
     async def read_events(self, peer: Peer, request: messages.ReadEvents) -> messages.FeedReply:
+        self._check_topology_version(request.topology_version)
         return await self._feed.read_events(request)
 
     async def watch_control_state(
@@ -407,6 +407,10 @@ class LedgerLeader:
 
     async def _request_lease(self, request: commands.Opening | commands.Renewal) -> Any:
         return _raise_if_error(await self._enqueue_lease_request(request))
+
+    def _check_topology_version(self, version: int) -> None:
+        if self._live.get_topology(self._config.topology).version < version:
+            raise RequestRefusedError(f"this ledger lacks topology version {version}")
 
     async def _check_marks(self, marks: list[HistoryMark]) -> None:
         if all(map(self._live.contains_mark, marks)):

@@ -450,6 +450,7 @@ class ReadEvents(LedgerRequest[FeedReply]):
     cursors: list[FeedCursor]
     wait_seconds: WaitSeconds
     may_relay: bool = False  # A follower then asks its leader, which the caller may be unable to reach.
+    topology_version: Count = 0  # The caller's. A ledger that lacks it may continue an old disk, and refuses.
 
 
 # Control

@@ -13,6 +13,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import (
     EventBatch,
     FeedCursor,
@@ -70,12 +71,16 @@ class ShardFeed:
 
     def get_cursor(self) -> FeedCursor | None:
         """Return None while the feed takes no more events."""
-        if self._refusal is not None or self._byte_count >= _MAX_BUFFER_BYTES:
+        # Another ledger may have the mark. Without one, a restored ledger would pass by reusing positions.
+        may_retry = self.inconsistency is not None and self._read_mark != START_MARK
+        if (self._refusal is not None and not may_retry) or self._byte_count >= _MAX_BUFFER_BYTES:
             return None
         return FeedCursor(self.shard, self._progress.ledger_position, self.read_position, self._read_mark)
 
     def add_batch(self, batch: EventBatch, expects_long_batch: bool = False) -> None:
         """`batch` must answer the last cursor. With `expects_long_batch`, acceptances wait for its claims."""
+        if self.inconsistency is not None:
+            self.inconsistency = self._refusal = None
         self.mark = batch.mark
         is_first = self._first_position == math.inf
         if is_first:
@@ -100,16 +105,17 @@ class ShardFeed:
         self._refusal = error
         self._refusal_signal.notify_waiters()
 
-    async def wait_for_inconsistency(self) -> None:
-        """Return once the ledger has refused the cursor of a leader whose term is confirmed."""
-        while self.inconsistency is None:
-            await self._refusal_signal.wait_until(lambda: self._refusal)
+    async def confirm_refusals(self) -> None:
+        """Set `inconsistency` when the ledger refuses the cursor of a leader whose term is confirmed."""
+        while True:
+            await self._refusal_signal.wait_until(lambda: self._refusal and not self.inconsistency)
             try:
                 await self._leadership.confirm_leadership()  # A deposed leader is behind too.
             except RetryableError:
                 self._refusal = None
             self.inconsistency = self._refusal
-        logger.error("shard %d is inconsistent with the ledger: %s", self.shard, self.inconsistency)
+            if self.inconsistency is not None:
+                logger.error("shard %d is inconsistent with the ledger: %s", self.shard, self.inconsistency)
 
     def propose_due_events(self) -> None:
         now = self._loop.time()

@@ -106,7 +106,9 @@ class FeedSubscription:
         router = self._context.router
         may_relay = any(map(router.health.is_suspect, router.topology.replicas[LEDGER_GROUP]))
         try:
-            request = ReadEvents(list(cursors.values()), wait_seconds, may_relay or self._is_stale)
+            request = ReadEvents(
+                list(cursors.values()), wait_seconds, may_relay or self._is_stale, router.topology.version
+            )
             reply = await self._route.read_events(request, self._feeds)
         except BodegaError as error:
             if not self._is_stale:

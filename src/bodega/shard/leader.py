@@ -125,7 +125,7 @@ class ShardLeader:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.claim_table.run_rebuilds())
                 with self._subscription.subscribe_feed(self.feed):
-                    await self.feed.wait_for_inconsistency()
+                    await self.feed.confirm_refusals()
         finally:
             self.is_ready = False
             self._has_ended = True
