@@ -16,12 +16,12 @@ from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDi
 from bodega.cluster.initial_model import load_initial_model
 from bodega.cluster.key_usage import inherit_usage
 from bodega.cluster.machines import Machine
+from bodega.cluster.next_run import plan_next_topology
 from bodega.cluster.planning import (
     OPERATOR,
     ClusterPlan,
     describe_node_peer,
     has_gateway,
-    place_groups,
     plan_gateway_config,
     plan_node_config,
     plan_topology,
@@ -99,10 +99,9 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     if previous is not None and options.machines is None:
         # Members find the new run at the addresses in their credentials. After an upgrade, those are only
         # in the topology: they no longer follow from the machines.
-        processes = list(previous.plan.topology.processes.values())
-        nodes = {process.node for process in processes}
+        topology = plan_next_topology(previous.plan.topology, options.shard_count)
+        nodes = {process.node for process in topology.processes.values()}
         machines = [machine for name, machine in previous.machines.items() if name in nodes]
-        topology = place_groups(processes, options.shard_count)
         options = dataclasses.replace(options, settings=previous.plan.settings | options.settings)
     else:
         machines = machine_model.add_default_gateways(
