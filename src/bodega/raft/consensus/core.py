@@ -205,7 +205,11 @@ class RaftCore(ReplicaState):
         if self.leader is not None:
             if self.leader.handle_tick(tick_count):
                 return False
-            if self.leader.has_active_majority(self.log.membership):  # Thesis, section 6.2.
+            # Thesis, section 6.2.
+            if (
+                self.leader.has_active_majority(self.log.membership)
+                and not self.leader.is_blocking_majority()
+            ):
                 self.leader.reconcile_group()
             else:
                 self.become_follower()

@@ -26,6 +26,9 @@ _CATCH_UP_TICKS = 4
 _MAX_LAG_TICKS = 30  # The same for the operator, with room for a deferred batch and a slow sync.
 # A backlog postpones the return to the preferred leader, but not for ever: the imbalance may be its cause.
 _BACKLOG_WAIT_FACTOR = 5
+# A follower's log has stalled after this long. Before a term's first commit, its disk may only be very slow.
+_MAX_STALLED_TICKS = 50
+_MAX_INITIAL_STALLED_TICKS = 300
 _MAX_DEFERRED_BYTES = 512 * 1024
 _WRITE_SPREAD_FACTOR = 4  # Writes on equally loaded disks may differ in duration by this much.
 
@@ -58,6 +61,8 @@ class Progress:
     silent_ticks: int = 0
     # Consecutive ticks for which it was READY and caught up. A failed transfer to it resets them.
     ready_ticks: int = 0
+    # Since match_index last increased or covered the leader's durable log.
+    stalled_ticks: int = 0
 
 
 class Leader:
@@ -111,7 +116,8 @@ class Leader:
         if response.rejected_index is not None:
             self._handle_rejection(progress, response, response.rejected_index)
         else:
-            progress.match_index = max(progress.match_index, response.match_index)
+            if response.match_index > progress.match_index:
+                progress.match_index, progress.stalled_ticks = response.match_index, 0
             if response.received_index >= progress.next_index - 1:
                 progress.is_probing = False
                 progress.next_index = response.received_index + 1
@@ -220,6 +226,8 @@ class Leader:
         self._measure_follower_writes()
         for peer, progress in self.followers.items():
             progress.silent_ticks += 1
+            is_behind = progress.match_index < self._log.durable_index
+            progress.stalled_ticks = progress.stalled_ticks + 1 if is_behind and self._is_active(peer) else 0
             if self._is_in_sync(progress, peer in self.deferred_peers):
                 is_ready = progress.readiness >= Readiness.COLD
             else:
@@ -336,6 +344,14 @@ class Leader:
 
     def has_active_majority(self, membership: Membership) -> bool:
         return sum(map(self._is_active, membership.voters)) >= membership.majority_count
+
+    def is_blocking_majority(self) -> bool:
+        """Tell whether commits wait for stalled followers, while another voter may reach enough others."""
+        membership, has_committed = self._log.membership, self._state.commit_index >= self.first_index
+        max_ticks = _MAX_STALLED_TICKS if has_committed else _MAX_INITIAL_STALLED_TICKS
+        stalled_peers = [peer for peer, p in self.followers.items() if p.stalled_ticks > max_ticks]
+        voters = [voter for voter in membership.voters if voter not in stalled_peers]
+        return 1 < sum(map(self._is_active, voters)) < membership.majority_count <= len(voters)
 
     def list_lagging_peers(self) -> tuple[str, ...]:
         min_index = self._commit_index_history[0]
