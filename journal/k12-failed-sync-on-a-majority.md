@@ -14,6 +14,10 @@ SQLite's failed writes and syncs count as I/O errors. After a failed checksum th
 Any replica that reopens its log after an I/O error, a sole voter too, first rewrites the last segment. Linux marks pages
 clean after a failed sync, so a frame could be readable without being durable.
 
+A model testing histories then found two more faults. SQLite reports `EIO` on a read as a damaged database, so 5 s of read errors across a checkpoint still ended a run.
+Such errors now count as I/O errors; a majority whose databases are really malformed keeps reopening them, like a sole voter. And the thread that opened the empty index outlived its cancellation,
+and deleted the run files that had been moved back. The cancellation now waits for it. `tests/raft/test_reopening.py` shows both.
+
 Repeating only the failed log write was considered. It would not cover a failed checkpoint or read.
 
 **Tests.** `test_majority_reopens_its_intact_data_after_an_io_error` and `test_frame_is_written_again_after_its_sync_failed`

@@ -8,7 +8,7 @@ from numba import types
 from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import compile_kernel
 from bodega.index.scratch_buffer import ScratchBuffer
-from bodega.protocol.errors import CorruptionError
+from bodega.runtime.read_errors import UnreadableDataError
 
 _POSIX_FADV_WILLNEED = os.POSIX_FADV_WILLNEED
 _PADDING_BYTES = 16  # Kernels read whole words.
@@ -52,5 +52,7 @@ class BufferedReader:
         addresses: IntegerArray = buffer.ctypes.data + sizes.cumsum() - sizes
         if (row := _read_ranges(descriptors, offsets, np.array(sizes), addresses, self._is_cached)) >= 0:
             os.pread(descriptors[row], sizes[row], offsets[row])  # Raises the error, if it recurs.
-            raise CorruptionError(f"cannot read {sizes[row]} bytes at offset {offsets[row]} of a run file")
+            raise UnreadableDataError(
+                f"cannot read {sizes[row]} bytes at offset {offsets[row]} of a run file"
+            )
         return addresses

@@ -26,6 +26,7 @@ from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderErr
 from bodega.protocol.tags import TagArray
 from bodega.runtime.disk import Disk, link_or_copy_file
 from bodega.runtime.scheduler import Scheduler
+from bodega.runtime.tasks import run_blocking
 
 __all__ = ["SHARED_VALUE", "IndexKind", "IndexManifest", "IndexSettings", "TagIndex"]
 
@@ -71,7 +72,7 @@ class TagIndex:
         elif seed is None:
             seed = secrets.randbits(64)
         run_directory = RunDirectory(directory, kind, seed, disk, settings)
-        runs = await asyncio.to_thread(open_runs, run_directory, manifest.runs if manifest else ())
+        runs = await run_blocking(open_runs, run_directory, manifest.runs if manifest else ())
         generation = manifest.generation if manifest else 0
         return cls(run_directory, RunStore(run_directory, runs, generation, scheduler or Scheduler()))
 

@@ -28,6 +28,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.raft.errors import is_resource_error
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
 from bodega.runtime.disk import Disk
+from bodega.runtime.read_errors import UnreadableDataError
 from bodega.runtime.tasks import run_blocking
 
 logger = logging.getLogger(__name__)
@@ -187,7 +188,7 @@ class LedgerDatabase:
             lambda connection: connection.execute("PRAGMA integrity_check(1)").fetchone()
         )
         if result != ("ok",):
-            raise CorruptionError(f"{self._path} is damaged: {result}")
+            raise UnreadableDataError(f"{self._path} is damaged: {result}")
 
     async def compute_digest(self, live: LiveState) -> bytes:
         """Hash `live` as it is at the call, and the history up to it. Verifies every unsealed row."""

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bodega.protocol.errors import CorruptionError
+from bodega.runtime.read_errors import UnreadableDataError
 
 _DAMAGE_CODES = frozenset({sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB})  # Primary result codes.
 # These leave the file intact. SQLite does not expose errno, so this is the usual cause.
@@ -48,9 +49,10 @@ def translate_errors(path: Path, schema: str) -> Iterator[None]:
             _check_free_space(path)
         if code in (sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_FSYNC):  # The file may be intact.
             raise OSError(errno.EIO, str(error), str(path)) from error
+        if primary_code == sqlite3.SQLITE_CORRUPT or code in _TRANSFER_CODES:
+            raise UnreadableDataError(f"{path}: {error}") from error
         if (
             primary_code in _DAMAGE_CODES
-            or code in _TRANSFER_CODES
             or (code == sqlite3.SQLITE_ERROR and _is_schema_damaged(path, schema))
             or (code == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK))  # A damaged header.
         ):

@@ -16,6 +16,7 @@ from bodega.raft.driver.replica import Replica
 from bodega.raft.errors import RepairImpossibleError, SnapshotSpaceError, SupersededLogError, is_damage_error
 from bodega.raft.messages import Damage
 from bodega.raft.status import ReplicaStatus, Role
+from bodega.runtime.read_errors import UnreadableDataError
 from bodega.runtime.tasks import list_leaf_errors, run_blocking, run_subtask
 
 logger = logging.getLogger(__name__)
@@ -115,7 +116,9 @@ class ReplicaSupervisor:
         if voters == (self._context.name,):
             self._error += "; no other voter has a copy, so the data stays in place"
             return
-        is_io_error = all(isinstance(error, OSError | SnapshotSpaceError) for error in damage_errors)
+        is_io_error = all(
+            isinstance(error, OSError | UnreadableDataError | SnapshotSpaceError) for error in damage_errors
+        )
         damage = Damage(None if log is None else log.durable_position, is_io_error)
         try:
             await run_blocking(self._context.directory.quarantine_data, damage)
