@@ -4,7 +4,7 @@ A model testing the connectors found it with three usual collators: one that dro
 
 **Cause.** A batch's indexes were taken before the member's collator ran.
 
-**Fix.** `integrations/collation.py` counts an item whose tokens are in the batch, or whose batch has a row per item. Any other item is left out only if the batch does not depend on it.
+**Fix.** `integrations/collation.py` counts an item whose tokens are in the batch, or if the batch has exactly the rows that its items give alone. Any other item is left out only if the batch does not depend on it.
 That is tested by collating again with the same random numbers, from the global generators and from those that the collator refers to (`integrations/random_state.py`).
 
 | Probe | Shows |
@@ -18,6 +18,7 @@ That is tested by collating again with the same random numbers, from the global 
 **Attempts that failed.** Models testing each version found these faults.
 
 - Comparing the counts of rows and tokens refused collators that pack and truncate, and missed filler rows and flat tensors.
+- Taking a row count that the items divide for a row per item lost 11 of 240 records with a collator that tokenizes and keeps full windows, and 56 with a packer of `uint8` tokens.
 - Replacing only `input_ids` took an item whose prompt was truncated for a dropped one: 9 of 45 records were trained two or three times. Refusing such items covered only strings and nested tokens.
   Completions held as bytes, a `uint16` array or an object were still trained twice.
 - Restoring only the global generators refused collators that mask or crop with their own, and lost records with a packer that shuffles with its own.
@@ -32,5 +33,5 @@ That is tested by collating again with the same random numbers, from the global 
 
 **Tests.** `tests/integrations/test_collation.py`, and `test_records_that_the_collator_drops_are_declined`.
 
-**Cost.** None for the default collator. Otherwise a search for generators and for each item's tokens, a hash of each row of an untokenized batch, and two to six calls per doubtful item.
-For batches of 16 on a shared machine, a collator that pads took 2.1 ms instead of 0.9 ms, one that tokenizes and flattens 78 ms instead of 3.7 ms, and an empty batch of texts 84 ms instead of 4.3 ms.
+**Cost.** None for the default collator. Otherwise a search for generators and for each item's tokens, a call and a hash per item of an untokenized batch other than images, and two to six calls per doubtful item.
+For batches of 16 on a shared machine, a collator that pads took 2.1 ms instead of 0.9 ms, one that tokenizes and pads 22 ms instead of 6.9 ms, one that tokenizes and flattens 78 ms instead of 3.7 ms, and an empty batch of texts 84 ms instead of 4.3 ms.

@@ -332,6 +332,52 @@ def test_item_without_labels_that_a_filler_row_replaces_is_left_out():
     assert collate_batch(collate_items, items, [0, 1]).indexes == [0]
 
 
+def keep_full_windows(texts):
+    windows = [text.encode()[start : start + 4] for text in texts for start in range(0, len(text) - 3, 4)]
+    return torch.tensor(list(map(list, windows)))
+
+
+def pad_windows_of_long_texts(texts):
+    rows = [row for text in texts if len(text) > 3 for row in torch.tensor(list(text.encode())).split(6)]
+    ids = pad_sequence(rows, batch_first=True) if rows else torch.zeros(0)
+    return {"input_ids": ids, "attention_mask": (ids > 0).long()}
+
+
+@pytest.mark.parametrize("collate_texts", [keep_full_windows, pad_windows_of_long_texts])
+def test_as_many_windows_as_texts_do_not_hide_a_dropped_text(collate_texts):
+    batch = collate_batch(collate_texts, ["a", "b" * 8, "c" * 4], [0, 1, 2])
+    assert (batch.indexes, batch.rejected_indexes) == ([1, 2], [0])
+
+
+@pytest.mark.parametrize("dtype", [torch.uint8, torch.uint16, torch.float32])
+def test_block_whose_length_is_a_multiple_of_the_item_count(dtype):
+    items = [torch.full([5], index, dtype=dtype) for index in range(4)]
+    batch = collate_batch(lambda items: torch.cat(items)[:8], items, [0, 1, 2, 3])
+    assert (batch.indexes, batch.rejected_indexes) == ([0, 1], [])
+
+
+@pytest.mark.parametrize("batch_size", [1, 4])
+@pytest.mark.parametrize("collate_ids", [torch.utils.data.default_collate, torch.stack])
+def test_transform_may_return_none(counting_run, collate_ids, batch_size):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := CountingModel())
+        dataset = TaskDataset(task, lambda row: torch.tensor(row["id"]) if row["id"] % 3 else None)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        for batches in iter_steps(
+            dataset, optimizer, batch_size=batch_size, accumulation_steps=2, collate_fn=collate_ids
+        ):
+            compute_gradients(model, batches)
+            optimizer.step()
+        assert submit_weights(task, model).record_count == 30
+        assert client.get_statistics().declined_record_count == 15
+    assert counting_run.fetch_counts() == [index % 3 > 0 for index in range(RECORD_COUNT)]
+
+
+def test_further_calls_do_not_change_a_batch_that_shares_its_memory_with_an_item():
+    batch = collate_batch(lambda items: items[0].mul_(2)[None], [torch.ones(1)], [0])
+    assert (batch.data.tolist(), batch.indexes) == ([[2]], [0])
+
+
 def test_one_of_two_equal_items_may_be_left_out():
     assert collate_batch(pack_items, [{"input_ids": [1] * 4} for _ in range(3)], [0, 1, 2]).indexes == [0, 1]
 

@@ -341,3 +341,14 @@ def test_records_that_the_collator_drops_are_declined(counting_run, create_argum
         results = train_remaining_records(client, create_arguments(), data_collator=collate_items)
     assert sum(result.record_count for result in results) == RECORD_COUNT // 5
     assert counting_run.fetch_counts() == [index % 5 == 0 for index in range(RECORD_COUNT)]
+
+
+def test_transform_may_leave_out_whole_batches_of_an_accumulated_step(counting_run, create_arguments):
+    def encode_row(row):
+        return dict.fromkeys(["input_ids", "labels"], torch.tensor([row["id"]])) if row["id"] % 3 else None
+
+    args = create_arguments(per_device_train_batch_size=1, gradient_accumulation_steps=4)
+    with counting_run.create_client() as client:
+        assert train_task(next(client.iter_tasks()), LabelledModel(), args, encode_row).record_count == 30
+        assert next(client.iter_tasks(), None) is None
+    assert counting_run.fetch_counts() == [index % 3 > 0 for index in range(RECORD_COUNT)]

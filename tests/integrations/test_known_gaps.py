@@ -132,3 +132,13 @@ def test_device_wrapper_with_unknown_inputs_may_skip_its_first_step(client):
 def test_scaled_delta_of_an_earlier_checkpoint_covers_only_its_records(counting_run, client):
     delta = select_checkpoint_without_loading_it(task := next(client.iter_tasks()), Learner()) / 2
     check_done_count(counting_run, lambda: task.submit({"counts": delta.detach().numpy()}))
+
+
+def test_statistics_do_not_keep_the_batches_of_a_skipped_step(client):
+    loop = Loop(client)
+    loop.model.normalization = normalization = torch.nn.BatchNorm1d(1, affine=False)
+    for (ids,) in loop.iter_steps(1):
+        normalization(ids[:, None].float())
+    assert loop.task.record_count == 0
+    batch_count = int(normalization.num_batches_tracked)
+    check_gap(batch_count == 0, f"the statistics have {batch_count} untrained batches")

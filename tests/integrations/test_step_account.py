@@ -489,6 +489,20 @@ def test_rows_of_finished_tasks_are_freed(counting_run):
         assert list(accounts) == [get_account(task)]
 
 
+def test_batches_and_optimizer_are_freed_without_garbage_collection(loop, request):
+    def collate_ids(ids):
+        references.append(weakref.ref(batch := torch.tensor(ids)))
+        return batch
+
+    request.addfinalizer(gc.enable)
+    gc.disable()
+    loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
+    references = [weakref.ref(loop.optimizer)]
+    loop.train_steps(iter_steps(loop.dataset, loop.optimizer, batch_size=5, collate_fn=collate_ids))
+    del loop.optimizer
+    assert [reference for reference in references if reference() is not None] == []
+
+
 def test_reference_model_can_be_loaded_but_not_submitted(counting_run, loop):
     loop.train_steps(loop.iter_steps())
     load_weights(loop.task, reference_model := CountingModel())

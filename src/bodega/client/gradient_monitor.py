@@ -39,6 +39,7 @@ class GradientMonitor:
     def close(self) -> None:
         for hook in self._hooks:
             hook.remove()
+        self._on_backward = None  # Its owner refers to this monitor.
 
     def reset(self) -> None:
         """Call this after a step. The gradients that it leaves behind do not count for the next one."""

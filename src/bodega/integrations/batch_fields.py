@@ -1,6 +1,7 @@
 """Finds and replaces the tokens in a member's items and batches, whatever their containers."""
 
 import copy
+import functools
 from collections.abc import Iterator, Mapping, MutableMapping
 from typing import Any, NoReturn
 
@@ -9,13 +10,16 @@ import torch
 from torch.utils._pytree import tree_map
 
 
-def copy_containers(value: Any) -> Any:
-    """Collators pop fields, pad lists and sort their items in place."""
+def copy_containers(value: Any, *, copies_arrays: bool = False) -> Any:
+    """Collators pop fields, pad lists, sort their items and scale arrays in place."""
+    copy_value = functools.partial(copy_containers, copies_arrays=copies_arrays)
     if isinstance(value, MutableMapping):
         value = copy.copy(value)
-        value.update({name: copy_containers(field) for name, field in value.items()})
+        value.update({name: copy_value(field) for name, field in value.items()})
     elif type(value) in (list, tuple):
-        value = type(value)(value if _is_token_list(value) else map(copy_containers, value))
+        value = type(value)(value if _is_token_list(value) else map(copy_value, value))
+    elif copies_arrays and isinstance(value, torch.Tensor | np.ndarray):
+        value = value.clone() if isinstance(value, torch.Tensor) else value.copy()
     return value
 
 
@@ -43,7 +47,9 @@ def find_tokens(value: Any) -> Any:
     field = next(iter_fields(value), None)
     if isinstance(field, torch.Tensor):
         field = None if field.is_floating_point() else field.numpy(force=True)
-    return field.astype(np.int64) if field is not None and field.dtype.kind == "i" else None
+    if field is None or field.dtype.kind not in ("iu" if field.ndim <= 2 else "i"):  # Images are unsigned.
+        return None
+    return field.astype(np.int64)
 
 
 def replace_tokens(item: Any) -> Any:
@@ -54,8 +60,9 @@ def replace_tokens(item: Any) -> Any:
             if not str(name).endswith("mask") and (ids := replace_tokens(field)) is not None:
                 item[name] = ids
         return item
-    if isinstance(item, torch.Tensor | np.ndarray) and find_tokens(item) is not None:
-        return item ^ (item >= 0)  # A negative label is not a token.
+    if isinstance(item, torch.Tensor | np.ndarray) and (ids := find_tokens(item)) is not None:
+        ids ^= ids >= 0  # A negative label is not a token.
+        return item.new_tensor(ids) if isinstance(item, torch.Tensor) else ids.astype(item.dtype)
     return [token ^ (token >= 0) for token in item] if _is_token_list(item) else None
 
 

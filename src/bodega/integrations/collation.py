@@ -44,18 +44,25 @@ class CollatedBatch(NamedTuple):
 
 
 def collate_batch(collate_items: Collator, items: list[Any], indexes: list[int]) -> CollatedBatch:
-    if collate_items is torch.utils.data.default_collate:
-        return CollatedBatch(collate_items(items), indexes, [], [], has_ordered_rows=True)
+    """An item that is None is rejected. Without any other, the data is None if the collator needs one."""
+    absent_indexes = [index for index, item in zip(indexes, items, strict=True) if item is None]
+    indexes = [index for index, item in zip(indexes, items, strict=True) if item is not None]
+    items = [item for item in items if item is not None]
+    if items and collate_items is torch.utils.data.default_collate:
+        return CollatedBatch(collate_items(items), indexes, absent_indexes, [], has_ordered_rows=True)
     probe = _CollatorProbe(collate_items, items)
+    if not items:
+        return CollatedBatch(probe.try_collator([]), [], absent_indexes, [], has_ordered_rows=False)
     data = collate_items(copy_containers(items))
-    positions = [position for position, item in enumerate(items) if item is not None]
-    kept, deferred = probe.find_kept_positions(data, positions) if positions else ([], [])
+    kept, deferred = probe.find_kept_positions(data, list(range(len(items))))
     rejected = sorted(set(range(len(items))).difference(kept, deferred))
     kept_indexes, rejected_indexes, unused_indexes = (
         [indexes[position] for position in group] for group in (kept, rejected, [] if kept else deferred)
     )
     has_ordered_rows = _has_ordered_rows(data, [items[position] for position in kept])
-    return CollatedBatch(data, kept_indexes, rejected_indexes, unused_indexes, has_ordered_rows)
+    return CollatedBatch(
+        data, kept_indexes, absent_indexes + rejected_indexes, unused_indexes, has_ordered_rows
+    )
 
 
 class _CollatorProbe:
@@ -78,9 +85,7 @@ class _CollatorProbe:
             return positions, []
         row_counts = set(_iter_row_counts(data))
         has_row_per_item = any(count and count % len(positions) == 0 for count in row_counts)
-        if (has_row_per_item and batch_tokens is None) or (
-            len(positions) in row_counts and self._has_item_in_each_row(data, tokens)
-        ):
+        if has_row_per_item and self._has_rows_of_each_item(data, list(tokens.values())):
             return self._remove_replaced_positions(data, positions), []
         if (digest := _serialize_batch(data)) is None:
             return positions, []
@@ -113,18 +118,15 @@ class _CollatorProbe:
             or self._accepts_alone(self._items[position], token_count)
         ]
 
-    def _has_item_in_each_row(self, data: Any, tokens: dict[int, Any]) -> bool:
-        """`data` has as many rows as items, which filler rows or a packer's blocks may also cause."""
-        if (batch_tokens := find_tokens(data)).ndim < 2:
-            return True
-        rows = _list_unpadded_rows(data)
-        if all(ids is not None for ids in tokens.values()):
-            return min(map(_compute_agreement, rows, tokens.values())) > 0.5  # Some may be masked.
-        if not all(map(np.size, rows)):
-            return False
-        if sum(map(np.size, rows)) < batch_tokens.size:  # A packer's blocks have no padding.
-            return True
-        return self._compute_digest(self._select_items(list(tokens)[:-1])) != _serialize_batch(data)
+    def _has_rows_of_each_item(self, data: Any, tokens: list[Any]) -> bool:
+        """The items divide the row count of `data`, which fillers, windows or blocks may also cause."""
+        shape, rows = _get_shape(data), _list_unpadded_rows(data)
+        if not shape or shape[0] % len(tokens) or (len(shape) > 3 and shape[0] == len(tokens)):
+            return True  # A list of the items, or images, which are expensive to collate again.
+        if rows and len(shape) > 1 and all(ids is not None for ids in tokens):
+            return len(rows) == len(tokens) and min(map(_compute_agreement, rows, tokens)) > 0.5
+        row_counts = [sum(_get_shape(self.try_collator([item]))[:1]) for item in self._items]
+        return all(map(np.size, rows)) and all(row_counts) and sum(row_counts) == shape[0]
 
     def _remove_replaced_positions(self, data: Any, positions: list[int]) -> list[int]:
         """Of two items with equal rows, one was replaced by the other if only the other gives both rows."""
@@ -153,7 +155,7 @@ class _CollatorProbe:
         shape = _get_shape(data)
         shapes = [
             _get_shape(
-                self._try_collator(self._select_items([other for other in positions if other != suspect]))
+                self.try_collator(self._select_items([other for other in positions if other != suspect]))
             )
             for suspect in suspects
         ]
@@ -164,7 +166,7 @@ class _CollatorProbe:
         )
         is_always_smaller = all(not other or math.prod(other) < math.prod(shape) for other in shapes)
         if not has_item_axis and not (
-            is_always_smaller and _get_shape(self._try_collator(self._items)) == shape
+            is_always_smaller and _get_shape(self.try_collator(self._items)) == shape
         ):
             raise InputError(
                 f"the collator returns another batch for the same {len(positions)} items, and its shape "
@@ -191,7 +193,7 @@ class _CollatorProbe:
         if (changed_digest := compute_array_digest(changed)) is None:
             # The collator reads an object. It truncates the tokens if copies give a batch without them.
             copies, replaced_copies = ([value] * len(self._items) for value in (item, replacement))
-            return not _count_tokens(self._try_collator(copies)) or (
+            return not _count_tokens(self.try_collator(copies)) or (
                 self._compute_digest(copies) != self._compute_digest(replaced_copies)
             )
         # Longer strings cannot undo a truncation, so if they restore the tokens, a filter had removed those.
@@ -225,12 +227,12 @@ class _CollatorProbe:
 
     def _compute_digest(self, items: list[Any], *, compares_only_arrays: bool = False) -> bytes | None:
         """Return None if the batch of `items` is empty or the collator fails."""
-        if _is_empty(data := self._try_collator(items)):
+        if _is_empty(data := self.try_collator(items)):
             return None
         data = list(iter_fields(data)) if compares_only_arrays else data
         return _serialize_batch(find_tokens(data) if self._compares_only_tokens else data)
 
-    def _try_collator(self, items: list[Any]) -> Any:
+    def try_collator(self, items: list[Any]) -> Any:
         """Return None if the collator fails, as it may for fewer items."""
         with contextlib.suppress(Exception):
             return self._call_collator(items)
@@ -240,7 +242,7 @@ class _CollatorProbe:
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(save_random_state(self._generators))
             self._restore_random_state()
-            return self._collate_items(copy_containers(items))
+            return self._collate_items(copy_containers(items, copies_arrays=True))
 
 
 class _BatchPickler(pickle.Pickler):

@@ -213,13 +213,19 @@ class _TaskTrainer(Trainer):
             return torch.zeros((), device=self.args.device)
         return super().training_step(model, inputs, *args, **kwargs)
 
+    def _get_num_items_in_batch(self, batch_samples: list[Any], device: torch.device) -> Any:
+        """An empty batch has no labels to count."""
+        return super()._get_num_items_in_batch(
+            [batch for batch in batch_samples if "labels" in batch], device
+        )
+
     def _get_loss_scale(self) -> float:
         return self.accelerator.scaler.get_scale() if self.accelerator.scaler else 1.0
 
     def _set_signature_columns_if_needed(self) -> None:
         """Keep `remove_unused_columns` from removing the index."""
         super()._set_signature_columns_if_needed()
-        self._signature_columns = [*self._signature_columns, _INDEX_KEY]
+        self._signature_columns = [*self._signature_columns, _INDEX_KEY, _REJECTED_INDEX_KEY]
 
 
 class _StepCallback(TrainerCallback):
@@ -309,7 +315,8 @@ class _IndexedDataset(Dataset[dict[str, Any]]):
 
     def __getitem__(self, position: int) -> dict[str, Any]:
         index = self._indexes[position]
-        return {**self._dataset[index], _INDEX_KEY: index}
+        item = self._dataset[index]
+        return {**({_REJECTED_INDEX_KEY: index} if item is None else item), _INDEX_KEY: index}
 
 
 class _IndexedCollator:
@@ -320,6 +327,7 @@ class _IndexedCollator:
         if _INDEX_KEY not in items[0]:  # An evaluation batch.
             return self._collate_items(items)
         indexes = [item.pop(_INDEX_KEY) for item in items]
+        items = [None if _REJECTED_INDEX_KEY in item else item for item in items]
         batch = collate_batch(self._collate_items, items, indexes)
         return {
             **(batch.data or {}),

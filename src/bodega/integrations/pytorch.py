@@ -69,8 +69,12 @@ def iter_steps(
         indexed_batches = iter(loader)
         with dataset.ignore_padding(len(indexes), list_parameters(optimizer)):
             while (step := list(itertools.islice(indexed_batches, accumulation_steps))) and can_start_step():
-                with tracker.track_step(dataset, step, count_tokens) as batches:
-                    yield batches
+                dataset.reject_items([index for batch in step for index in batch.rejected_indexes])
+                dataset.defer_items([index for batch in step for index in batch.unused_indexes])
+                # DDP needs the same number of batches on every rank.
+                if step := [batch for batch in step if batch.data is not None or dataset.ranks.count > 1]:
+                    with tracker.track_step(dataset, step, count_tokens) as batches:
+                        yield batches
 
     def plan_batches(indexes: Sequence[int], drop_last: bool) -> dict[str, Any]:
         batches = dataset.plan_rank_batches(indexes, batch_size, shuffle=shuffle, drop_last=drop_last)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import weakref
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
@@ -157,7 +158,7 @@ class StepTracker:
         # Accelerate's wrapper has no hooks, and calls the step of the optimizer that it wraps.
         while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
             optimizer = wrapped
-        self._optimizer = optimizer
+        self._get_optimizer: Any = weakref.ref(optimizer)  # Its hooks refer to this tracker.
         self._model = get_account(task).find_model(ParameterSet(list_parameters(optimizer)))
         self._prefetch_detector = PrefetchDetector()
         self._step: _Step | None = None
@@ -170,10 +171,9 @@ class StepTracker:
     ) -> Iterator[list[Any]]:
         """Clear the gradients, yield the data of `batches`, and allow one optimizer step on them."""
         dataset.check_untrained([index for batch in batches for index in batch.indexes])
-        dataset.reject_items([index for batch in batches for index in batch.rejected_indexes])
-        dataset.defer_items([index for batch in batches for index in batch.unused_indexes])
-        self._optimizer.zero_grad()
-        self._step = step = _Step(dataset, batches, count_tokens, list_parameters(self._optimizer))
+        optimizer = self._get_optimizer()
+        optimizer.zero_grad()
+        self._step = step = _Step(dataset, batches, count_tokens, list_parameters(optimizer))
         number = self._prefetch_detector.start_iteration(step.calls.batches)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(step.monitor.close)
