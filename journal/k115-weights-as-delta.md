@@ -14,6 +14,10 @@ under half of that model's norm. I first checked instead whether the arrays were
 
 **What remains.** After version 0, a model that started near zero is not checked, and neither is a run of an earlier release. `sum` runs are never checked.
 
+No check can close this gap. Let the model start at 0 and be W after one task. With a small learning rate the gradient barely changes, so a correct trainer's next delta is W + e, for a small e.
+A trainer that moves by e and submits its weights sends W + e too. If the first subtracts in place, both even pass the same loaded array, so refusing one refuses the other.
+A test of linear regression from zeros did hit that refusal. The manifest of an earlier release does not say whether its model started at 0.
+
 **Tests.** `tests/client/test_weights_as_delta.py`.
 
 **Cost.** A sample of each tensor is compared in every `submit`.

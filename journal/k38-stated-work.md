@@ -20,6 +20,10 @@ trained 300 got 0.94 among five.
 **What remains.** The ledger cannot tell a plausible overstatement from long records. While such a member trains, it weighs as much as up to 64 others. Until a member's first update,
 its large bound makes the others' tasks count up to fourfold, as before.
 
+No rule can remove this. Take one member with 300 records of 5,000 tokens, and another with 300 of 100 that states fifty times as many. A tag has a fixed size, and a loss that is averaged over tokens
+gives a delta of the same size, so both can send the same requests; a slower machine even makes their times equal. The guide defines work as the stated tokens, so the first must get fifty times the weight,
+and then so does the second. The client cannot decide either, since prompts, windows and epochs make more tokens than a text has bytes. `--work-unit records` uses only verified numbers.
+
 **Tests.** `test_implausible_work_is_weighted_by_its_records` and the next four in `tests/ledger/test_weighting.py`.
 
 **Cost.** The ledger's log and database have format 4, which 0.3.0 cannot open. The rules change at the first term of the new release: `tests/ledger/test_format_3_replay.py` compares

@@ -6,7 +6,7 @@
 
 **Cause.** The ledger cannot know the size of a member's first task. The others' small tasks therefore completed eight rounds, and the long one got the lateness penalty.
 
-**Fix.** An update that is larger than the work its base version lacks is late by at most their ratio, and then gets at most its part of all work since that version.
+**Fix.** An update that is larger than the work its base version lacks is late by at most their ratio, and gets at most its part of all work since that version.
 
 `simulate.py --problem text --scenario long --members 5 --work-unit tokens --records 8192`, three seeds, and 5,000 schedules of `tests/aggregation/mean_schedules.py`:
 
@@ -15,11 +15,15 @@
 | FedAvg, as measured earlier | 0.5 | 2.53 | 2.49 | |
 | Before | 0.14-0.34 | 3.07-3.38 | 2.21-2.28 | 0.032; 0.104; 1 |
 | Only the limit on lateness | 0.80-0.81 | 2.75-2.87 | 2.99-3.04 | 0.037; 0.153; 4 |
-| **Now** | 0.50-0.51 | 2.91-3.01 | 2.43-2.45 | 0.034; 0.104; 1 |
+| The limit on the share only where that on lateness applies | 0.50-0.51 | 2.91-3.01 | 2.43-2.45 | 0.034; 0.104; 1 |
+| **Now** | Not measured | 2.91-3.01 | 2.43-2.45 | 0.022; 0.085; 0 |
+
+Under the previous row's rule, the last update of seed 2892 had 29% of the work since its base version, but a share of 0.62.
 
 **What remains.** The share is FedAvg's, but the loss is not: the others' eight rounds have entered the model at full weight, and a published version is final. Reporting the size early
-only moved the loss to the others. Seed 2892 of the schedules still misses its bound.
+only moved the loss to the others. The guide promises shares, not a loss, and each rule in the table that lowered this loss raised the others'. FedAvg avoids that by making them wait for the long task.
 
-**Test.** `test_first_task_with_half_of_the_tokens_gets_half_of_the_weight` in `tests/ledger/test_weighting.py`.
+**Tests.** The last in `tests/aggregation/test_mean_schedules.py`, and `test_first_task_with_half_of_the_tokens_gets_half_of_the_weight` in `tests/ledger/test_weighting.py`.
 
-**Cost.** The others' loss in the table. The change starts with [rule version 4](k38-stated-work.md).
+**Cost.** The others' loss in the table. With four long tasks (`--records 32768`), the last step raised their loss from 2.04-2.12 to 2.10-2.30, and lowered the others' from 2.37-2.68 to 2.21-2.47.
+It left all 22 rows of the quality table's seed 1 unchanged to four decimals. The change starts with [rule version 4](k38-stated-work.md).

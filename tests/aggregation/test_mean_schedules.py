@@ -49,8 +49,5 @@ def test_checker_finds_shares_that_are_consistent_but_too_small(monkeypatch):
     assert any("ends at" in text for text in list_violations([1]))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K42: a slow member's last update pulls the model"
-)
 def test_schedule_that_ends_with_a_large_update_ends_near_the_fixed_point():
     assert list_violations([2892]) == []

@@ -163,9 +163,9 @@ class Weighting(msgspec.Struct, rename=_STORED_NAMES):
         nominal_work = work + concurrent_work
         base_weight = base.weight if base else None
         stale_work, lateness = self._measure_staleness(base_weight, concurrent_work)
-        if rule_version >= 4 and stale_work < lateness * work:
+        if rule_version >= 4 and stale_work < work:
             # Rounds of small tasks have passed during a large one, but less than one round of its own size.
-            lateness = stale_work / work
+            lateness = min(lateness, stale_work / work)
             stale_work = self.total_work - (base_weight.total_work if base_weight else 0)
         penalty = min(max(nominal_work / work, MIN_LATENESS_PENALTY), MAX_LATENESS_PENALTY)
         penalty *= (lateness * lateness) * (lateness * lateness)
