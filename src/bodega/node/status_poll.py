@@ -92,11 +92,13 @@ class StatusPoll:
 
     def get_current_metric(self, group: str, name: str) -> int | None:
         """Return a value of the group's replicated state, or None if the replicas that answer may lag."""
-        replicas = [r for r in self.get_replicas(group) if r.status.has_replayed_log and name in r.metrics]
-        newest = max(replicas, key=lambda r: r.status.applied_index, default=None)
+        replicas = [r for r in self.get_replicas(group) if r.status.has_replayed_log]
+        newest = max(
+            (r for r in replicas if name in r.metrics), key=lambda r: r.status.applied_index, default=None
+        )
         if newest is None:
             return None
-        voter_count = sum(self.is_caught_up(group, voter) for voter in newest.status.voters)
+        voter_count = sum(replica.process_name in newest.status.voters for replica in replicas)
         return int(newest.metrics[name]) if 2 * voter_count > len(newest.status.voters) else None
 
     def sum_current_metric(self, groups: Iterable[str], name: str) -> int | None:
