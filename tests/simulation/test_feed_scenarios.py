@@ -18,15 +18,18 @@ def get_leader_metrics(cluster, group):
 
 
 async def measure_feed_delay(cluster, seconds):
-    """Return the longest time for which a shard's leader had not read a position of the ledger."""
+    """Return the longest time for which a shard's leader had not read a position of the ledger.
+
+    A new leader starts from the saved position. What its predecessor had read does not count as late.
+    """
+    read_positions = [0] * SHARD_COUNT
     position_times, longest_seconds, end_time = {}, 0.0, cluster.scheduler.now + seconds
     while (now := cluster.scheduler.now) < end_time:
         position_times.setdefault(get_leader_metrics(cluster, LEDGER_GROUP).get("ledger_position", 0), now)
         for shard in range(SHARD_COUNT):
             if metrics := get_leader_metrics(cluster, format_shard_group(shard)):
-                times = [
-                    t for position, t in position_times.items() if position > metrics["read_ledger_position"]
-                ]
+                read_positions[shard] = max(read_positions[shard], metrics["read_ledger_position"])
+                times = [t for position, t in position_times.items() if position > read_positions[shard]]
                 longest_seconds = max(longest_seconds, now - min(times, default=now))
         await asyncio.sleep(0.05)
     return longest_seconds

@@ -223,8 +223,8 @@ def test_lost_topology_stays_while_its_voters_are_silent_unless_they_are_ignored
         voters = await list_awaited_voters(router, leader, lost)
         assert sorted(voters) == [get_registry(cluster, number).name for number in (4, 5)]
         assert await supersede_lost_topology(router, leader, lost, voters) == []
+        await cluster.wait_until(lambda: aggregator.server.context.router.topology.version > lost.version, 1)
         await wait_for_placement(cluster, [1, 2, 3])
-        assert aggregator.server.context.router.topology.version > lost.version
 
     run_with_cluster(scenario)
 

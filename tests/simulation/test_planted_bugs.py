@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+from unittest import mock
 
 import msgspec
 import pytest
@@ -22,6 +23,7 @@ from bodega.raft.driver.leadership import TermLeadership
 from bodega.shard import storage
 from bodega.shard.claim_table import ClaimTable
 from bodega.shard.state import ShardState
+from bodega.simulation.deterministic import disk
 from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.runner import run_scenario
 from tests.simulation.scenarios import SCENARIOS
@@ -44,7 +46,10 @@ def acknowledge_before_fsync(monkeypatch, group="shard-0"):
 
 
 def acknowledge_before_ledger_fsync(monkeypatch):
+    """The unsynced writes are always lost, since otherwise a seed may leave the checker nothing to find."""
     acknowledge_before_fsync(monkeypatch, "ledger")
+    lose_writes, generator = disk._lose_writes, mock.Mock(choice=max, random=lambda: 0.5)
+    monkeypatch.setattr(disk, "_lose_writes", lambda data, writes, _: lose_writes(data, writes, generator))
 
 
 def recover_task_without_its_lost_records(monkeypatch):

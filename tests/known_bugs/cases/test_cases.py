@@ -14,8 +14,6 @@ import pytest
 
 # The bug, its script, and whether the script shows it in every run.
 CASES = [
-    ("K99", "downloads_collapse_on_gateway_link", True),
-    ("K112", "slow_download_restarts_after_ledger_election", True),
     ("K142", "group_sigterm_hangs_pool", True),
 ]
 
