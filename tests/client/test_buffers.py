@@ -180,3 +180,18 @@ def test_store_checks_the_buffers_in_a_run_of_an_earlier_release(tmp_path, metad
 def test_small_weight_is_no_buffer_in_an_earlier_run_without_metadata(tmp_path):
     with pytest.raises(InputError):
         upload_to_earlier_run(tmp_path, {}, ["running_var", "bias"])
+
+
+@pytest.mark.parametrize("element_count", [1, 2**18])
+def test_huge_integer_delta_is_refused(start_new_cluster, tmp_path, element_count):
+    counts = np.ones(element_count, np.uint64)
+    (model_path := tmp_path / "model.safetensors").write_bytes(encode_tensors({"counts": counts}))
+    cluster = start_new_cluster(node_count=1, tag_scheme="shared-key", model_path=model_path)
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    with bodega.Client(credentials, bodega.Texts(["text"]), tmp_path / "state") as client:
+        for task, is_huge in zip(client.iter_tasks(), [True, False], strict=True):
+            task.load_model()
+            for batch in task.iter_batches():
+                batch.mark_trained()
+            with pytest.raises(InputError, match="integers") if is_huge else contextlib.nullcontext():
+                assert task.submit({"counts": counts * 2**60 if is_huge else -counts}).accepted

@@ -155,3 +155,9 @@ def test_refusals_are_bounded_without_forgetting_one_of_an_open_session(ledger):
 )
 def test_first_update_with_a_root_mean_square_of_20_is_refused(ledger):
     assert not ledger.submit_update(1, norm=200.0).accepted
+
+
+@pytest.mark.parametrize(("other_norm", "max_norm"), [(1.0, 3000.0), (500.0, 15_000.0)])
+def test_integers_are_limited_by_the_median_or_a_count_per_record(ledger, other_norm, max_norm):
+    assert all(submit_norms(ledger, dict.fromkeys([1, 2, 3], other_norm), "integer_norm"))
+    assert submit_norms(ledger, {4: max_norm, 5: max_norm + 1}, "integer_norm") == [True, False]

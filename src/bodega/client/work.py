@@ -23,8 +23,9 @@ def create_outlier_error(update_id: str, outlier: Outlier) -> InputError:
         if outlier.is_buffer
         else "the learning rate, and that you submit a difference"
     )
+    tensors = "buffers or integers" if outlier.is_buffer else "deltas"
     return InputError(
-        f"update {update_id} was refused: the norm of its {'buffers' if outlier.is_buffer else 'deltas'} is "
+        f"update {update_id} was refused: the norm of its {tensors} is "
         f"{outlier.norm:.3g}, above the limit of {outlier.max_norm:.3g} that follows from {origin}. "
         f"Its records stay untrained. Check {cause}; if the update is right, ask the operator to raise "
         f"`bodega model limit {outlier.limit_kind.option_name}`"

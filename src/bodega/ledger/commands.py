@@ -52,6 +52,7 @@ class AcceptCommand(msgspec.Struct, array_like=True, tag=2):
     buffer_norm: float = 0.0
     receipt_stores: tuple[str, ...] = ()
     work: int = 0
+    integer_norm: float = 0.0
 
 
 class PublishCommand(msgspec.Struct, array_like=True, tag=3):

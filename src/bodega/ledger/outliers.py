@@ -36,6 +36,7 @@ class OutlierState(msgspec.Struct):
     delta_samples: dict[int, NormSample] = {}
     buffer_samples: dict[int, NormSample] = {}
     largest_accepted: NormSample | None = None
+    integer_samples: dict[int, NormSample] = {}
 
 
 class OutlierDetector:
@@ -47,6 +48,7 @@ class OutlierDetector:
         self._norm_per_rms = math.sqrt(max(1, element_count))
         self._deltas = _SampleTable(state.delta_samples)
         self._buffers = _SampleTable(state.buffer_samples)
+        self._integers = _SampleTable(state.integer_samples)
 
     def find_outlier(self, member_number: int, sample: NormSample, buffer_norm: float) -> Outlier | None:
         """Return a limit that the update exceeds, if there is one."""
@@ -70,6 +72,20 @@ class OutlierDetector:
         self._deltas.add_sample(member_number, sample)
         self._buffers.add_sample(member_number, _create_buffer_sample(buffer_norm))
 
+    def check_integers(self, member_number: int, sample: NormSample) -> Outlier | None:
+        """Add the sample of an update's integer deltas, and return a limit that it exceeds."""
+        limits = self._state.limits
+        self._integers.add_sample(member_number, sample)
+        # Whatever the others' batch sizes are, a counter may add 1 for each record.
+        median = max(self._integers.compute_median(member_number, sample), sample.record_count)
+        for max_norm, kind in (
+            (limits.max_ratio * median, LimitKind.RATIO),
+            (limits.max_buffer_rms * self._norm_per_rms, LimitKind.BUFFER_RMS),
+        ):
+            if sample.norm > max_norm:
+                return Outlier(True, sample.norm, max_norm, kind)
+        return None
+
     def record_acceptance(self, sample: NormSample) -> None:
         largest = self._state.largest_accepted
         if self.rule_version >= 4 and sample.norm > (largest.norm if largest else 0.0):
@@ -78,6 +94,7 @@ class OutlierDetector:
     def remove_member(self, member_number: int) -> None:
         self._deltas.remove_member(member_number)
         self._buffers.remove_member(member_number)
+        self._integers.remove_member(member_number)
 
     def compute_norm_ratios(self) -> dict[int, float]:
         """Return the ratio to the others' median of each member that reaches REPORTED_NORM_RATIO."""

@@ -44,6 +44,7 @@ def build_accept_command(config: NodeConfig, member_number: int, request: Accept
         buffer_norm=max((receipt.buffer_norm for receipt in request.blob_receipts), default=0.0),
         receipt_stores=tuple(dict.fromkeys(receipt.store for receipt in request.blob_receipts)),
         work=min(request.work, max_work),
+        integer_norm=max((receipt.integer_norm for receipt in request.blob_receipts), default=0.0),
     )
 
 

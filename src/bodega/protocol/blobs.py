@@ -44,6 +44,7 @@ class BlobReceipt(msgspec.Struct, frozen=True):
     norm: float
     buffer_norm: float
     mac: bytes
+    integer_norm: float = 0.0  # Of the deltas of its integer tensors.
 
 
 class UploadedBlob(msgspec.Struct, frozen=True):

@@ -30,7 +30,7 @@ class LimitKind(enum.StrEnum):
 class Outlier(msgspec.Struct, frozen=True):
     """Why an update was refused."""
 
-    is_buffer: bool  # The norms are those of its buffers, not of its deltas.
+    is_buffer: bool  # The norms are those of its buffers or its integers, not of its floats' deltas.
     norm: float
     max_norm: float
     limit_kind: LimitKind

@@ -20,15 +20,16 @@ def sign_blob(
     key: tuple[str, bytes],
     store: str,
     incarnation: bytes,
-    norms: tuple[float, float] = (0.0, 0.0),
+    norms: tuple[float, ...] = (),
 ) -> BlobReceipt:
-    """`key` is the blob's name and digest."""
-    mac = _compute_mac(receipt_key, ("blob", *key, store, incarnation, *norms))
-    return BlobReceipt(store, incarnation, *norms, mac)
+    """`key` is the blob's name and digest. Missing `norms` are 0."""
+    norm, buffer_norm, integer_norm, *_ = *norms, 0.0, 0.0, 0.0
+    mac = _compute_mac(receipt_key, ("blob", *key, store, incarnation, norm, buffer_norm, integer_norm))
+    return BlobReceipt(store, incarnation, norm, buffer_norm, mac, integer_norm)
 
 
 def is_valid_blob_receipt(receipt_key: bytes, key: tuple[str, bytes], receipt: BlobReceipt) -> bool:
-    norms = receipt.norm, receipt.buffer_norm
+    norms = receipt.norm, receipt.buffer_norm, receipt.integer_norm
     expected = sign_blob(receipt_key, key, receipt.store, receipt.incarnation, norms)
     return hmac.compare_digest(receipt.mac, expected.mac)
 

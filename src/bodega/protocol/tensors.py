@@ -233,8 +233,8 @@ class UpdateValidator:
     """Takes an update of `byte_count` bytes in pieces, and keeps only its header in memory."""
 
     def __init__(self, schema: Mapping[str, TensorSpec], byte_count: int) -> None:
-        # L2 norms of the floating-point values so far: of the deltas, and of the buffers.
-        self.norm = self.buffer_norm = 0.0
+        # L2 norms of the values so far: of the floats' deltas, the buffers and the integers' deltas.
+        self.norm = self.buffer_norm = self.integer_norm = 0.0
         self._buffer_names: frozenset[str] = frozenset()
         self._schema = schema
         self._byte_count = byte_count
@@ -242,6 +242,10 @@ class UpdateValidator:
         self._offset = 0  # In the update, of the first byte of `_remainder`.
         self._remainder = b""  # The start of the header, or of one element.
         self._unread_entries: collections.deque[tuple[str, HeaderEntry]] = collections.deque()
+
+    @property
+    def norms(self) -> tuple[float, ...]:
+        return self.norm, self.buffer_norm, self.integer_norm
 
     def check_bytes(self, piece: bytes | memoryview) -> None:
         """Raise InputError unless the update can have exactly the schema's tensors, with finite values."""
@@ -276,12 +280,14 @@ class UpdateValidator:
                 f"the update marks {min(unknown_names)[:200]!r} as a buffer, but has no such tensor"
             )
         _check_entries(self._schema, entries, self._buffer_names)
-        self._unread_entries.extend(
-            item for item in entries.items() if self._schema[item[0]].dtype in FLOAT_DTYPE_NAMES
-        )
+        self._unread_entries.extend(item for item in entries.items() if item[1].dtype != "BOOL")
         return True
 
     def _add_values(self, name: str, values: NDArray[Any]) -> None:
+        if values.dtype.kind in "iu":  # An unsigned difference has wrapped around.
+            differences = values.view(f"<i{values.itemsize}").astype(np.float32)
+            self.integer_norm = math.hypot(self.integer_norm, _compute_norm(differences))
+            return
         norm = compute_block_norm(values) if values.dtype.names else _compute_norm(values)
         if math.isnan(norm):
             raise InputError(

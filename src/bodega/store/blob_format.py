@@ -40,7 +40,8 @@ class BlobInfo(msgspec.Struct, array_like=True, frozen=True, gc=False):
     # Collection had passed this update number when the record was written. Deletions are not logged,
     # so after a restart it resumes from the lowest of these.
     collected_update_number: int
-    norms: tuple[float, float] = (0.0, 0.0)  # For an update's receipt. Their encoding has a fixed size.
+    # For an update's receipt. Their encoding has a fixed size. Releases up to 0.3.0 stored two.
+    norms: tuple[float, ...] = (0.0, 0.0, 0.0)
 
     @property
     def key(self) -> BlobKey:

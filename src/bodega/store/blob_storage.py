@@ -129,7 +129,7 @@ class BlobStorage:
         if validator := self._create_validator(info):
             validator.check_bytes(data)
             self._check_header_size(info)
-            info = msgspec.structs.replace(info, norms=(validator.norm, validator.buffer_norm))
+            info = msgspec.structs.replace(info, norms=validator.norms)
         self._reserve_space(info, min_free_bytes)
         if self._recent_byte_count < _MAX_RECENT_BYTES:
             self._recent_blobs[info.key] = data

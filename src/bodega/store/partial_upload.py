@@ -78,7 +78,7 @@ class PartialUpload:
         info = self.info
         check_digest(info, self._hasher.compute_digest())
         if self._validator is not None:
-            info = msgspec.structs.replace(info, norms=(self._validator.norm, self._validator.buffer_norm))
+            info = msgspec.structs.replace(info, norms=self._validator.norms)
         checksums = bytes(self._checksums)
         with self.path.open("r+b", buffering=0) as file:
             self._disk.write_at(file.fileno(), encode_record_prefix(info, checksums), 0)

@@ -1,0 +1,14 @@
+# K164: Integer tensors had no outlier limit
+
+**Found by** the model that fixed the integer mean, from the code.
+
+**Symptom.** A `mean` run accepted a delta of 2⁶⁰.
+
+**Cause.** The stores measured only floats.
+
+**Fix.** Receipts have a third norm, of the integers' deltas. `--max-ratio` and `--max-buffer-rms` apply to it. In the floats' norm, BatchNorm's counters would hide the weights, and the buffers' is
+not scaled by the task's size. The median counts as at least the update's record count, since a counter depends on the member's batch size.
+
+**Tests.** `test_huge_integer_delta_is_refused` in `tests/client/test_buffers.py`, and `test_integers_are_limited_by_the_median_or_a_count_per_record` in `tests/ledger/test_outliers.py`.
+
+**Cost.** Stores read the integer tensors. One more field in receipts, stored blobs and the ledger's entries; earlier ones count as 0.
