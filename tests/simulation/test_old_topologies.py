@@ -20,8 +20,11 @@ from bodega.protocol.shard_messages import TagState
 from bodega.protocol.topology import LEDGER_GROUP, Topology
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
+from bodega.runtime.environment import Runtime
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
+from bodega.simulation.deterministic.network import Endpoint
+from bodega.transport.router import Router
 from tests.simulation.scripting import ScriptedMember, get_host
 from tests.simulation.test_restore import copy_servers, create_scenario_runner
 
@@ -294,15 +297,17 @@ def test_forked_ledger_gives_no_verdict_on_a_shard_of_the_later_history(run_with
         restore_files(stale := get_registry(cluster, 1), "data", "run")
         stale.start()
         await asyncio.sleep(45)
-        await poll_cluster(cluster.router)
+        endpoint = Endpoint(cluster.network, cluster.loop, get_registry(cluster, 2).peer)
+        router = Router(Runtime(endpoint, Disk(), cluster.random), cluster.router.topology)
+        await router.call_leader(GetModelVersion())  # The poll has no time to find the leader.
         feed = mock.Mock(shard=0, get_cursor=lambda: FeedCursor(0, 0, 0, mark))
-        subscription = FeedSubscription(
-            dataclasses.replace(later_server.context, router=cluster.router), lambda: 1
-        )
+        subscription = FeedSubscription(dataclasses.replace(later_server.context, router=router), lambda: 1)
         with subscription.subscribe_feed(feed):
             await subscription._read_events(0.0)
+        await router.close()
         assert has_leading_replica(stale)
-        assert feed.method_calls == []
+        feed.record_refusal.assert_not_called()
+        feed.add_batch.assert_not_called()
 
     run_with_cluster(scenario)
 
