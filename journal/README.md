@@ -198,6 +198,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K69: a replaced key node lost its counts and limits (and K128)](k69-key-node-limits.md)
 - [K70: an expired certificate kept working on an open connection](k70-certificate-expires-on-open-connection.md)
 - [K71: concurrent requests passed the session quota](k71-concurrent-openings.md)
+- [K72: claims revealed the source's order](k72-claim-order.md)
 - [K73: No leader with one dead server and one slow disk](k73-late-votes.md)
 - [K74: third copies took the space of the next version](k74-third-copies-block-aggregation.md)
 - [K75: A bad sector on a leader blocked members or killed the process](k75-bad-sector-on-a-leader.md)
@@ -209,7 +210,11 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K81: partial partitions stopped uploads or aggregation](k81-partial-partitions.md)
 - [K82: No takeover while a shard's leader could not reach the ledger](k82-shard-leader-without-ledger-route.md)
 - [K83: Takeover missed 30 s after an overflow or a change of leader](k83-late-takeover.md)
+- [K84: Takeover missed 30 s beside a busy trainer](k84-takeover-beside-the-trainer.md)
+- [K85: A mass reconnection cost healthy leases](k85-mass-reconnection.md)
+- [K86: A mass join on one core per server collapsed](k86-mass-join-on-one-core.md)
 - [K87: one of three zones held the ledger's majority](k87-ledger-majority-in-one-zone.md)
+- [K88: snapshots that shared a slow link started again and again](k88-snapshots-on-a-slow-link.md)
 - [K89: a restart with a mark waited, and the override had no effect](k89-restart-waits-for-dead-voter.md)
 - [K90: members hung at the gateway of a removed node](k90-gateway-of-removed-node.md)
 - [K91: the runbook for a lost update deadlocked, and `node replace` hung](k91-lost-update-runbook.md)
@@ -219,13 +224,20 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K95: `WatchRecords` dropped claim ids if a shard was listed twice](k95-repeated-shard-in-a-watch.md)
 - [K96: slow name lookups blocked all new connections](k96-name-lookups.md)
 - [K97: the documented deployment failed with Debian's hosts file, and after `sudo key import-usage`](k97-documented-deployment.md)
+- [K98: Behind a load balancer, members stayed on a cut-off gateway](k98-load-balancer.md)
+- [K99: A slow link between a gateway and the servers stopped downloads and claims](k99-slow-server-link.md)
+- [K100: A silently dropped connection went unnoticed](k100-dropped-connections.md)
+- [K101: three of five servers had no copy of the newest version](k101-majority-without-a-copy.md)
 - [K102: A restarted client missed a takeover](k102-takeover-after-restart.md)
 - [K103: a damaged inode stopped a store, and `status` missed failing disks](k103-failing-disks.md)
 - [K104: finished training was discarded when a client stopped](k104-work-lost-when-stopping.md)
 - [K105: `status` hid expiring node certificates](k105-status-and-node-certificates.md)
 - [K106: `audit` stopped a cluster that `up` had started, and `up` ignored added nodes](k106-audit-and-up.md)
+- [K107: An overlap verdict changed after its session had ended](k107-overlap-verdict.md)
 - [K108: A ledger clock that was briefly ahead locked out an enrolling member](k108-ledger-clock-ahead.md)
 - [K109: A fragmented update outgrew its frame](k109-fragmented-update.md)
+- [K110: The dashboard showed false figures](k110-dashboard-figures.md)
+- [K111: Behind a slow proxy or on a lossy link, transfers started again and again](k111-restarted-transfers.md)
 - [K112: `stop()` waited without end, and invalid settings hung](k112-stop-and-settings.md)
 - [K113: an interrupted `enroll` could not be repeated](k113-interrupted-enrolment.md)
 - [K114: A model export overwrote any file](k114-export-overwrites-any-file.md)
@@ -238,6 +250,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K122: `task.mark_trained` made declined records done](k122-mark-overrides-decline.md)
 - [K123: `iter_steps` and `train_task` trained withdrawn records](k123-withdrawn-records-in-datasets.md)
 - [K124: A half-open TLS handshake hid a restarted server for 45 s](k124-half-open-handshake.md)
+- [K125: `audit` of a running cluster passed with corrupted logs](k125-audit-of-running-logs.md)
 - [K126: `audit` passed with every copy of an accepted update corrupted](k126-audit-of-pending-updates.md)
 - [K127: the ledger accepted an update after its member's revocation](k127-acceptance-after-revocation.md)
 - [K129: a process that ran through a restore missed a later revocation](k129-revocation-missed-after-restore.md)
@@ -253,8 +266,37 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K139: An undeclared buffer was replaced with its rounded download](k139-rounded-buffer.md)
 - [K140: A survivor that lost its lease dropped its takeovers](k140-takeover-after-own-expiry.md)
 - [K141: The Node.js client took over only after all of its other work](k141-node-client-takeover.md)
+- [K144: A task that skipped `load_model` got a seventh of its share](k144-task-without-load-model.md)
 - [K145: `train` ignored SIGTERM while every store was paused](k145-sigterm-during-a-download.md)
 - [K146 and K147: two failing simulator seeds](k146-failing-simulator-seeds.md)
+- [K147: a process that had lost its run markers refused to start](k147-lost-run-markers.md)
+- [K148: a leader that could not commit blocked a healthy majority](k148-leader-that-cannot-commit.md)
+- [K149: A server with a hung disk applied no further revocation](k149-hung-disk-stops-revocations.md)
+- [K150: the ledger's digest failed with an internal error during a snapshot](k150-digest-outlives-a-snapshot.md)
+- [K151: a replica waited for ever if its disk could not hold its state and a snapshot](k151-snapshot-needs-two-copies.md)
+- [K152: a forked ledger made an intact shard refuse all requests](k152-forked-ledger-stops-a-shard.md)
+- [K155: Documented ways to leave out an item raised TypeError or KeyError](k155-items-left-out-crash.md)
+- [K156: `iter_steps` kept the optimizers of finished tasks](k156-optimizers-in-reference-cycles.md)
+- [K160: The task after an outage started from the version before it](k160-prefetch-before-an-outage.md)
+- [K161: After an upgrade, the old clients' tasks halved every share](k161-tasks-before-an-upgrade.md)
+- [K162: A delayed `OpenSession` counted as a lost lease](k162-late-opening.md)
+- [K163: Distinct model polls cost the leader quadratic time](k163-distinct-model-polls.md)
+- [K164: Integer tensors had no outlier limit](k164-integer-outliers.md)
+- [K165: losing the tag cache costs quota](k165-tag-cache-and-quota.md)
+- [K166: the previous run's server certificates were valid in the next](k166-previous-runs-certificates.md)
+- [K167: a client without ALPN was served by another run](k167-client-without-alpn.md)
+- [K168: members that an old `members.toml` lacks](k168-unlisted-members.md)
+- [K169: a token's connections counted against its member](k169-token-connections.md)
+- [K170: A full default executor blocked connections through a proxy](k170-proxy-lookup.md)
+- [K171: The Node.js example exited after an outage of 120 s](k171-node-example-outage.md)
+- [K172: A large request on a slow link never met its total timeout](k172-large-request-timeout.md)
+- [K175: `status` exited with 0 while failing disks blocked every upload](k175-status-with-failing-stores.md)
+- [K176: A page of model versions outgrew a frame](k176-version-list-outgrows-a-frame.md)
+- [K178: the next run waited for a server that a spare had replaced](k178-next-run-waits-for-a-replaced-server.md)
+- [K179: moving all machines stranded members, `refresh` and tokens](k179-moved-machines.md)
+- [K180: `is_complete` was briefly true](k180-briefly-complete.md)
+- [K181: Starved registries lose leaderships to each other (open)](k181-elections-on-starved-registries.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
+- [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost on the whole job](cost-of-the-fixes.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)

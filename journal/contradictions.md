@@ -13,7 +13,7 @@ A model that listed the project's promises found 23 places where two texts disag
 | D7 | A restore is detected | By each member that ran after the copy. A consistent copy does not show its age. |
 | D8 | The progress timeout | One for an idle trainer, two while it waits for the service. All three texts now say that. |
 | D9 | No key service | The member keeps its lease, and trains what it has tagged. |
-| D10, D20 | The key quota counts repeats | See the tagging bugs in the index. |
+| D10, D20 | The key quota counts repeats | K165. |
 | D11, D12 | Linking tags by order | K72. Tags can still be linked by their set of members, as docs/security.md says. |
 | D13 | A member's guesses | One quota per key node. |
 | D14 | P7's scope | It includes the gateway. |

@@ -17,3 +17,5 @@ Now polls only collect fingerprints, and one search, which first waits 0.1 s per
 
 **Cost.** Two new reply fields, and a new trailing field in a shard's saved list; older files open unchanged. Overflow blocks the event loop for 0.12 s per million tags. Afterwards a replica holds up to 8 MiB more, and each client
 sends 16 bytes per queued record of the shard, as bulk work. So a very large queue can still take over 30 s to check. False positives, which grow with the overflow, are claimed early.
+
+**Still open.** With 42 million records, takeover now took 11 s without an overflow. After one, all 2,400 waiting records were unclaimed at 42 s, against 899 before, since the lookup now starts before the first pages are searched. One run each.

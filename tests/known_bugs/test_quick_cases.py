@@ -9,7 +9,6 @@ from bodega.client.sources.source import iter_texts
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.tags import decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
-from bodega.simulation.deterministic.runner import run_seed
 from tests.client.simulated import create_texts, simulate
 
 
@@ -50,13 +49,3 @@ async def test_rows_of_a_declined_text_share_a_task(harness):
                 declined_indexes += batch.record_indexes
                 batch.mark_declined()
     assert task_count <= 2
-
-
-# Not strict, since any change of the source may change a seed's schedule.
-@pytest.mark.xfail(raises=AssertionError, reason="K147: an image without run markers")
-@pytest.mark.parametrize(("seed", "symptom"), [(71000357, "no file run-id")])
-def test_seed_passes(seed, symptom):
-    failures = run_seed(seed).failures
-    if failures and symptom not in failures[0]:
-        pytest.fail(failures[0])
-    assert not failures

@@ -2,28 +2,56 @@
 
 import asyncio
 
-from bodega.protocol.shard_messages import TagState
+import pytest
+
+from bodega.client.pipeline import freed_tags
+from bodega.protocol.shard_messages import LookUpTags, TagState
 from bodega.simulation.deterministic.processes import ClientProfile
+from bodega.transport.member_router import MemberRouter
 from tests.simulation.scripting import ScriptedMember, create_texts
 from tests.simulation.test_consensus_scenarios import check_scenario
 
 
-def test_busy_client_takes_over_only_the_freed_records_that_dropped_off_the_list():
+def get_states_after_overflow(wait_seconds, delay_seconds_per_record):
+    states = set()
+
     async def run_faults(cluster):
         texts, own_texts = create_texts("shared", 20), create_texts("own", 300)
         holders = [await ScriptedMember(cluster).open_session() for _ in range(2)]
         await holders[0].register_texts(texts[:10])
         await holders[0].claim_texts(texts)
         await holders[1].claim_texts(other_texts := create_texts("other", 20))
-        survivor = cluster.add_client(ClientProfile(own_texts + texts, delay_seconds_per_record=0.5))
+        survivor = cluster.add_client(
+            ClientProfile(own_texts + texts, delay_seconds_per_record=delay_seconds_per_record)
+        )
         survivor.start()
         cluster.network.filter_frame = lambda source, destination, frame: b"ListFreedTags" not in frame
         while TagState.CONTESTED in await holders[0].look_up_texts(other_texts):
             await asyncio.sleep(0.1)
         cluster.clear_faults()
-        await asyncio.sleep(10)
-        assert TagState.UNCLAIMED not in await holders[0].look_up_texts(texts)
+        await asyncio.sleep(wait_seconds)
+        states.update(await holders[0].look_up_texts(texts))
         assert TagState.UNCLAIMED in await holders[0].look_up_texts(own_texts)
         survivor.kill()
 
     check_scenario(run_faults, lease_seconds=10.0, settings={"shard": {"max_retained_freed_tags": 5}})
+    return states
+
+
+def test_busy_client_takes_over_only_the_freed_records_that_dropped_off_the_list():
+    assert TagState.UNCLAIMED not in get_states_after_overflow(10, 0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K83: the lookups grow with the queue")
+def test_takeover_after_an_overflow_meets_its_deadline_with_hundreds_of_lookups(monkeypatch):
+    """One record stands for a full request, which takes 0.15 s."""
+    call_leader = MemberRouter.call_leader
+
+    async def call_slowly(router, request, *arguments, **options):
+        await asyncio.sleep(0.15 * isinstance(request, LookUpTags))
+        return await call_leader(router, request, *arguments, **options)
+
+    monkeypatch.setattr(freed_tags, "MAX_CLAIM_TAGS", 1)
+    monkeypatch.setattr(MemberRouter, "call_leader", call_slowly)
+    if TagState.UNCLAIMED in get_states_after_overflow(30, 5.0):
+        raise TimeoutError("records are unclaimed after 30 s")
