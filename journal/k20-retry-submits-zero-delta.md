@@ -11,6 +11,9 @@ If the trained weights are back at the next mark or at `submit`, as after evalua
 `client/change_sample.py` recognizes the state from which the delta was computed, so that this also holds for a checkpoint that was never loaded.
 If that state is the result of a step, an explicitly marked record needs one of the steps between its batch and its mark. A second mark overrides the refusal.
 
+A client remembers its last 16,384 states, so a checkpoint of an earlier task undoes all steps. A first step on weights that `load_state_dict` has changed since `load_weights` is refused too.
+A model testing the members' side had found both: 72 of 256 records were lost, and 16 trained twice.
+
 **Attempts that failed.**
 
 - Refusing every zero delta: a hinge loss rightly gives one.
@@ -21,8 +24,9 @@ If that state is the result of a step, an explicitly marked record needs one of 
 **What remains.** A delta that is scaled, clipped or rounded matches no state, and is trusted. One program submits half of an early checkpoint's change.
 Another submits half of the last step's change after a sparsification that keeps the same values. They make the same calls with the same delta, and the second is correct, so no rule is right for both.
 `tests/integrations/test_known_gaps.py` has the first.
+A checkpoint of another process that is restored after the first step is also trusted: it is an unknown state, as clipped or averaged weights are.
 
 **Tests.** `test_retry_after_an_error_trains_the_whole_task`, `tests/integrations/test_step_account.py` and `tests/integrations/test_plain_loops.py`.
 
 **Cost.** Two more reads of the trainable weights per step, each of which waits for the device, now also with `auto_mark=False`. Each new state copies up to 65,536 values to the CPU.
-A task's rows stay in memory beside their windows.
+`load_weights` reads the weights once more, and leaves a hook on one module. A task's rows stay in memory beside their windows.

@@ -13,5 +13,5 @@ because the next session may decline their first row. Two rows of one text are n
 declined record may still be marked as trained. `record_filter` has no such cost.
 
 **Regression.** A model reviewing the fix declined 20,000 empty texts: the run had not ended after 2,315 tasks, where it took one. Duplicates are now read, and declined with a row if they
-equal it in all that the task's trainer has read: the text, or every field once it has used `batch.rows` (`test_rows_identical_to_a_declined_one_take_no_task`). The cost above remains for
-rows that differ in a field such as an id, if the trainer reads `rows` as the connectors do, and for a trainer that reads `record_indexes`.
+equal it in all that the task's trainer has read: the text, or every field once it has used `batch.rows` (`test_rows_identical_to_a_declined_one_take_no_task`).
+Rows that differ are the subject of journal/k143-declined-rows-take-a-task-each.md.

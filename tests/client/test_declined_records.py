@@ -277,3 +277,39 @@ async def test_no_thread_can_see_a_complete_client_while_a_duplicate_is_untraine
             await task.submit(harness.compute_delta([]))
             await anext(tasks)
     assert set(observations) == {False}
+
+
+@pytest.mark.parametrize("trained_index", [None, 30])
+@simulate()
+async def test_rows_of_a_declined_text_share_a_task(harness, trained_index):
+    task_count, record_indexes = 0, []
+    async with harness.create_client(TEXTS[:1] * 50) as client:
+        async for task in client.iter_tasks():
+            task_count, texts = task_count + 1, []
+            async for batch in task.iter_batches():
+                record_indexes += batch.record_indexes
+                if len(record_indexes) - 1 == trained_index:
+                    texts += batch.texts
+                else:
+                    batch.mark_declined()
+            await task.submit(harness.compute_delta(texts))
+    assert task_count == 2
+    assert len(set(record_indexes)) == len(record_indexes) == (31 if trained_index else 50)
+    assert (client.get_statistics().is_complete, client.get_statistics().remaining_record_count) == (True, 0)
+    await harness.check_model(TEXTS[:1] if trained_index else [])
+
+
+@simulate()
+async def test_update_with_two_rows_of_one_text_is_rejected(harness):
+    async with harness.create_client(TEXTS[:2] * 5) as client:
+        for _ in range(2):
+            task, texts = await anext(client.iter_tasks()), []
+            await asyncio.sleep(0.5)
+            async for batch in task.iter_batches():
+                texts += [TEXTS[index % 2] for index in batch.record_indexes]
+                batch.mark_declined()
+        assert texts.count(TEXTS[0]) == 4
+        task.mark_trained([index for index, text in enumerate(texts) if text == TEXTS[0]])
+        assert not (await task.submit(harness.compute_delta(TEXTS[:1] * 4))).accepted
+        await harness.train_all(client)
+    await harness.check_model(TEXTS[:1])

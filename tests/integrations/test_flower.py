@@ -22,6 +22,7 @@ import bodega
 from bodega.client import update_encoding
 from bodega.cluster.model import fetch_model
 from bodega.integrations.flower import BodegaMod, BodegaStrategy, save_initial_arrays
+from tests.cluster.commands import wait_until
 from tests.integrations.counting import RECORD_COUNT
 
 ONCE_EACH = [1] * RECORD_COUNT
@@ -157,6 +158,29 @@ def test_declined_records_are_not_offered_again(counting_run):
     )
     strategy.start(grid, create_arrays([0] * RECORD_COUNT), num_rounds=4)
     assert (sum(declined_counts), strategy.completed_node_ids) == (len(IDS_BY_NODE[1]), {1})
+
+
+def test_rows_identical_to_a_declined_one_are_not_offered_again(counting_run, monkeypatch):
+    def decline_records(task, counts):
+        wait_until(lambda: clients[-1].get_statistics().skipped_record_count == 9 or len(clients) > 1)
+        task.mark_declined(range(task.record_count))
+        return counts
+
+    def create_client(_, create_client=counting_run.create_client):
+        clients.append(create_client([0] * 10))
+        return clients[-1]
+
+    clients = []
+    monkeypatch.setattr(counting_run, "create_client", create_client)
+    strategy = BodegaStrategy(
+        FedAvg(fraction_evaluate=0, min_train_nodes=1, min_available_nodes=1), counting_run.credentials
+    )
+    strategy.start(
+        ThreadGrid(create_app(counting_run, decline_records), [1]),
+        create_arrays([0] * RECORD_COUNT),
+        num_rounds=2,
+    )
+    assert strategy.completed_node_ids == {1}
 
 
 def test_mismatched_apps_are_refused(counting_run, create_cluster, tmp_path, caplog):

@@ -15,7 +15,7 @@ import torch
 
 import bodega
 from bodega.integrations.collation import collate_batch
-from bodega.integrations.pytorch import submit_weights
+from bodega.integrations.pytorch import TaskDataset, iter_steps, submit_weights
 from tests.integrations.known_gap import check_gap, expect_gap
 from tests.integrations.test_plain_loops import Learner, select_checkpoint_without_loading_it
 from tests.integrations.test_step_account import (
@@ -142,3 +142,14 @@ def test_statistics_do_not_keep_the_batches_of_a_skipped_step(client):
     assert loop.task.record_count == 0
     batch_count = int(normalization.num_batches_tracked)
     check_gap(batch_count == 0, f"the statistics have {batch_count} untrained batches")
+
+
+def test_rows_of_a_text_that_the_transform_declines_share_a_task(counting_run, tmp_path):
+    rows = [{"text": "declined by the transform", "id": index} for index in range(5)]
+    task_count, model = 0, Learner().model
+    with bodega.Client(counting_run.credentials, rows, tmp_path) as client:
+        for task in client.iter_tasks():
+            task_count += 1
+            dataset, optimizer = TaskDataset(task, lambda _: None), torch.optim.SGD(model.parameters())
+            assert not list(iter_steps(dataset, optimizer, batch_size=1))
+    check_gap(task_count <= 2, f"{len(rows)} rows took {task_count} tasks")

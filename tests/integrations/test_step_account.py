@@ -416,6 +416,34 @@ def test_restored_checkpoint_is_refused_until_the_task_is_trained_again(counting
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
+@pytest.mark.parametrize("step_count", [0, 1])
+def test_checkpoint_of_an_earlier_task_is_refused(counting_run, loop, step_count):
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(1), 1))
+    state = copy.deepcopy(loop.model.state_dict())
+    loop.train_steps(itertools.islice(steps, 1))
+    steps.close()
+    submit_weights(loop.task, loop.model)
+    loop = Loop(loop.client)
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(1), step_count))
+    loop.model.load_state_dict(state)
+    loop.train_steps(steps)
+    with pytest.raises(bodega.InputError, match="checkpoint"):
+        submit_weights(loop.task, loop.model)
+    loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+    loop.train_steps(loop.iter_steps())
+    assert loop.submit_and_finish() == RECORD_COUNT - 10
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_checkpoint_may_be_evaluated_before_the_first_step(counting_run, loop):
+    counts = loop.model.counts.detach().clone()
+    loop.model.load_state_dict({"counts": counts + 1})
+    loop.model.counts.data.copy_(counts)
+    loop.train_steps(loop.iter_steps())
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
 def test_dataset_can_be_trained_again_after_load_weights(counting_run, loop):
     loop.train_steps(itertools.islice(loop.iter_steps(), 2))
     load_weights(loop.task, loop.model)

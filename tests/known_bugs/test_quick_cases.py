@@ -36,16 +36,3 @@ def test_unquoted_rows_of_one_column_are_not_merged(tmp_path):
     (tmp_path / "records.csv").write_text("\n".join(["text", *texts, ""]))
     with contextlib.suppress(InputError):
         assert list(iter_texts([tmp_path / "records.csv"])) == texts
-
-
-@expect_failure("K143: each distinct row of a declined text takes a task")
-@simulate()
-async def test_rows_of_a_declined_text_share_a_task(harness):
-    task_count, declined_indexes = 0, []
-    async with harness.create_client(50 * ["boilerplate"]) as client:
-        async for task in client.iter_tasks():
-            task_count += 1
-            async for batch in task.iter_batches():
-                declined_indexes += batch.record_indexes
-                batch.mark_declined()
-    assert task_count <= 2

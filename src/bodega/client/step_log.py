@@ -1,5 +1,7 @@
 """Which optimizer steps have trained a task's records, and which of them the weights still contain."""
 
+import collections
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeAlias
 
@@ -17,13 +19,20 @@ _MISSING_STEPS_CAUSE = (
     "with iter_batches, mark those batches and submit again"
 )
 _RESTART_REMEDY = "call load_weights or train_task to train the task again, or go on to the next task"
+_MAX_STATE_COUNT = 2**14
+
+_Predecessors: TypeAlias = collections.OrderedDict[
+    bytes, bytes
+]  # By the digest of a state, the one before it.
+_predecessors_by_client: weakref.WeakKeyDictionary[object, _Predecessors] = weakref.WeakKeyDictionary()
 
 
 class _WeightHistory:
     """The states of one optimizer's parameters. Returning to a state undoes the steps since then."""
 
-    def __init__(self, parameters: list[Any]) -> None:
+    def __init__(self, parameters: list[Any], predecessors: _Predecessors) -> None:
         self.parameters = ParameterSet(parameters)
+        self._predecessors = predecessors
         self.is_stepped_by_reader = False  # In the thread or asyncio task that reads the records.
         self._digest = b""
         self._chains: dict[bytes, _StepChain] = {self._digest: None}
@@ -35,8 +44,9 @@ class _WeightHistory:
     def observe_weights(self, step_number: int | None = None) -> bool:
         """Return whether the weights have changed. `step_number` is that of a step that has just run."""
         previous_digest, self._digest = self._digest, self.parameters.compute_digest()
+        is_checkpoint = self._digest not in self._chains and self._record_origin(previous_digest)
         if step_number is None:
-            self._chains.setdefault(self._digest, self._chains[previous_digest])
+            self._chains.setdefault(self._digest, None if is_checkpoint else self._chains[previous_digest])
         else:
             self._chains[self._digest] = (step_number, self._chains[previous_digest])
             self._step_results.add(self._digest)
@@ -58,12 +68,20 @@ class _WeightHistory:
             self._digest = digests[-1]
         return bool(digests) and self._digest in self._step_results
 
+    def _record_origin(self, previous_digest: bytes) -> bool:
+        """Return whether the state is an earlier task's, unless this task may have computed it again."""
+        if len(self._predecessors) >= _MAX_STATE_COUNT:
+            self._predecessors.popitem(last=False)
+        return self._predecessors.setdefault(self._digest, previous_digest) != previous_digest
+
     def _has_initial_weights(self) -> bool:
         return self._chains.get(self.parameters.compute_digest(), ()) is None
 
     def clear_steps(self) -> None:
         self.observe_weights()
         self._chains[self._digest] = None
+        if self._changes.get(self._digest):  # The first step did not start from the task's initial weights.
+            self._sample, self._changes = ChangeSample(self.parameters.list_live()), {}
 
     def iter_step_numbers(self) -> Iterator[int]:
         chain = self._chains[self._digest]
@@ -80,6 +98,7 @@ class StepLog:
         self.is_paused = False
         self.open_batch_count = 0
         self._update_id = update_id
+        self._predecessors: _Predecessors = collections.OrderedDict()
         self._histories: list[_WeightHistory] = []
         self._histories_by_ids: dict[tuple[int, ...], _WeightHistory] = {}
         self._step_count = 0
@@ -93,6 +112,20 @@ class StepLog:
         self._is_mark_pending = False
         self._has_unmarked_change = False  # Since `expect_mark`.
         self._has_interrupted_step = False
+        self._loaded_digests: dict[ParameterSet, bytes] = {}  # See `record_checkpoint`.
+        self._has_started_from_checkpoint = False
+
+    def share_states(self, client: object) -> None:
+        """Recognize the checkpoints of the other tasks of `client`."""
+        self._predecessors = _predecessors_by_client.setdefault(client, self._predecessors)
+
+    def record_checkpoint(self, parameters: ParameterSet, initial_digest: bytes) -> None:
+        """Call this after `load_state_dict`. The first step must start from the task's initial weights."""
+        if (
+            not (self.is_paused or self.has_trained(parameters))
+            and (digest := parameters.compute_digest()) != initial_digest
+        ):
+            self._loaded_digests[parameters] = digest
 
     def start(self) -> None:
         add_step_listener(self)
@@ -100,6 +133,8 @@ class StepLog:
     def start_step(self, parameters: list[Any]) -> None:
         self._step_count += 1
         history = self._get_history(parameters)
+        for loaded in list(filter(history.parameters.overlaps, self._loaded_digests)):
+            self._has_started_from_checkpoint |= loaded.compute_digest() == self._loaded_digests.pop(loaded)
         history.is_stepped_by_reader |= get_context_id() == self.context_id
         self._has_unmarked_change |= history.observe_weights()
 
@@ -192,8 +227,8 @@ class StepLog:
             self._batch_steps, self._marked_steps, self._dataset_steps = saved_steps
             return True
 
-        is_interrupted = self._is_mark_pending or self._has_interrupted_step
-        return restore_steps if present_steps and not is_interrupted else None
+        is_invalid = self._is_mark_pending or self._has_interrupted_step or self._has_started_from_checkpoint
+        return restore_steps if present_steps and not is_invalid else None
 
     def discard_steps(self, reset_parameters: ParameterSet | None) -> None:
         """Credit no record with the steps so far. `reset_parameters` have the task's initial values again."""
@@ -201,7 +236,7 @@ class StepLog:
             history.clear_steps()
         self._discarded_step_count = self._marked_step_count = self._step_count
         self._batch_steps, self._marked_steps, self._dataset_steps = {}, {}, []
-        self._is_mark_pending = self._has_interrupted_step = False
+        self._is_mark_pending = self._has_interrupted_step = self._has_started_from_checkpoint = False
 
     def check_steps(self, submitted_parameters: ParameterSet | None = None) -> None:
         """Raise InputError unless the weights, as last observed, contain exactly the credited steps."""
@@ -213,6 +248,10 @@ class StepLog:
         discarded_steps = range(self._discarded_step_count + 1)
         if self._has_interrupted_step or (self._is_mark_pending and self._has_unmarked_change):
             self._refuse("an exception interrupted an optimizer step that had begun to change the weights")
+        if self._has_started_from_checkpoint:
+            self._refuse(
+                "a checkpoint replaced the weights of load_weights, so its records would be trained twice"
+            )
         if own_histories and not (present_steps & self._changing_steps).isdisjoint(discarded_steps):
             self._refuse(
                 "the weights contain steps from before the task's records were reset by load_weights"
@@ -244,6 +283,6 @@ class StepLog:
     def _get_history(self, parameters: list[Any]) -> _WeightHistory:
         history = self._histories_by_ids.get(ids := tuple(map(id, parameters)))
         if history is None or not history.parameters.is_same(parameters):
-            self._histories_by_ids[ids] = history = _WeightHistory(parameters)
+            self._histories_by_ids[ids] = history = _WeightHistory(parameters, self._predecessors)
             self._histories.append(history)
         return history

@@ -16,6 +16,7 @@ from bodega.client.optimizer_steps import count_optimizer_steps, has_created_opt
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
+from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.range_budget import RangeBudget
 from bodega.client.session import Session
@@ -64,6 +65,7 @@ class TaskState:
         self._claims = TaskClaims(update_id, claimer, engine.manifest, self._resume_task)
         self._first_session = claimer.session
         self.records = self._claims.records
+        self.records.steps.share_states(engine)
         self.manifest = engine.manifest
         self.model: Model | None = None
         self.is_stopped = False
@@ -142,6 +144,9 @@ class TaskState:
             self.records.steps.check_delta(
                 delta.values() if isinstance(delta, Mapping) else (), is_delta_zero
             )
+
+    async def list_declined_entries(self) -> Entries:
+        return await self._claims.claimer.list_declined_entries(self.records)
 
     def abandon(self) -> None:
         """Return the records for a later task, unless a submission covers them."""
@@ -228,6 +233,8 @@ class TaskState:
         def has_ended() -> bool:
             return claimer.session.has_ended or self.is_over()
 
+        if records.taken_count < chunk_stop and self._claims.replace_declined_rows():
+            self._is_exhausted = False
         while records.taken_count < chunk_stop and not self._is_exhausted and not has_ended():
             if not (max_count := self._range_budget.remaining_record_count):
                 return

@@ -116,7 +116,7 @@ class BodegaMod:
                 reply = call_next(message, context)
             finally:
                 del self._tasks[context.node_id]
-            declined_entries += task._state.records.split_entries().declined.tobytes()
+            declined_entries += task._call_on_loop(task._state.list_declined_entries()).tobytes()
             context.state[_DECLINED_KEY] = ConfigRecord({"entries": declined_entries})
             if not reply.has_error():
                 tensors = _pop_arrays(reply)

@@ -17,7 +17,7 @@ from bodega.integrations.batch_fields import iter_fields
 
 Row: TypeAlias = tuple[int, int]  # The position of a batch, and an index in its first tensor.
 
-_HOOK_ID = -1  # With a new id from `register_forward_hook`, each iteration would compile the model again.
+HOOK_ID = -1  # With a new id from `register_forward_hook`, each iteration would compile the model again.
 _INTEGER_TYPES = {2: torch.int16, 4: torch.int32, 8: torch.int64}
 
 
@@ -31,7 +31,7 @@ class _Call(NamedTuple):
     inputs: list[_Rows | None]
 
 
-class _Hook:
+class ModelHook:
     def __init__(self, callback: Callable[..., None]) -> None:
         self._callback = torch.compiler.disable(callback)
 
@@ -56,19 +56,19 @@ class ModelCalls:
 
     @contextlib.contextmanager
     def observe_model(self, model: torch.nn.Module) -> Iterator[None]:
-        model._forward_pre_hooks[_HOOK_ID] = hook = _Hook(self._start_call)
-        model._forward_hooks[_HOOK_ID] = _Hook(self._finish_call)
-        model._forward_hooks_with_kwargs[_HOOK_ID] = True
+        model._forward_pre_hooks[HOOK_ID] = hook = ModelHook(self._start_call)
+        model._forward_hooks[HOOK_ID] = ModelHook(self._finish_call)
+        model._forward_hooks_with_kwargs[HOOK_ID] = True
         try:
             yield
         finally:
-            if model._forward_pre_hooks.get(_HOOK_ID) is hook:  # Else a later loop has replaced this one.
+            if model._forward_pre_hooks.get(HOOK_ID) is hook:  # Else a later loop has replaced this one.
                 for hooks in (
                     model._forward_pre_hooks,
                     model._forward_hooks,
                     model._forward_hooks_with_kwargs,
                 ):
-                    hooks.pop(_HOOK_ID, None)
+                    hooks.pop(HOOK_ID, None)
 
     def clear_gradients(self) -> None:
         self._pending_calls += self._covered_calls

@@ -8,8 +8,10 @@ import torch
 
 from bodega.client.batch import TaskRecords
 from bodega.client.parameter_set import ParameterSet
+from bodega.client.step_log import StepLog
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.model_calls import HOOK_ID, ModelHook
 
 _READ_BATCH_SIZE = 256
 
@@ -31,6 +33,7 @@ class TaskAccount:
         """Return whether loading `model` has discarded the task's steps. A reference model's does not."""
         records, parameters = get_records(task), ParameterSet(model.parameters())
         self._loaded_models.append(parameters)
+        _observe_checkpoints(model, records.steps)
         trained_models = [*filter(records.steps.has_trained, self._loaded_models)] or self._loaded_models[:1]
         if records.is_sealed or not any(map(parameters.overlaps, trained_models)):
             return False
@@ -70,6 +73,24 @@ class TaskAccount:
 
 
 _accounts: weakref.WeakKeyDictionary[object, TaskAccount] = weakref.WeakKeyDictionary()
+
+
+def _observe_checkpoints(model: torch.nn.Module, steps: StepLog) -> None:
+    parameters = ParameterSet(parameter for parameter in model.parameters() if parameter.requires_grad)
+    initial_digest, get_steps = parameters.compute_digest(), weakref.ref(steps)
+
+    def record_checkpoint(*_: object) -> None:
+        if live_steps := get_steps():
+            live_steps.record_checkpoint(parameters, initial_digest)
+
+    # The last owner is loaded last, whichever wrapper's `load_state_dict` is called.
+    owners = [
+        module
+        for module in model.modules()
+        if any(tensor.requires_grad for tensor in module.parameters(recurse=False))
+    ]
+    for module in owners[-1:]:
+        module._load_state_dict_post_hooks[HOOK_ID] = ModelHook(record_checkpoint)
 
 
 def get_records(task: Task) -> TaskRecords:

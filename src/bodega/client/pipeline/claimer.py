@@ -65,6 +65,7 @@ class Claimer:
         self.hot_queue = RecordQueue(backlog.store)
         self.held_record_count = 0  # In the hot queue, in a task or in a submission.
         self.declined_record_count = 0  # They stay claimed until the session ends (P5).
+        self.was_task_declined = False  # The latest finished task declined all of its records.
         self.calls = ShardCalls(shard_count, self._handle_stall)
         self._offset_filters = [OffsetFilter() for _ in range(shard_count)]
         self._comparisons: collections.deque[RowComparison] = collections.deque()
@@ -121,14 +122,46 @@ class Claimer:
 
         Each takes a task, so rows that are identical in all that the trainer has read are declined too.
         """
-        held = declined.compress(declined["offset"] != UNCLAIMED_OFFSET)
-        for shard, entries in split_by_shard(held, self._backlog.shard_count):
-            duplicates = self._offset_filters[shard].find_duplicates(entries["offset"])
-            if len(duplicates) and self._corpus is not None and not records.has_read_record_indexes:
-                self._comparisons.append(RowComparison(shard, entries, duplicates, records.has_read_rows))
-                self._backlog.skipped_record_count -= len(duplicates)  # The client is not complete meanwhile.
+        for comparison in self._list_comparisons(declined, records):
+            if (
+                len(comparison.duplicates)
+                and self._corpus is not None
+                and not records.has_read_record_indexes
+            ):
+                self._comparisons.append(comparison)
+                # The client is not complete meanwhile.
+                self._backlog.skipped_record_count -= len(comparison.duplicates)
             else:
-                self._release_offsets(shard, entries)
+                self._release_offsets(comparison.shard, comparison.declined)
+
+    def replace_declined_rows(self, declined: Entries, records: TaskRecords) -> list[int]:
+        """Queue the next row of each entry that has one, at once. Return those entries' record indexes."""
+        record_indexes = []
+        for shard, entries, duplicates, _ in self._list_comparisons(declined, records):
+            replaced = entries.compress(np.isin(entries["offset"], duplicates["offset"]))
+            self._release_offsets(shard, replaced)
+            record_indexes += replaced["record_index"].tolist()
+        return record_indexes
+
+    async def list_declined_entries(self, records: TaskRecords) -> Entries:
+        """Return an open task's declined entries, and the rows that `queue_duplicates` will decline too."""
+        groups = [declined := records.split_entries().declined]
+        if self._corpus is not None and not records.has_read_record_indexes:
+            for comparison in self._list_comparisons(declined, records):
+                groups += [await find_identical_rows(self._corpus, comparison)]
+        return np.concatenate(groups)
+
+    def _list_comparisons(self, declined: Entries, records: TaskRecords) -> list[RowComparison]:
+        held = declined.compress(declined["offset"] != UNCLAIMED_OFFSET)
+        return [
+            RowComparison(
+                shard,
+                entries,
+                self._offset_filters[shard].find_duplicates(entries["offset"]),
+                records.has_read_rows,
+            )
+            for shard, entries in split_by_shard(held, self._backlog.shard_count)
+        ]
 
     def _release_offsets(self, shard: int, declined: Entries) -> None:
         duplicates = self._offset_filters[shard].release_offsets(declined["offset"])

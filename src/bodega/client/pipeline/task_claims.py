@@ -58,10 +58,27 @@ class TaskClaims:
         self._on_recovery = lambda: None  # Otherwise a reference cycle would keep the task's texts and model.
         if self._owns_entries:
             trained, declined, untrained = self.records.split_entries()
+            self.claimer.was_task_declined = 0 < len(declined) == self.records.taken_count
             self.claimer.queue_duplicates(declined, self.records)
             self.claimer.record_declined(len(declined))
             self.claimer.return_entries(untrained)
             (self.claimer.record_acceptance if is_accepted else self.claimer.return_entries)(trained)
+
+    def replace_declined_rows(self) -> bool:
+        """Return whether the claims of the task's declined rows have passed to other rows with their texts.
+
+        That saves a task per row. It makes those declines final, because an update is rejected if it has a
+        record without a claim, so it is done only while the trainer declines everything.
+        """
+        claimer, records = self.claimer, self.records
+        if not claimer.was_task_declined or claimer.hot_queue or records.declined_count < records.taken_count:
+            return False
+        entries = records.split_entries().declined
+        record_indexes = claimer.replace_declined_rows(entries, records)
+        records.set_offsets(
+            np.flatnonzero(np.isin(entries["record_index"], record_indexes)), UNCLAIMED_OFFSET
+        )
+        return bool(record_indexes)
 
     async def recover_claims(self, claimer: Claimer) -> None:
         if self.is_finished or not self._is_progressing():
