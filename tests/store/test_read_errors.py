@@ -1,5 +1,6 @@
 """Copies that fail a read: they are kept until they are replaced, and never counted as intact."""
 
+import asyncio
 import contextlib
 import errno
 import os
@@ -10,6 +11,8 @@ import pytest
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.store_messages import ReadChunk
+from bodega.store import read_timeout
+from bodega.store.blob_storage import BlobStorage
 from bodega.transport.blobs import download_blob
 from tests.store.store_cluster import LARGE_ELEMENT_COUNT, both_sizes, run_scenario
 from tests.store.test_retention import flip_last_bit
@@ -124,3 +127,38 @@ def test_torn_segment_is_deleted_once_the_blobs_that_it_might_hold_have_a_quorum
         await wait_until(lambda: not path.exists())
 
     run_scenario(tmp_path, scenario)
+
+
+def test_upload_leaves_a_store_whose_reads_hang(tmp_path, monkeypatch):
+    read_chunk, readers = BlobStorage.read_chunk, []
+
+    async def hang_on_first_store(storage, *arguments):
+        readers.append(storage)
+        if storage is readers[0]:
+            await asyncio.sleep(3600)
+        return await read_chunk(storage, *arguments)
+
+    async def scenario(cluster):
+        async with asyncio.timeout(30):
+            _, key = await cluster.submit_update("a")
+        assert readers
+        assert len(await cluster.find_stores(key)) >= 2
+
+    monkeypatch.setattr(BlobStorage, "read_chunk", hang_on_first_store)
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT)
+
+
+def test_upload_completes_if_every_read_outlasts_the_initial_timeout(tmp_path, monkeypatch):
+    read_chunk = BlobStorage.read_chunk
+
+    async def read_slowly(*arguments):
+        await asyncio.sleep(0.3)
+        return await read_chunk(*arguments)
+
+    async def scenario(cluster):
+        _, key = await cluster.submit_update("a")
+        assert len(await cluster.find_stores(key)) >= 2
+
+    monkeypatch.setattr(read_timeout, "_MIN_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(BlobStorage, "read_chunk", read_slowly)
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT)

@@ -24,6 +24,7 @@ from bodega.store.blob_format import DAMAGE_ERRNOS, STORE_FORMAT_VERSION, BlobIn
 from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_log import SEGMENT_SUFFIX, BlobLog
 from bodega.store.partial_upload import BLOB_SUFFIX, PARTIAL_SUFFIX, PartialUpload, check_digest
+from bodega.store.read_timeout import ReadTimeout
 from bodega.store.settings import StoreSettings
 
 logger = logging.getLogger(__name__)
@@ -73,6 +74,7 @@ class BlobStorage:
         self._unsynced_blobs: dict[BlobKey, bytes] = {}  # In the log's queue. They are replicated meanwhile.
         # The newest chunks that wait for replication, by upload and offset. Older ones are read again.
         self._unsent_chunks: dict[tuple[PartialUpload, int], bytes] = {}
+        self._read_timeout = ReadTimeout()
         self.log = BlobLog(self._directory, disk, self.index, settings)
 
     async def load_files(self) -> None:
@@ -160,21 +162,26 @@ class BlobStorage:
             )
 
     async def read_written_chunk(self, info: BlobInfo, offset: int) -> bytes:
-        """Read from a blob that may still be partial. Raise LookupError if the chunk is not there."""
+        """Read from a blob that may still be partial.
+
+        Raise LookupError if the chunk is not there, and TimeoutError if the disk's reads hang.
+        """
         data = self._unsynced_blobs.get(info.key)
         if offset < self.get_next_offset(info) and (
             upload := self.partial_uploads.get((info.key, info.byte_count))
         ):
             upload.is_replicated = True
-            data = self._unsent_chunks.pop((upload, offset), None) or await asyncio.to_thread(
-                blob_format.read_chunk, upload.describe_blob(), offset
+            data = self._unsent_chunks.pop((upload, offset), None) or await self._read_timeout.run_read(
+                lambda: asyncio.to_thread(blob_format.read_chunk, upload.describe_blob(), offset)
             )
             if data is None:  # The file was renamed meanwhile, or is damaged.
                 async with upload.lock:
                     if info.key not in self.index.blobs:
                         await self._discard_upload(upload)
         if data is None and (blob := self.index.blobs.get(info.key)):
-            data = await self.read_chunk(blob, offset)
+            data = self._get_recent_blob(info.key) or await self._read_timeout.run_read(
+                lambda: self.read_chunk(blob, offset)
+            )
         if data is None:
             raise LookupError(f"the local copy of {info.name} is gone")
         return data

@@ -165,13 +165,15 @@ class Replicator:
                 return await self._send_blob(replication, peer)
             except LookupError as error:
                 return str(error)
+            except TimeoutError:
+                return "a read of the local copy timed out"
             except BodegaError as error:
                 failure = str(error.with_traceback(None))
                 del replication.peer_offsets[peer]
         return failure
 
     async def _send_blob(self, replication: Replication, peer: str) -> list[BlobReceipt]:
-        """Raise LookupError if the local copy is gone."""
+        """Raise LookupError if the local copy is gone, and TimeoutError if reading it hangs."""
         info, sender = replication.info, self._get_sender(peer)
 
         async def read_chunk(offset: int) -> UploadChunk:

@@ -124,6 +124,7 @@ class Upload:
         self._on_progress = on_progress
         self._is_retry = False
         self._partial_upload_stores: list[str] = []  # The store that took the last chunk, and its replica.
+        self._reported_offset = 0
         self._may_restart = True  # At a store that has no part of the blob.
 
     async def run(self) -> UploadProgress:
@@ -182,7 +183,8 @@ class Upload:
 
         def record_progress(progress: UploadProgress) -> None:
             self._partial_upload_stores = list(filter(None, (store, progress.replica)))
-            self._may_restart = False
+            if progress.next_offset != self._reported_offset:  # A stalled store must not keep the upload.
+                self._reported_offset, self._may_restart = progress.next_offset, False
             self._on_progress(progress.next_offset)
 
         offset = choose_first_offset(len(self._data), self._is_retry)
