@@ -7,6 +7,7 @@ on three cores it failed in 2 of 14 runs.
 change of leader: one failure said "Waiting for the ledger's events: shard-2".
 
 **Fix.** The command keeps its connections, and polls again for 5 s while the cluster does not serve or a count is unknown. A cluster that serves, or is wholly stopped, is reported at once.
-The callers that poll in a loop, such as `up` and the dashboard, are unchanged. So is the test that failed.
+The test that failed is unchanged. A model testing the operator's tools later saw the same false outage in `up --detach`, which connected anew for each poll.
+That wait, which `node add`, `node replace` and `audit` share, now keeps its connections until the topology changes. The dashboard still connects for each poll.
 
 **Test.** `test_handshakes_that_outlast_a_poll_are_no_outage`. **Cost.** `status` takes 5 to 8 s longer during a real outage.

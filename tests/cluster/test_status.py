@@ -51,6 +51,7 @@ def test_handshakes_that_outlast_a_poll_are_no_outage(start_new_cluster, monkeyp
     monkeypatch.setattr(TlsNetwork, "connect", connect_slowly)
     status = json.loads(run_command("status", cluster.path, "--json").stdout)
     assert (status["is_serving"], status["done_tag_count"]) == (True, 0)
+    run_command("up", cluster.path, "--detach", "--timeout-seconds", 20)
 
 
 def test_silent_processes_mean_neither_a_lost_model_nor_a_current_count(start_new_cluster):

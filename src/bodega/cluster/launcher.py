@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator,
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.recovery import reconcile_topology
 from bodega.cluster.revocation import deliver_revocations
-from bodega.cluster.status import Observation, observe_cluster
+from bodega.cluster.status import Observation, iter_observations
 from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
 from bodega.protocol.errors import ConflictError, InputError, OutcomeUnknownError, RetryableError
@@ -63,24 +63,24 @@ async def wait_until_serving(
 ) -> None:
     """Wait until the cluster serves and `process_names`, by default all that run here, have caught up."""
     deadline = asyncio.get_running_loop().time() + timeout_seconds
-    while True:
-        observation = await observe_cluster(cluster)
-        status = observation.status
-        if observation.is_topology_lost:
-            with contextlib.suppress(ConflictError, RetryableError):
-                async with cluster.connect_as_operator() as router:
-                    await reconcile_topology(router)
-        awaited = [
-            process
-            for process in status.processes
-            if (process.pid is not None if process_names is None else process.name in process_names)
-        ]
-        if is_serving(observation) and all(process.is_ready for process in awaited):
-            return
-        if asyncio.get_running_loop().time() > deadline:
-            details = "".join(f"\n- {problem.description}" for problem in status.problems)
-            raise OutcomeUnknownError(f"the cluster does not serve after {timeout_seconds:g} s:{details}")
-        await asyncio.sleep(supervisor.POLL_SECONDS)
+    async with contextlib.aclosing(iter_observations(cluster)) as observations:
+        async for observation in observations:
+            status = observation.status
+            if observation.is_topology_lost:
+                with contextlib.suppress(ConflictError, RetryableError):
+                    async with cluster.connect_as_operator() as router:
+                        await reconcile_topology(router)
+            awaited = [
+                process
+                for process in status.processes
+                if (process.pid is not None if process_names is None else process.name in process_names)
+            ]
+            if is_serving(observation) and all(process.is_ready for process in awaited):
+                return
+            if asyncio.get_running_loop().time() > deadline:
+                details = "".join(f"\n- {problem.description}" for problem in status.problems)
+                raise OutcomeUnknownError(f"the cluster does not serve after {timeout_seconds:g} s:{details}")
+            await asyncio.sleep(supervisor.POLL_SECONDS)
 
 
 async def launch_processes(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncGenerator
 from typing import NamedTuple
 
 import msgspec
@@ -113,6 +114,18 @@ def _is_conclusive(observation: Observation) -> bool:
 async def observe_cluster(cluster: ClusterDirectory) -> Observation:
     async with cluster.connect_as_operator() as router:
         return await _observe_through_router(cluster, router)
+
+
+async def iter_observations(cluster: ClusterDirectory) -> AsyncGenerator[Observation, None]:
+    """Poll over the same connections, since on a busy host the TLS handshakes alone outlast a poll."""
+    while True:
+        # Leaving this block saves a newer topology, and entering it loads one that another command saved.
+        async with cluster.connect_as_operator() as router:
+            observation = await _observe_through_router(cluster, router)
+            while router.topology.version == cluster.read_topology().version:
+                yield observation
+                observation = await _observe_through_router(cluster, router)
+        yield observation
 
 
 async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> Observation:
