@@ -28,3 +28,17 @@ def test_a_newer_format_is_refused_and_left_untouched(create_cluster):
     state_files = {path: path.read_bytes() for path in path.parent.iterdir()}
     assert "format version 99" in run_command("up", cluster.path, "--detach", expected_exit_code=1).stderr
     assert {path: path.read_bytes() for path in path.parent.iterdir()} == state_files
+
+
+def test_audit_does_not_convert_a_stopped_cluster_of_an_earlier_release(create_cluster):
+    def read_files():
+        return {path: path.read_bytes() for path in cluster.path.rglob("*") if path.is_file()}
+
+    cluster = create_cluster(**stored_data.OPTIONS)
+    stored_data.restore_stored_data(cluster)
+    files = read_files()
+    assert "release 0.3.0 or earlier" in run_command("audit", cluster.path, expected_exit_code=2).stderr
+    assert read_files() == files
+    run_command("up", cluster.path, "--detach")
+    run_command("down", cluster.path)
+    assert json.loads(run_command("audit", cluster.path, "--json").stdout)["done_tag_count"] == DONE_COUNT

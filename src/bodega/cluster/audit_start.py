@@ -14,6 +14,7 @@ from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_clus
 from bodega.cluster.recovery import ignore_stopped_witnesses
 from bodega.cluster.status import are_groups_serving
 from bodega.node import layout
+from bodega.node.run_identity import read_store_run_id
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.topology import ProcessRole
@@ -26,6 +27,7 @@ _START_TIMEOUT_SECONDS = 60.0
 @contextlib.asynccontextmanager
 async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
     """Yield the findings of the start."""
+    _check_release(cluster)
     with hold_start_lock(cluster, is_exclusive=True), contextlib.ExitStack() as cleanup:
         for process in cluster.list_local_processes():  # Another copy may have only some of the ports.
             _reserve_address(process.address).close()
@@ -38,6 +40,22 @@ async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
         ]
         cleanup.callback(stop_cluster, cluster)
         yield await _start_for_audit(cluster, reservations)
+
+
+def _check_release(cluster: ClusterDirectory) -> None:
+    """Raise InputError if a start would convert the data, which the earlier release then cannot open."""
+    run_ids = set()
+    for process in cluster.list_local_processes():
+        if process.role == ProcessRole.STORE:
+            directory = layout.get_data_directory(cluster.get_node_directory(process.node), process.name)
+            with contextlib.suppress(OSError):  # The audit reports a failing disk.
+                run_ids.add(read_store_run_id(directory))
+    if run_ids - {None} == {""}:
+        raise InputError(
+            f"{cluster.path} holds data of release 0.3.0 or earlier, which could not open it after this "
+            "audit. Nothing was changed. Run `bodega up --detach` first, which converts it; "
+            "to keep a backup for a rollback, do that with a copy."
+        )
 
 
 def _reserve_address(address: str) -> socket.socket:

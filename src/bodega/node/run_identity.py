@@ -30,13 +30,18 @@ def create_foreign_data_error(data_directory: Path, stored_run_id: str, config: 
     )
 
 
+def read_store_run_id(data_directory: Path) -> str | None:
+    """Return "" if only releases up to 0.3.0 have opened the store, and None without evidence."""
+    with contextlib.suppress(FileNotFoundError, CorruptionError):
+        if text := read_checked_file(data_directory / FORMAT_FILE_NAME, str, STORE_FORMAT_VERSION):
+            return "" if text == _RELEASED_FORMAT_TEXT else text
+    return None
+
+
 def claim_store_directory(disk: Disk, data_directory: Path, config: NodeConfig) -> None:
     path, run_id = data_directory / FORMAT_FILE_NAME, config.manifest.run_id
     with contextlib.suppress(OSError):  # The store reports a failing disk.
-        text = ""
-        with contextlib.suppress(FileNotFoundError, CorruptionError):
-            text = read_checked_file(path, str, STORE_FORMAT_VERSION)
-        if text:
-            check_run_id(data_directory, "" if text == _RELEASED_FORMAT_TEXT else text, config)
-        if text != run_id:
+        if (stored_run_id := read_store_run_id(data_directory)) is not None:
+            check_run_id(data_directory, stored_run_id, config)
+        if stored_run_id != run_id:
             write_checked_file(disk, path, run_id, STORE_FORMAT_VERSION)

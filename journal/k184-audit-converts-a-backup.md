@@ -1,0 +1,9 @@
+# K184: `audit` converted a backup of the previous release
+
+A model testing the operator's tools found it. After an audit of a cold copy from 0.3.0, that release could no longer start the copy.
+
+**Cause.** The audit of a stopped cluster runs ordinary registries, whose leaders append entries in the new format.
+
+**Fix.** It refuses, before it writes anything, if the stores' format files show that only earlier releases have opened them. A later change of format needs its own evidence.
+
+**Test.** `test_audit_does_not_convert_a_stopped_cluster_of_an_earlier_release`. **Cost.** After an upgrade, `up` must precede the first `audit`.
