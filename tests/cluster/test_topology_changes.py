@@ -197,3 +197,11 @@ def test_a_single_node_grows_to_three(start_new_cluster):
     assert "Checked 6 replicas" in run_command("audit", cluster.path).stdout
     kill_node(cluster, "server-1")
     check_model(cluster, CORPORA[0][:100])
+
+
+def test_node_add_returns_while_a_server_is_dead(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=4)
+    terminate_node_processes([cluster.get_node_directory("server-3")])
+    run_command("node", "add", cluster.path, "--timeout-seconds", 60)
+    run_command("node", "remove", cluster.path, "server-3", "--timeout-seconds", 60)
+    wait_until(lambda: get_status(cluster).is_healthy)

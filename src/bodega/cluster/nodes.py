@@ -22,6 +22,7 @@ from bodega.cluster.status import poll_cluster
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.node import topology_changes
 from bodega.node.blob_copies import count_blob_copies, count_version_copies
+from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
 from bodega.node.topology_restore import is_topology_lost
 from bodega.protocol.errors import (
@@ -149,15 +150,36 @@ async def remove_nodes(
 async def wait_until_placed(
     cluster: ClusterDirectory, names: Collection[str], timeout_seconds: float
 ) -> None:
-    """Wait until the processes `names` are active, no replica is moving and the blobs have followed."""
+    """Wait until processes `names` are active, no replica can move further and the blobs have followed."""
 
     async def is_placed(router: Router) -> bool:
         topology = router.topology
-        if topology.retiring_replicas or not set(names).isdisjoint(topology.inactive_processes):
+        if not set(names).isdisjoint(topology.inactive_processes):
+            return False
+        poll = StatusPoll()
+        hosts = {name for group in topology.retiring_replicas for name in topology.get_group_hosts(group)}
+        await poll.ask_processes(router, sorted(hosts), _SUCCESSOR_TIMEOUT_SECONDS)
+        if not all(
+            _awaits_only_silent_voters(topology, group, poll, names) for group in topology.retiring_replicas
+        ):
             return False
         return all(copies.has_quorum for copies in await count_blob_copies(router, topology))
 
     await _wait_for_move(cluster, is_placed, timeout_seconds)
+
+
+def _awaits_only_silent_voters(
+    topology: Topology, group: str, poll: StatusPoll, new_names: Collection[str]
+) -> bool:
+    """Such a move ends only when those voters return, or are replaced or removed."""
+    voters, leader = set(topology.replicas[group]), poll.find_leader(group)
+    silent_voters = voters.difference(poll.statuses, new_names)
+    return (
+        bool(silent_voters)
+        and leader is not None
+        and leader.status.is_membership_committed
+        and voters - silent_voters <= set(leader.status.voters)
+    )
 
 
 async def replace_node(cluster: ClusterDirectory, node: str) -> list[ProcessInfo]:
