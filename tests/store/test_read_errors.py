@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from bodega.cluster.planning import OPERATOR
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.store_messages import ReadChunk
@@ -162,3 +163,13 @@ def test_upload_completes_if_every_read_outlasts_the_initial_timeout(tmp_path, m
     monkeypatch.setattr(read_timeout, "_MIN_TIMEOUT_SECONDS", 0.1)
     monkeypatch.setattr(BlobStorage, "read_chunk", read_slowly)
     run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT)
+
+
+def test_operator_reads_a_recent_blob_from_the_disk(tmp_path):
+    async def scenario(cluster):
+        _, key = await cluster.submit_update("a")
+        store = (await cluster.find_stores(key))[0]
+        with fail_file_calls(cluster.list_files(store), errno.EIO), pytest.raises(NotFoundError):
+            await cluster.create_router(OPERATOR).call_process(store, ReadChunk(*key, 0))
+
+    run_scenario(tmp_path, scenario, collection_interval_seconds=5.0)

@@ -186,9 +186,9 @@ class BlobStorage:
             raise LookupError(f"the local copy of {info.name} is gone")
         return data
 
-    async def read_chunk(self, blob: StoredBlob, offset: int) -> bytes | None:
+    async def read_chunk(self, blob: StoredBlob, offset: int, uses_cache: bool = True) -> bytes | None:
         """Return None, and drop the copy, if it is corrupt."""
-        if data := self._get_recent_blob(blob.info.key):
+        if uses_cache and (data := self._get_recent_blob(blob.info.key)):
             return data
         data = await asyncio.get_running_loop().run_in_executor(None, blob_format.read_chunk, blob, offset)
         if data is None:

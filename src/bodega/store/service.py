@@ -138,7 +138,8 @@ class StoreService:
         start = request.offset % MAX_BLOB_CHUNK_BYTES
         self._member_read_counts[peer.member_number] += 1
         try:
-            data = await self._storage.read_chunk(blob, request.offset - start)
+            uses_cache = peer.role != Role.OPERATOR  # An audit checks the disk.
+            data = await self._storage.read_chunk(blob, request.offset - start, uses_cache)
         finally:
             self._member_read_counts[peer.member_number] -= 1
         if data is None:
