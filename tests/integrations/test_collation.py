@@ -378,6 +378,39 @@ def test_further_calls_do_not_change_a_batch_that_shares_its_memory_with_an_item
     assert (batch.data.tolist(), batch.indexes) == ([[2]], [0])
 
 
+def test_collator_may_fill_a_preallocated_tensor():
+    buffer, items = torch.zeros(2, 1), [torch.tensor([1.0]), torch.tensor([2.0])]
+    batch = collate_batch(lambda items: torch.stack(items, out=buffer[: len(items)]), items, [0, 1])
+    assert (batch.data.tolist(), batch.indexes) == ([[1], [2]], [0, 1])
+
+
+def test_items_that_differ_only_in_raw_texts_all_count():
+    def collate_texts(texts):
+        return {
+            "labels": torch.ones(len(texts)),
+            "texts": texts,
+            "positions": torch.arange(max(map(len, texts))),
+        }
+
+    assert collate_batch(collate_texts, ["one", "three"], [0, 1]).indexes == [0, 1]
+
+
+@pytest.mark.parametrize("block_size", [3, 12])
+def test_packer_that_keeps_its_remainder_is_refused(block_size):
+    tokens = []
+
+    def collate_texts(texts):
+        tokens.extend("".join(texts).encode())
+        return torch.tensor([tokens.pop(0) for _ in range(len(tokens) // block_size * block_size)]).view(
+            -1, block_size
+        )
+
+    # The rows of one batch may add up by chance.
+    batches = (collate_batch(collate_texts, ["aaaa", "bbbb"], [0, 1]) for _ in range(3))
+    with pytest.raises(bodega.InputError, match="unknown which records it left out"):
+        list(batches)
+
+
 def test_one_of_two_equal_items_may_be_left_out():
     assert collate_batch(pack_items, [{"input_ids": [1] * 4} for _ in range(3)], [0, 1, 2]).indexes == [0, 1]
 

@@ -15,7 +15,7 @@ import torch
 
 import bodega
 from bodega.integrations.collation import collate_batch
-from bodega.integrations.pytorch import TaskDataset, iter_steps, submit_weights
+from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from tests.integrations.known_gap import check_gap, expect_gap
 from tests.integrations.test_plain_loops import Learner, select_checkpoint_without_loading_it
 from tests.integrations.test_step_account import (
@@ -153,3 +153,18 @@ def test_rows_of_a_text_that_the_transform_declines_share_a_task(counting_run, t
             dataset, optimizer = TaskDataset(task, lambda _: None), torch.optim.SGD(model.parameters())
             assert not list(iter_steps(dataset, optimizer, batch_size=1))
     check_gap(task_count <= 2, f"{len(rows)} rows took {task_count} tasks")
+
+
+def test_dropped_rows_are_noticed_if_the_label_is_the_first_field(counting_run, client):
+    load_weights((loop := Loop(client)).task, loop.model)
+    dataset = TaskDataset(loop.task, lambda row: (-1, row["id"]))
+    for ((_, ids),) in iter_steps(dataset, loop.optimizer, batch_size=5):
+        loop.train_steps([[ids[1:]]])
+    check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))
+
+
+def test_checkpoint_that_is_copied_before_the_first_step_is_refused(counting_run, client):
+    loop = Loop(client)
+    loop.model.counts.data += 1  # A checkpoint that has all records.
+    loop.train_steps(itertools.islice(loop.iter_steps(), 1))
+    check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))

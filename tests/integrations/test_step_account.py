@@ -272,6 +272,29 @@ def test_rows_that_the_loop_body_drops_are_declined(counting_run, loop, batch_si
     assert counting_run.fetch_counts() == [index % 3 > 0 for index in range(RECORD_COUNT)]
 
 
+def test_dropped_rows_are_declined_with_shifted_labels_and_two_calls(counting_run, loop):
+    load_weights(loop.task, loop.model)
+    dataset = TaskDataset(loop.task, lambda row: torch.tensor([row["id"], 100]))
+    for (tokens,) in iter_steps(dataset, loop.optimizer, batch_size=5):
+        for _ in range(2):
+            (loop.model(tokens[1:, :-1], labels=tokens[1:, 1:])["loss"] / 2).backward()
+        loop.optimizer.step()
+    assert loop.submit_and_finish() == sum(counting_run.fetch_counts()) == 36
+
+
+class ScriptableModel(CountingModel):
+    def forward(self, input_ids):
+        return self.counts[input_ids]
+
+
+def test_model_can_be_scripted_during_an_iteration(counting_run):
+    with counting_run.create_client() as client:
+        loop = Loop(client, ScriptableModel)
+        for (ids,) in itertools.islice(loop.iter_steps(1), 1):
+            for model in (loop.model, copy.deepcopy(loop.model)):
+                assert torch.jit.script(model)(ids).equal(loop.model(ids))
+
+
 def test_dropped_row_of_an_unknown_item_is_refused(loop):
     def collate_ids(ids):
         return torch.tensor(sorted(ids))[:, None]

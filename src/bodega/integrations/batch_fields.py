@@ -18,6 +18,8 @@ def copy_containers(value: Any, *, copies_arrays: bool = False) -> Any:
         value.update({name: copy_value(field) for name, field in value.items()})
     elif type(value) in (list, tuple):
         value = type(value)(value if _is_token_list(value) else map(copy_value, value))
+    elif copies_arrays and isinstance(value, tuple) and hasattr(value, "_make"):
+        value = value._make(map(copy_value, value))
     elif copies_arrays and isinstance(value, torch.Tensor | np.ndarray):
         value = value.clone() if isinstance(value, torch.Tensor) else value.copy()
     return value

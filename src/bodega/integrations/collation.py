@@ -32,6 +32,8 @@ _MAX_BLOCK_SIZE = 2**17
 _MIN_ITEM_SIZE = 32
 _MIN_COPY_COUNT = 8
 
+_REPEAT_COUNT = 8
+
 
 class CollatedBatch(NamedTuple):
     """An item in neither list, such as one beyond the last full block of a packer, may fit another batch."""
@@ -53,7 +55,8 @@ def collate_batch(collate_items: Collator, items: list[Any], indexes: list[int])
     probe = _CollatorProbe(collate_items, items)
     if not items:
         return CollatedBatch(probe.try_collator([]), [], absent_indexes, [], has_ordered_rows=False)
-    data = collate_items(copy_containers(items))
+    # A further call may overwrite an array that the collator has preallocated.
+    data = copy_containers(collate_items(copy_containers(items)), copies_arrays=True)
     kept, deferred = probe.find_kept_positions(data, list(range(len(items))))
     rejected = sorted(set(range(len(items))).difference(kept, deferred))
     kept_indexes, rejected_indexes, unused_indexes = (
@@ -78,6 +81,8 @@ class _CollatorProbe:
     def find_kept_positions(self, data: Any, positions: list[int]) -> tuple[list[int], list[int]]:
         """Return the positions of the items in `data`, and of those that only lacked room in it."""
         if _is_empty(data):
+            if not self._repeats_row_count(data):
+                raise _create_state_error(len(positions), _get_shape(data))
             return [], positions if self._accepts_copies(self._select_items(positions)) else []
         tokens = {position: find_tokens(self._items[position]) for position in positions}
         batch_tokens = find_tokens(data)
@@ -107,7 +112,8 @@ class _CollatorProbe:
             item_tokens = [ids for ids in tokens.values() if ids is not None]
             has_all_tokens = item_tokens and token_count >= sum(map(np.size, item_tokens))
             is_flat = item_tokens and np.ndim(batch_tokens) == 1
-            if row_counts and not has_all_tokens and (is_flat or not has_row_per_item):
+            is_complete = has_all_tokens or (has_row_per_item and not is_flat)
+            if row_counts and not (is_complete and self._repeats_row_count(data)):
                 self._check_size_depends_on_items(data, positions, suspects)
             return positions, []
         left_out = [position for position in positions if position not in kept]
@@ -125,7 +131,7 @@ class _CollatorProbe:
             return True  # A list of the items, or images, which are expensive to collate again.
         if rows and len(shape) > 1 and all(ids is not None for ids in tokens):
             return len(rows) == len(tokens) and min(map(_compute_agreement, rows, tokens)) > 0.5
-        row_counts = [sum(_get_shape(self.try_collator([item]))[:1]) for item in self._items]
+        row_counts = [_count_rows(self.try_collator([item])) for item in self._items]
         return all(map(np.size, rows)) and all(row_counts) and sum(row_counts) == shape[0]
 
     def _remove_replaced_positions(self, data: Any, positions: list[int]) -> list[int]:
@@ -137,12 +143,12 @@ class _CollatorProbe:
         for row, position in enumerate(positions):
             key = _serialize_batch([field[row] for field in fields if len(field) == len(positions)])
             groups.setdefault(key, []).append(position)
-        if len(groups) == len(positions) or (digest := _serialize_batch(fields)) is None:
+        if len(groups) == len(positions) or (digest := _serialize_batch(data)) is None:
             return positions
 
         def gives_all_rows(source: int, group: list[int]) -> bool:
             items = self._replace_items(group, self._items[source])
-            return self._compute_digest(items, compares_only_arrays=True) == digest
+            return self._compute_digest(items) == digest
 
         replaced: set[int] = set()
         for group in groups.values():
@@ -168,11 +174,12 @@ class _CollatorProbe:
         if not has_item_axis and not (
             is_always_smaller and _get_shape(self.try_collator(self._items)) == shape
         ):
-            raise InputError(
-                f"the collator returns another batch for the same {len(positions)} items, and its shape "
-                f"{shape} does not follow from them, so it is unknown which records it left out; use a "
-                "collator that keeps no tokens between calls, and creates no random generator in a call"
-            )
+            raise _create_state_error(len(positions), shape)
+
+    def _repeats_row_count(self, data: Any) -> bool:
+        """A packer that keeps its remainder for the next call returns another block sooner or later."""
+        batches = (self.try_collator(self._items) for _ in range(_REPEAT_COUNT))
+        return all(_count_rows(batch) == _count_rows(data) for batch in batches)
 
     def _ignores_item(self, position: int, digest: bytes | None) -> bool:
         """Return whether the batch has neither this item's tokens nor those of its other fields."""
@@ -276,6 +283,18 @@ def _is_empty(data: Any) -> bool:
 
 def _get_shape(data: Any) -> tuple[int, ...]:
     return next((tuple(field.shape) for field in iter_fields(data)), ())
+
+
+def _count_rows(data: Any) -> int:
+    return 0 if _is_empty(data) else sum(_get_shape(data)[:1])
+
+
+def _create_state_error(item_count: int, shape: tuple[int, ...]) -> InputError:
+    return InputError(
+        f"the collator returns another batch for the same {item_count} items, and its shape {shape} does not "
+        "follow from them, so it is unknown which records it left out; use a collator that keeps no tokens "
+        "between calls, and creates no random generator in a call"
+    )
 
 
 def _count_tokens(data: Any) -> int:

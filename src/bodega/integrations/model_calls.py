@@ -59,6 +59,8 @@ class ModelCalls:
         model._forward_pre_hooks[HOOK_ID] = hook = ModelHook(self._start_call)
         model._forward_hooks[HOOK_ID] = ModelHook(self._finish_call)
         model._forward_hooks_with_kwargs[HOOK_ID] = True
+        _hide_hook(model._forward_pre_hooks)
+        _hide_hook(model._forward_hooks)
         try:
             yield
         finally:
@@ -69,6 +71,7 @@ class ModelCalls:
                     model._forward_hooks_with_kwargs,
                 ):
                     hooks.pop(HOOK_ID, None)
+                    vars(hooks).clear()
 
     def clear_gradients(self) -> None:
         self._pending_calls += self._covered_calls
@@ -96,10 +99,10 @@ class ModelCalls:
         self._pending_calls = []
         return True
 
-    def has_fewer_rows(self, skipped_positions: set[int]) -> bool:
-        """Return whether the calls have fewer rows than the other batches, without waiting for a device."""
+    def has_other_row_count(self, skipped_positions: set[int]) -> bool:
+        """Whether the calls and the other batches differ in rows, without waiting for a device."""
         skipped_count = sum(map(self._row_counts.__getitem__, skipped_positions))
-        return _count_rows(self._covered_calls) < sum(self._row_counts) - skipped_count
+        return _count_rows(self._covered_calls) != sum(self._row_counts) - skipped_count
 
     def find_missing_rows(self) -> set[Row] | None:
         """Return the rows that the gradients do not contain, or None if those are unknown."""
@@ -117,6 +120,8 @@ class ModelCalls:
         if self._has_other_input or not all(map(missing.isdisjoint, matches)):
             return None
         all_fields = [_encode_rows(tensor) for data in self.batches for tensor in list_row_tensors(data)]
+        # Labels may omit a first token.
+        all_fields += [_Rows(field.keys[:, 1:], None) for field in all_fields if field is not None]
         has_known_inputs = all(all(_match_rows(rows, all_fields)) for rows in inputs)
         return missing if has_known_inputs and self.has_only_rows_of(self.batches) else None
 
@@ -140,6 +145,17 @@ class ModelCalls:
         elif numbers := range(self._start_number, get_node_count()):
             inputs = list(map(_encode_rows, list_row_tensors((arguments, options))))
             self._pending_calls.append(_Call(numbers, inputs or [None]))
+
+
+def _hide_hook(hooks: dict[int, Any]) -> None:
+    """TorchScript would compile the hook, also in a copy of the model. A call of the model uses `items`."""
+
+    def get_other_hooks() -> dict[int, Any]:
+        return {hook_id: hook for hook_id, hook in hooks.items() if hook_id != HOOK_ID}
+
+    vars(hooks).update(
+        values=lambda: get_other_hooks().values(), __reduce_ex__=lambda _: (type(hooks), (get_other_hooks(),))
+    )
 
 
 def list_row_tensors(value: Any) -> list[torch.Tensor]:

@@ -96,7 +96,7 @@ class _Step:
     def _find_skipped_batches(self) -> None:
         has_closure = self._digest_before_closure is not None
         positions = self.iteration.find_skipped_positions(has_closure) if self.monitor.has_backward else set()
-        if positions is None or self.calls.has_fewer_rows(positions):
+        if positions is None or self.calls.has_other_row_count(positions):
             rows = self.calls.find_missing_rows()
             if rows is not None and not (rows and self.iteration.has_cleared_gradients):
                 positions = self._exclude_rows(rows, has_all_passes=positions is not None)
