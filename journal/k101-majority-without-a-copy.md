@@ -14,3 +14,5 @@ A shard has three replicas whatever the cluster's size, so one that has two on t
 
 **Cost**, only with five or more servers, by arithmetic and not measured: the stores write 50% more, the traffic between them doubles, retained versions take 50% more space,
 and an upload waits for the slowest of three syncs. With three of five stores down or full, uploads wait; two stores used to be enough.
+
+The fix's tester stopped all uploads by losing a zone with three of five stores, where the registries had a third zone. The quorum is now three only if that many remain after any zone's loss that the ledger survives (tests/node/test_blob_quorum.py).

@@ -11,6 +11,7 @@ A second model still trained `wiki_Test.txt`, `Test_data/` and a link to a parti
 are now splits in any spelling, and so is a capitalized word beside a lower-case `train`. Every directory that supplies a file is checked for a table's log.
 
 **Titles.** `The-Great-Train-Robbery.jsonl` beside `The-Turing-Test.jsonl` is refused, and that stays. The same two files could be a training and a test split, so the
-directory is ambiguous; the extension `.txt` or spaces in the names mark them as titles. Naming the files, as an unquoted shell glob does, reads them.
+directory is ambiguous; the extension `.txt` or spaces in the names mark them as titles, unless the names are otherwise equal or one has a lower-case `train`.
+So `The Train.txt` beside `The Test.txt`, which 0.3.0 read, is now refused too, as the fix's tester showed. Naming the files, as an unquoted shell glob does, reads them.
 
 **Tests.** `test_source_paths.py`, with hand-written table layouts. **Cost.** A few `stat` calls per directory.

@@ -10,3 +10,5 @@ as does `refresh`. The saved version is not adopted, since a restored cluster ma
 **Test.** `tests/cluster/test_moved_machines.py`. **Cost.** One small write per member and topology change. A token may send `GetTopology`, whose answer `DescribeRun` already gave it.
 
 **Limit.** A member or token that reached no process between the first addition and the last removal has no address to try. The error and `node remove` name `member renew`.
+
+The fix's tester found that a short run saved nothing, and that `Client.download_model` ignored the saved addresses. A client now asks for the topology when it opens, and that method reads them. Flower's strategy still needs refreshed credentials.

@@ -33,5 +33,16 @@ def test_old_credentials_and_tokens_follow_moved_machines(start_new_cluster, tmp
             assert process.wait(60) == 0
         finally:
             process.kill()
+    with Client(path, Texts(["first"]), state_directory) as client:
+        assert client.download_model(tmp_path / "model.safetensors").version == 0
     run_command("refresh", *options)
     assert load_credentials(path).topology.processes == cluster.read_topology().processes
+
+
+def test_a_command_that_polls_nothing_saves_new_addresses(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(shard_count=1, settings=FAST_SETTINGS)
+    cluster.add_member("library", path := tmp_path / "library.toml")
+    run_command("node", "add", cluster.path)
+    source = write_json_lines(tmp_path / "a.jsonl", ["first"])
+    run_command("overlap", source, "--credentials", path, "--state-directory", tmp_path / "state")
+    assert b"server-4-gateway" in (tmp_path / "state" / "topology").read_bytes()

@@ -18,10 +18,11 @@ from bodega.client.optimizer_steps import count_optimizer_steps, remove_step_lis
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.record_filter import RecordFilter
+from bodega.client.saved_topology import add_saved_addresses
 from bodega.client.settings import ClientSettings
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
-from bodega.client.state_directory import compute_slot_id
+from bodega.client.state_directory import compute_slot_id, get_default_state_directory
 from bodega.client.statistics import Statistics
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.task import AsyncTask, await_on_loop, check_positive_integer
@@ -74,6 +75,7 @@ class AsyncClient:
         if record_filter is not None and not callable(record_filter):
             raise InputError(f"{record_filter=} must be a function of a record's fields")
         self.credentials = load_credentials(credentials)
+        self._state_root = None if state_directory is None else Path(state_directory).absolute()
         self._cached_corpus: CachedCorpus | None = None
         options = SourceOptions(
             text_field=text_field, encoding=encoding, format=format, skip_invalid=skip_invalid
@@ -284,7 +286,9 @@ class AsyncClient:
 
         If aggregation has stalled, raise NotFoundError, or with `allow_incomplete` write the newest version.
         """
-        router = MemberRouter(create_runtime(bind_to_run(self.credentials)), self.credentials.topology)
+        state_root = self._state_root or get_default_state_directory(self.credentials)
+        credentials = await run_in_thread(add_saved_addresses, self.credentials, state_root)
+        router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
         async with contextlib.AsyncExitStack() as cleanup:
             cleanup.push_async_callback(router.close)
             check_identity(self.credentials.tls)

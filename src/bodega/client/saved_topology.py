@@ -45,6 +45,7 @@ def add_saved_addresses(credentials: Credentials, state_root: Path) -> Credentia
 async def save_topology_changes(router: Router, credentials: Credentials, directory: Path) -> None:
     """Run until cancelled. `directory` is the caller's slot of the state directory."""
     version = credentials.topology.version
+    router.schedule_topology_refresh()  # A short run gets no poll's reply, which would announce a change.
     while True:
         await router.topology_changed.wait_until(lambda: router.topology.version > version)  # noqa: B023
         saved, version = _SavedTopology(credentials.manifest.run_id, router.topology), router.topology.version

@@ -132,7 +132,15 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
         node_domains = {self.processes[store].node: domain for store, domain in self._failure_domains.items()}
         node_counts = Counter(node_domains.values())
         minority_count = (len(self.replicas.get(LEDGER_GROUP, ())) - 1) // 2
-        remaining_count = len(node_domains) - max([minority_count, *node_counts.values()])
+        voters = (
+            self.processes[name] for name in self.replicas.get(LEDGER_GROUP, ()) if name in self.processes
+        )
+        voter_counts = Counter(voter.zone for voter in voters)
+        zones = {self.processes[store].node: self.processes[store].zone for store in self.active_stores}
+        zone_sizes = [
+            size for zone, size in Counter(zones.values()).items() if voter_counts[zone] <= minority_count
+        ]
+        remaining_count = len(node_domains) - max([minority_count, *node_counts.values(), *zone_sizes])
         if minority_count >= 2 and remaining_count >= BLOB_REPLICA_COUNT:
             return BLOB_REPLICA_COUNT
         return 2 if len(node_counts) > 1 else 1

@@ -1,4 +1,4 @@
-# `audit` checked a fresh update in memory instead of on disk
+# K186: `audit` checked a fresh update in memory instead of on disk
 
 `test_the_bytes_of_a_pending_update_are_checked` failed once: the audit passed although the update's only copy had been overwritten.
 
