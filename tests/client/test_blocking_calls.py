@@ -34,6 +34,7 @@ def test_blocking_call_on_the_event_loop_thread_is_refused(create_member):
     async def call_blocking_task():
         async with bodega.AsyncClient(credentials, data) as client:
             task = (await anext(client.iter_tasks())).create_blocking_task()
+            assert task.load_model()  # The caller's event loop is not the client's, so this cannot deadlock.
             with pytest.raises(bodega.InputError, match="event loop thread"):
                 asyncio.run_coroutine_threadsafe(load_model(task), task._loop).result()
 

@@ -45,8 +45,9 @@ def test_rate_falls_when_updates_stop():
     assert rate.records_per_second < 5
 
 
-def test_rate_is_unknown_until_the_slow_members_have_submitted():
-    estimator, members = RateEstimator(), [(250, 2, 0), *3 * [(50, 82, 0)]]
+@pytest.mark.parametrize("interval_seconds", [2, 16])
+def test_rate_is_unknown_until_the_slow_members_have_submitted(interval_seconds):
+    estimator, members = RateEstimator(), [(250, interval_seconds, 0), *3 * [(50, 82, 0)]]
     rates = [estimator.add_summary(time, summarize_run(members, time)) for time in range(0, 200, 2)]
     assert rates[-1] is not None
     assert all(rate.records_per_second == pytest.approx(400, rel=0.2) for rate in rates if rate)

@@ -40,3 +40,18 @@ def test_highest_term_leads_until_its_process_is_lost():
         assert table.is_isolated()
 
     run_in_virtual_time(check_leaders())
+
+
+def test_group_is_unreachable_without_a_timeout_if_the_gateway_is_cut_off():
+    async def check_leaders():
+        table = LeaderTable(lambda group: ["a", "b", "c"])
+        table.record_events("a", GroupEvents({"ledger": 2}, {}))
+        table.set_failed_processes({"a", "b"})
+        assert table.is_unreachable("ledger")
+        assert table.is_isolated()
+        table.set_failed_processes({"a"})
+        assert not table.is_unreachable("ledger")
+        table.hidden_leaders["ledger"] = "a"
+        assert table.is_unreachable("ledger")
+
+    run_in_virtual_time(check_leaders())

@@ -123,6 +123,16 @@ def test_labels_may_be_masked_with_a_private_generator():
     assert collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2]).indexes == [0, 1, 2]
 
 
+def test_flattened_tokens_may_be_masked_with_a_private_generator():
+    generator = torch.Generator().manual_seed(0)
+
+    def collate_texts(texts):
+        ids = torch.tensor([list("".join(texts).encode())])
+        return ids.masked_fill(torch.rand(ids.shape, generator=generator) < 0.5, 0)
+
+    assert collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2]).indexes == [0, 1, 2]
+
+
 def train_first_task(client, collate_ids, **options):
     """Return the counts of trained and of declined records."""
     dataset, optimizer = start_task(task := next(client.iter_tasks()), model := CountingModel())
@@ -291,9 +301,10 @@ def test_packer_with_a_seeded_generator_is_exact_and_draws_the_same_numbers(crea
         assert batch.indexes == sorted(set(batch.data["input_ids"].flatten().tolist()) - {0})
 
 
-def test_untokenized_item_that_another_replaces_is_left_out():
+@pytest.mark.parametrize("choose_value", [max, operator.itemgetter(0)])
+def test_untokenized_item_that_another_replaces_is_left_out(choose_value):
     def collate_values(values):
-        return torch.tensor([value if value > 0 else max(values) for value in values])
+        return torch.tensor([value if value > 0 else choose_value(values) for value in values])
 
     batch = collate_batch(collate_values, [1.0, -1.0, 2.0, -2.0], [0, 1, 2, 3])
     assert (batch.indexes, batch.rejected_indexes) == ([0, 2], [1, 3])

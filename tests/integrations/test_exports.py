@@ -158,3 +158,16 @@ def test_change_of_frozen_weights_is_refused_beyond_rounding(start_client, dtype
         for function in (load_weights, submit_weights):
             with pytest.raises(bodega.InputError, match=r"base_layer\.weight' no longer matches"):
                 function(task, model)
+
+
+def test_download_without_a_random_pooler_is_refused_in_a_run_of_release_0_3(
+    start_client, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(initial_model, "check_base_checkpoint", lambda *_: None)
+    monkeypatch.setattr(adapters, "AdapterLayout", lambda *fields, **_: AdapterLayout(*fields))
+    transformers.BertForMaskedLM(transformers.BertConfig(**SIZES)).save_pretrained(tmp_path / "base")
+    base_model = transformers.BertForSequenceClassification.from_pretrained(tmp_path / "base")
+    model = peft.get_peft_model(base_model, peft.LoraConfig(task_type="SEQ_CLS"))
+    with start_client(model) as client, pytest.raises(bodega.InputError, match="pooler"):
+        client.download_model(tmp_path / ADAPTER_FILE_NAME)
+    assert not (tmp_path / ADAPTER_FILE_NAME).exists()

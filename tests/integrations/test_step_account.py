@@ -393,6 +393,7 @@ def move_steps(steps):
     [
         (CountingModel, iter),
         (CountingModel, move_steps),
+        (CountingModel, lambda steps: (batches for batches in steps)),
         (ModelWithoutHooks, iter),
         (ModelWithoutHooks, lambda steps: (batches for batches in steps)),
     ],

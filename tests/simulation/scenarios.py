@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import functools
 import os
 import shutil
@@ -203,12 +204,12 @@ async def submit_prepared_update_after_takeover(cluster):
     assert await holder.look_up_texts(TEXTS[1:]) == {TagState.UNCLAIMED}
 
 
-@register_scenario(lease_seconds=2.0)
-async def race_requests_against_expiry(cluster):
+async def race_requests(cluster, offset_count, create_renewing_member):
     """Send a renewal, a claim or a submit at each of many times around the end of a lease."""
 
     async def race_request(kind, number):
-        member = await ScriptedMember(cluster).open_session()
+        member = create_renewing_member() if kind == "renew" else ScriptedMember(cluster)
+        await member.open_session()
         expiry_time = cluster.scheduler.now + cluster.shape.lease_seconds
         request = await member.prepare_update(create_texts(f"{kind} {number}", 2))
         await asyncio.sleep(expiry_time - 0.1 + 0.015 * number - cluster.scheduler.now)
@@ -220,11 +221,24 @@ async def race_requests_against_expiry(cluster):
         return kind, False
 
     kinds = ("renew", "claim", "submit")
-    numbers = range(60)  # Two ticks, and the pauses for these overdue renewals, delay the expiry up to 0.6 s.
+    numbers = range(offset_count)
     outcomes = await asyncio.gather(*(race_request(kind, number) for kind in kinds for number in numbers))
     assert set(outcomes) == {(kind, has_won) for kind in kinds for has_won in (True, False)}
     all_texts = [text for kind in kinds for number in numbers for text in create_texts(f"{kind} {number}", 2)]
     start_client(cluster, all_texts + create_texts("late", len(numbers)), delay_seconds_per_record=0)
+
+
+@register_scenario(lease_seconds=2.0)
+async def race_requests_against_expiry(cluster):
+    """One member's overdue renewals do not stop the clock, so the leases end at most 0.34 s late."""
+    member = ScriptedMember(cluster)
+    await race_requests(cluster, 30, lambda: copy.copy(member))
+
+
+@register_scenario(lease_seconds=2.0)
+async def race_requests_against_expiry_with_a_paused_clock(cluster):
+    """Each member's overdue renewal pauses the clock for 1/300 of a lease, which adds up to 0.4 s."""
+    await race_requests(cluster, 60, lambda: ScriptedMember(cluster))
 
 
 @register_scenario(progress_timeout_seconds=5.0)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
@@ -108,6 +109,53 @@ def test_slow_reconnection_causes_another_handshake_only_after_ten_seconds(
         await member.router.close()
 
     check_scenario(run_faults)
+
+
+@pytest.mark.parametrize(("handshake_seconds", "expected_dial_count"), [(0.9, 1), (8, 2), (1000, 2)])
+def test_slow_first_handshake_causes_one_other_after_a_second(handshake_seconds, expected_dial_count):
+    async def run_faults(cluster):
+        member, dial_times = ScriptedMember(cluster), []
+        network = member.router.runtime.network
+        connect = network.connect
+
+        async def connect_slowly(process, start_handshake):
+            dial_times.append(cluster.scheduler.now)
+            channel = start_handshake()
+            await asyncio.sleep(handshake_seconds if len(dial_times) == 1 else 0)
+            await connect(process, lambda: channel)
+
+        network.connect = connect_slowly
+        await asyncio.wait_for(member.open_session(), 2)
+        assert len(dial_times) == expected_dial_count
+        assert all(dial_time >= dial_times[0] + 1 for dial_time in dial_times[1:])
+        await member.router.close()
+
+    check_scenario(run_faults)
+
+
+def test_first_connection_staggers_its_handshakes_while_all_are_slow():
+    """With n pending, the next starts after 1/n s, so that two paused gateways cost under 2 s."""
+
+    async def run_faults(cluster):
+        member, dials = ScriptedMember(cluster), []
+        network = member.router.runtime.network
+        connect = network.connect
+
+        async def connect_slowly(process, start_handshake):
+            dials.append((process.name, cluster.scheduler.now))
+            channel = start_handshake()
+            await asyncio.sleep(8)
+            await connect(process, lambda: channel)
+
+        network.connect = connect_slowly
+        await asyncio.wait_for(member.open_session(), 12)
+        await member.router.close()
+        names, dial_times = zip(*dials, strict=True)
+        assert len(set(names)) == len(names)
+        for pending_count, (previous_time, dial_time) in enumerate(itertools.pairwise(dial_times), 1):
+            assert dial_time - previous_time >= 1 / pending_count
+
+    check_scenario(run_faults, node_count=6)
 
 
 def test_all_members_reconnect_without_losing_a_lease_or_delaying_an_expiry():
@@ -314,3 +362,27 @@ def test_only_gateways_speak_for_members_and_for_nobody_else():
             await call_ledger(gateway, close, owner)
 
     check_scenario(run_faults)
+
+
+@pytest.mark.parametrize(("dead_node_count", "loss_probability"), [(2, 0.0), (0, 0.1)])
+def test_takeover_is_in_time_under_faults_that_the_checker_excuses(dead_node_count, loss_probability):
+    """Every group keeps a majority."""
+
+    async def run_faults(cluster):
+        await (await ScriptedMember(cluster).open_session()).claim_texts(TEXTS)
+        waiter = start_client(cluster, TEXTS, delay_seconds_per_record=0)
+        async with asyncio.timeout(cluster.shape.lease_seconds + 30):
+            await asyncio.sleep(1)
+            topology = cluster.router.topology
+            voter_nodes = [topology.processes[name].node for name in topology.replicas[SHARD_GROUP]]
+            other_node = min(set(cluster.nodes) - set(voter_nodes))
+            for node in [cluster.find_leader(SHARD_GROUP).peer.name, other_node][:dead_node_count]:
+                for server in cluster.get_node_servers(node):
+                    server.kill(loses_power=True)
+            cluster.network.conditions.loss_probability = loss_probability
+            while not cluster.recording.trained_texts:
+                await asyncio.sleep(0.1)
+        cluster.clear_faults()
+        await cluster.wait_until(lambda: waiter.has_settled)
+
+    check_scenario(run_faults, node_count=5, lease_seconds=30.0)

@@ -285,6 +285,11 @@ def test_successors_are_warm_and_groups_return_one_at_a_time_with_loaded_filters
             cluster, create_texts("record", 600), records_per_update=25, delay_seconds_per_record=0.01
         )
         await cluster.wait_until(lambda: client.has_settled)
+        for group in groups:  # The successor is not deferred: it has every committed entry without a wait.
+            leader, successor = (
+                get_host(cluster.servers[name])._get_replica(group).core for name in replicas[group][:2]
+            )
+            assert successor.log.last_index >= leader.commit_index
         for group in groups:
             for name in replicas[group][:2]:
                 shard = get_host(cluster.servers[name]).get_state_machine(group)
@@ -342,13 +347,14 @@ def test_failover_needs_no_handshake_and_the_steady_state_no_ping():
         gateways = member.router.gateways
         await cluster.wait_until(lambda: sum(link.is_connected for link in gateways.links) == 3, 16)
         await asyncio.sleep(0.5)
-        cluster.network.filter_frame = lambda source, _, frame: (
-            b"Ping" not in frame or not pings.append(source)
+        cluster.network.filter_frame = lambda source, destination, frame: (
+            b"Ping" not in frame or not pings.append((source, destination))
         )
         async with member.keep_renewing():
             await asyncio.sleep(16)
-        assert member.name not in pings
-        assert len(pings) <= 2 * (SHAPE.node_count + 2)  # Stores and the aggregator check their gateways.
+        # Every 10 s, each store checks its own node's gateway, and the aggregator two gateways.
+        assert [source for source, destination in set(pings) if source != destination] == 2 * ["aggregator-1"]
+        assert max(collections.Counter(pings).values()) <= 2
         cluster.clear_faults()
         member.router.runtime.network.connect = lambda *_: asyncio.Future()
         first_process = gateways.current.process

@@ -91,8 +91,8 @@ def test_uploads_and_publication_go_on_after_a_zone_is_lost(monkeypatch, zone, c
     check_scenario(scenario, ZONED_SHAPE)
 
 
-@pytest.mark.parametrize(("node_count", "quorum_size"), [(4, 2), (7, 3)])
-def test_receipts_from_one_zone_are_refused(node_count, quorum_size):
+@pytest.mark.parametrize(("node_count", "zone_size", "quorum_size"), [(4, 2, 2), (5, 2, 3), (7, 3, 3)])
+def test_receipts_from_one_zone_are_refused(node_count, zone_size, quorum_size):
     async def scenario(cluster, member):
         request = await member.prepare_update(["text"])
         data = create_update(cluster, ["text"])
@@ -103,7 +103,7 @@ def test_receipts_from_one_zone_are_refused(node_count, quorum_size):
             (await member.router.call_process(f"{node}-store", chunk)).receipts[0]
             for node in list_zone_nodes(cluster, "zone-1")
         ]
-        assert len(receipts) == len(request.blob_receipts) == quorum_size
+        assert (len(receipts), len(request.blob_receipts)) == (zone_size, quorum_size)
         with pytest.raises(ConflictError, match="no quorum"):
             await member.router.call_leader(msgspec.structs.replace(request, blob_receipts=receipts))
         assert (await member.router.call_leader(request)).accepted

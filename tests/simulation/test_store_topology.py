@@ -38,8 +38,11 @@ async def list_remaining_stores(cluster, stores):
     return [store for store in stores if store in cluster.router.topology.processes]
 
 
-@pytest.mark.parametrize("remedy", ["start", "forget"])
-def test_removal_waits_for_a_retained_version_on_silent_stores(remedy):
+@pytest.mark.parametrize(("node_count", "remedy"), [(4, "start"), (4, "forget"), (5, "start")])
+def test_removal_waits_for_a_retained_version_on_silent_stores(node_count, remedy):
+    """With five servers there are three receipt stores, which also have all copies of the newest version."""
+    missing_versions = "1" if node_count == 4 else "1, 2"
+
     async def scenario(cluster, member):
         await member.train_texts(["first"])
         retained = await cluster.router.call_leader(GetModelVersion(1, 10.0))
@@ -49,7 +52,7 @@ def test_removal_waits_for_a_retained_version_on_silent_stores(remedy):
         stores = retained.weight_locations[0].receipt_stores
         await retire_silent_stores(cluster, stores)
         [blocker] = [blocker async for blocker in nodes.iter_removal_blockers(cluster.router)]
-        assert "no responding store has: 1." in blocker
+        assert f"no responding store has: {missing_versions}." in blocker
         if remedy == "start":
             for store in stores:
                 cluster.servers[store].start()
@@ -61,7 +64,7 @@ def test_removal_waits_for_a_retained_version_on_silent_stores(remedy):
             [1, 2] if remedy == "start" else [2]
         )
 
-    check_scenario(scenario, replace(SHAPE, node_count=4))  # The most servers with two receipt stores.
+    check_scenario(scenario, replace(SHAPE, node_count=node_count))
 
 
 def test_update_on_stores_that_are_being_removed_can_be_skipped():

@@ -2,6 +2,7 @@
 
 import random
 
+import numpy as np
 import pytest
 import rbcl
 
@@ -10,6 +11,7 @@ from bodega.protocol.manifest import TagScheme
 from bodega.tagging import libsodium, ristretto255, x25519
 from bodega.tagging.kernel.field import P
 from bodega.tagging.kernel.library import Kernel
+from bodega.tagging.kernel.targets import GROUP_SIZE, TARGET_VARIABLE, list_supported_targets
 from bodega.tagging.oprf import GROUP_ORDER, load_suite, split_batch
 from tests.tagging.key_cluster import evaluate_batch
 
@@ -128,15 +130,20 @@ def test_invalid_ristretto255_keys_are_refused():
         *((ristretto255, name) for name in ["encode_signed_products", "decode_signed_products"]),
     ],
 )
-def test_self_test_fails_with_one_faulty_lane_in_any_stage(monkeypatch, suite, stage_name):
-    run_stage = Kernel._run_stage
+@pytest.mark.parametrize("target", list_supported_targets(), ids=lambda target: target.name)
+def test_self_test_fails_with_one_faulty_lane_in_any_stage(monkeypatch, target, suite, stage_name):
+    monkeypatch.setenv(TARGET_VARIABLE, target.name)
+    # The lowest bit of a double is a fraction of a limb's unit, which may be rounded off without harm.
+    run_stage, fault_mask = Kernel._run_stage, np.uint64(2**40 if target.has_double_limbs else 1)
 
     def run_faulty_stage(kernel, stage, *arguments):
         output = run_stage(kernel, stage, *arguments)
-        output[1, 13::16] ^= stage.__name__ == stage_name
+        output[1, column] ^= fault_mask * (stage.__name__ == stage_name)
         return output
 
     suite.run_self_test()
     monkeypatch.setattr(Kernel, "_run_stage", run_faulty_stage)
-    with pytest.raises(InvariantError, match="kernel"):
-        suite.run_self_test()
+    monkeypatch.setattr("secrets.token_bytes", random.Random(0).randbytes)
+    for column in range(GROUP_SIZE):  # noqa: B007
+        with pytest.raises(InvariantError, match="kernel"):
+            suite.run_self_test()

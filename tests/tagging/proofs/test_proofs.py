@@ -9,6 +9,7 @@ import functools
 import importlib
 import inspect
 import itertools
+import math
 import operator
 import random
 import types
@@ -292,11 +293,17 @@ def test_proof_rejects_mutant(prove, target, old_text, new_text):
 def test_limb_bounds_hold_in_every_stage_and_wider_ones_are_refused(target):
     """Generation is the proof: every operation checks its interval, and every loop its invariant."""
     assert "multiply_points" in stages.generate_module(target)
-    wider_target = dataclasses.replace(target)
-    increase = 2**48 if target.has_double_limbs else 1
-    vars(wider_target)["operand_bounds"] = [bound + increase for bound in target.operand_bounds]
-    with pytest.raises(BoundError):
+
+    def generate_with_bounds(bounds):
+        wider_target = dataclasses.replace(target)
+        vars(wider_target)["operand_bounds"] = bounds
         stages.generate_module(wider_target)
+
+    max_bounds = target.operand_bounds
+    if target.has_double_limbs:  # Their bound is what a carry leaves. Products are exact up to 2^51/sqrt(3).
+        generate_with_bounds(max_bounds := [math.isqrt(2**102 // 3) - 1] * target.limb_count)
+    with pytest.raises(BoundError):
+        generate_with_bounds([bound + 1 for bound in max_bounds])
 
 
 @pytest.mark.parametrize(
