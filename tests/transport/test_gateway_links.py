@@ -143,6 +143,39 @@ def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes)
     check_deployment(run_scenario, is_balanced=True)
 
 
+@pytest.mark.parametrize(
+    "other_connection_counts",
+    [
+        (0, 2, 0),
+        pytest.param(
+            (0, 2, 2),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="K98: a standby is closed before its replacement connects",
+            ),
+        ),
+    ],
+)
+def test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway(other_connection_counts):
+    async def run_scenario(deployment):
+        def count_connections(index):
+            own_count = sum(
+                not channel.is_closed and channel.transport.remote.endpoint.peer.name == "abc"[index]
+                for channel in deployment.throttles
+            )
+            return other_connection_counts[index] + own_count
+
+        deployment.backend_indexes = itertools.repeat(0)
+        await deployment.open_standbys()
+        deployment.backend_indexes = (min(range(3), key=count_connections) for _ in itertools.count())
+        deployment.servers[0].publish_report(CUT_OFF)
+        await asyncio.sleep(140)
+        assert not deployment.links.current.report.defects
+
+    check_deployment(run_scenario, is_balanced=True)
+
+
 @pytest.mark.parametrize(("is_balanced", "max_dial_count"), [(True, 30), (False, 0)])
 def test_defect_of_all_gateways_causes_few_handshakes(is_balanced, max_dial_count):
     async def run_scenario(deployment):
