@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Role
@@ -11,6 +12,7 @@ from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.shard_messages import RegisterTags
 from bodega.protocol.store_messages import BlobChunk, ReadChunk
 from bodega.simulation.deterministic.network import Endpoint
+from bodega.transport.blobs import BlobReader, ByteRange
 from tests.simulation.scripting import ScriptedMember, create_texts
 from tests.simulation.test_consensus_scenarios import check_scenario
 from tests.simulation.test_gateway_scenarios import measure_longest_claim
@@ -18,19 +20,23 @@ from tests.transport.slow_links import ReceiveThrottle
 
 
 def throttle_gateways(monkeypatch, bytes_per_second):
+    throttle_connections(monkeypatch, bytes_per_second, lambda role, _: role == Role.GATEWAY)
+
+
+def throttle_connections(monkeypatch, bytes_per_second, is_throttled):
     connect = Endpoint.connect
 
     async def connect_slowly(endpoint, process, protocol_factory):
         channel = protocol_factory()
         await connect(endpoint, process, lambda: channel)
-        if endpoint.peer.role == Role.GATEWAY:
+        if is_throttled(endpoint.peer.role, process.name):
             ReceiveThrottle(channel.transport, bytes_per_second)
             ReceiveThrottle(channel.transport.remote, bytes_per_second)
 
     monkeypatch.setattr(Endpoint, "connect", connect_slowly)
 
 
-def serve_zeros(cluster, read_offsets):
+def serve_zeros(cluster, read_offsets, store_index=0):
     """Return a store that has a blob "zeros", and never answers a read of the blob "hung"."""
 
     async def read_chunk(peer, request):
@@ -41,7 +47,7 @@ def serve_zeros(cluster, read_offsets):
         read_offsets.append(request.offset)
         return BlobChunk(2**30, bytes(MAX_BLOB_CHUNK_BYTES))
 
-    store = cluster.router.topology.active_stores[0]
+    store = cluster.router.topology.active_stores[store_index]
     handlers = cluster.servers[store].server.rpc_server.handlers
     read_stored_chunk, handlers[ReadChunk] = handlers[ReadChunk], read_chunk
     return store
@@ -95,4 +101,33 @@ def test_queued_registrations_are_sent_once_and_delay_no_claim(monkeypatch):
         await member.router.close()
 
     throttle_gateways(monkeypatch, 2**16)
+    check_scenario(run_faults)
+
+
+@pytest.mark.parametrize(
+    ("slow_link", "max_seconds", "max_read_count"),
+    [("store", 7, 21), ("gateway", 160, 21), ("member", 150, 20)],
+)
+def test_download_leaves_a_slow_store_and_duplicates_few_reads(
+    monkeypatch, slow_link, max_seconds, max_read_count
+):
+    stores, read_offsets = [], []
+
+    def is_throttled(role, process_name):
+        if slow_link == "member":
+            return role == Role.MEMBER
+        return role == Role.GATEWAY and (slow_link == "gateway" or process_name in stores[:1])
+
+    async def run_faults(cluster):
+        member = ScriptedMember(cluster)
+        store_count = len(cluster.router.topology.active_stores)
+        stores.extend(serve_zeros(cluster, read_offsets, index) for index in range(store_count))
+        location, range_bytes = BlobLocation("zeros", bytes(32), (stores[0],)), 5 * MAX_BLOB_CHUNK_BYTES
+        ranges = [ByteRange(location, index * range_bytes, (index + 1) * range_bytes) for index in range(4)]
+        async with asyncio.timeout(max_seconds):
+            assert len([chunk async for chunk in BlobReader(member.router).iter_chunks(ranges)]) == 20
+        assert len(read_offsets) <= max_read_count
+        await member.router.close()
+
+    throttle_connections(monkeypatch, MAX_BLOB_CHUNK_BYTES / 7, is_throttled)
     check_scenario(run_faults)

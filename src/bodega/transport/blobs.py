@@ -17,7 +17,7 @@ from bodega.protocol.errors import (
     NotFoundError,
     RetryableError,
 )
-from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import (
     MAX_BATCH_BLOBS,
     BlobChunk,
@@ -100,6 +100,8 @@ class BlobReader:
         self._router = router
         self._excluded_store = excluded_store
         self._window = ChunkWindow()
+        self._hedge_delay_seconds = CALL_TIMEOUT_SECONDS
+        self._slow_stores: set[str] = set()  # Another store answered a hedged read before them.
 
     async def copy_blob(
         self, location: BlobLocation, write_chunk: Callable[[int, BlobChunk], object]
@@ -185,13 +187,13 @@ class BlobReader:
             stores = rank_by_distance(self._router, random.sample(receipt_stores, len(receipt_stores)))
             for store in self._iter_sources(byte_range.location, sources + stores):
                 try:
-                    chunk = await self._router.call_process(store, request)
+                    source, chunk = await self._request_chunk(store, request, receipt_stores)
                 except NotFoundError:
                     absent_stores.add(store)
                 except RetryableError:
                     pass
                 else:
-                    sources[:] = [store]
+                    sources[:] = [source]
                     return chunk
             await self._router.refresh_topology()
             replicas = topology.get_blob_stores(name, receipt_stores)
@@ -201,15 +203,56 @@ class BlobReader:
             else:
                 await asyncio.sleep(_MAX_BACKOFF_SECONDS * random.uniform(0.2, 1.0))
 
+    async def _request_chunk(
+        self, store: str, request: ReadChunk, receipt_stores: tuple[str, ...]
+    ) -> tuple[str, BlobChunk]:
+        """Return the store that answered first and its chunk, or raise the error of `store`.
+
+        A gateway does not time out a read whose queue advances. So a member hedges a slow read at another
+        replica, unless its own link is the bottleneck. The delay follows the winner's latency, so that
+        few reads are duplicated if all stores are slow.
+        """
+        router, loop = self._router, asyncio.get_running_loop()
+        if not isinstance(router, MemberRouter):
+            return store, await router.call_process(store, request)
+        start_time = loop.time()
+        calls = [read := router.start_call(store, request, CALL_TIMEOUT_SECONDS)]
+        try:
+            while True:
+                wait_start_time = loop.time()
+                await asyncio.wait(calls, timeout=self._hedge_delay_seconds)
+                if read.done():
+                    return store, read.result()
+                channels = router.gateways.current.channels.values()
+                if all(channel.slow_transfer_time < wait_start_time for channel in channels):
+                    break
+            replicas = [*receipt_stores, *router.topology.get_blob_stores(request.blob_name, receipt_stores)]
+            for replica in self._rank_stores(name for name in dict.fromkeys(replicas) if name != store):
+                hedge_time = loop.time()
+                calls.append(hedge := router.start_call(replica, request, CALL_TIMEOUT_SECONDS))
+                await asyncio.wait([read, hedge], return_when=asyncio.FIRST_COMPLETED)
+                if read.done():
+                    break
+                if hedge.exception() is None:
+                    self._slow_stores = self._slow_stores - {replica} | {store}
+                    self._hedge_delay_seconds = max(CALL_TIMEOUT_SECONDS, 2 * (loop.time() - hedge_time))
+                    return replica, hedge.result()
+            chunk = await read
+            self._hedge_delay_seconds = 2 * (loop.time() - start_time)
+            return store, chunk
+        finally:
+            cancel_futures(calls)
+
     def _rank_stores(self, stores: Iterable[str]) -> list[str]:
         processes = self._router.topology.processes
+        stores = sorted(stores, key=lambda store: store in self._slow_stores)
         return self._router.health.rank_peers(store for store in stores if store in processes)
 
     def _iter_sources(self, location: BlobLocation, likely_stores: list[str]) -> Iterator[str]:
         """Yield all stores: after a topology change, a blob may be outside those that should hold it."""
         topology = self._router.topology
         asked_stores = {self._excluded_store}
-        for store in self._rank_stores(likely_stores):
+        for store in self._rank_stores(name for name in likely_stores if name not in self._slow_stores):
             if store not in asked_stores and not self._router.health.is_suspect(store):
                 asked_stores.add(store)
                 yield store
