@@ -67,8 +67,9 @@ the product were caught in 30 s runs on one host:
 | One claim in 50 ignores the done index | P1, P2, P3, P5, P6 |
 | The aggregator folds one update twice | P1, P3 |
 
-A blind spot: P4 excuses the time in which a group does not answer, so a needless outage passes. Stall 1 was found only
-by comparing the printed outages with the faults. Do that after every run.
+A blind spot: P4 excused all time in which a group did not answer, so a needless outage passed. Stall 1 was found only
+by comparing the printed outages with the faults. Now P4 excuses an outage only during a recorded fault that may cost a majority.
+An outage under 30 s that delays no takeover past its limit still passes, so compare them after every run.
 
 ## Stalls
 

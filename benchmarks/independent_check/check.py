@@ -68,6 +68,10 @@ class Checker:
             key: [(start, end) for start, end in itertools.pairwise(times) if end - start > OUTAGE_SECONDS]
             for key, times in history.probe_times.items()
         }
+        self._excused_outages = {
+            key: intersect_intervals(outages, history.run.majority_faults)
+            for key, outages in self.outages.items()
+        }
         self._tags_by_offset = {}
         self._sessions_by_process = collections.defaultdict(list)
         for session in history.sessions.values():
@@ -86,12 +90,20 @@ class Checker:
         self._check_notices()
         self._check_holders()
         self._check_rejoins()
+        self._check_outages()
         for tag_bytes, tag in self.history.tags.items():
             self._check_tag(tag_bytes.hex(), tag)
 
     def _require(self, condition, rule: str, *details) -> None:
         if not condition:
             self.violations[rule].append(details)
+
+    def _check_outages(self) -> None:
+        """Such an outage breaks P4 whether or not a sampled tag is waiting."""
+        for key, outages in self.outages.items():
+            for start, end in outages:
+                seconds = self._count_available_seconds(*key, start, end)
+                self._require(seconds <= TAKEOVER_SECONDS, "P4: an outage despite a majority", key, seconds)
 
     def _check_verdicts(self) -> None:
         history = self.history
@@ -412,11 +424,19 @@ class Checker:
             self._count_available_seconds(machine, shard, start_time, stop_time),
         )
 
-    def _count_available_seconds(self, machine: str, shard: int, start: float, end: float) -> float:
-        outages = self.outages.get((machine, shard), []) + self.outages.get((machine, "ledger"), [])
+    def _count_available_seconds(self, machine: str, shard: int | str, start: float, end: float) -> float:
+        excused = self._excused_outages
+        outages = excused.get((machine, shard), []) + excused.get((machine, "ledger"), [])
         return (end - start) - sum(
             max(0.0, min(end, stop) - max(start, begin)) for begin, stop in merge_intervals(outages)
         )
+
+
+def intersect_intervals(
+    first: list[tuple[float, float]], second: list[tuple[float, float]]
+) -> list[tuple[float, float]]:
+    overlaps = ((max(a[0], b[0]), min(a[1], b[1])) for a, b in itertools.product(first, second))
+    return [(start, end) for start, end in overlaps if start < end]
 
 
 def merge_intervals(intervals: list[tuple[float, float]]) -> list[tuple[float, float]]:

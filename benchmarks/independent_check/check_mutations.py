@@ -161,6 +161,11 @@ def round_export(history: History) -> None:
     history.run.model[COPIES_NAME].view(np.uint32)[:] &= 0xFFFF0000
 
 
+def add_outage_without_fault(history: History) -> None:
+    times = next(iter(history.probe_times.values()))
+    times += [times[-1] + 60]
+
+
 SUM_MUTATIONS = {
     "P1: the ledger lists another update than was sent": partial(set_first_entry, "session_id", -1),
     "P2: an update is in two sessions": resend_without_verdict,
@@ -179,6 +184,7 @@ SUM_MUTATIONS = {
     "P2: trained without a lease, or again": train_without_lease,
     "P3: a job never finished": lambda history: history.events["finish"].clear(),
     "P3: finished with an untrained record": lose_accepted_update,
+    "P4: an outage despite a majority": add_outage_without_fault,
     "P4: late takeover of a registered tag": ignore_registered_tag,
     "P4: still claimed": keep_claim,
     "P5: a claim vanished": lambda history: add_answer(history, UNCLAIMED, 0.001),

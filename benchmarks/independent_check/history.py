@@ -28,6 +28,7 @@ class Run(NamedTuple):
     ledger: dict
     audit: dict
     model: dict[str, np.ndarray]
+    majority_faults: list[tuple[float, float]]  # The intervals in which a group may have lacked a majority.
 
 
 class Answer(NamedTuple):
@@ -88,7 +89,9 @@ def load_run(directory: Path) -> Run:
         streams.append(Stream(path.parent.name, job, int(pid), decode_events(path.read_bytes())[0]))
     ledger, audit = (json.loads((directory / f"{name}.json").read_text()) for name in ("ledger", "audit"))
     model = safetensors.numpy.load_file(directory / "model.safetensors")
-    return Run(streams, ledger, audit, model)
+    faults_path = directory / "majority_faults.json"
+    majority_faults = json.loads(faults_path.read_text()) if faults_path.exists() else [(0.0, math.inf)]
+    return Run(streams, ledger, audit, model, majority_faults)
 
 
 def split_tags(data: bytes) -> list[bytes]:

@@ -20,7 +20,7 @@ for slot in 0 1 2 3 4; do
 done
 trap 'python -m bodega down "$directory/cluster"' EXIT
 python -m bodega up "$directory/cluster" --detach
-python "$scripts/server_faults.py" "$directory/cluster" "$seed" "$duration_seconds" &
+python "$scripts/server_faults.py" "$directory/cluster" "$seed" "$duration_seconds" "$directory/run" &
 faults_pid=$!
 python "$scripts/drive.py" --members "$directory/members" --history "$directory/run/local" \
     --work "$directory/work" --seed "$seed" --text-clients 2 --bulk-clients 3 --duration-seconds "$duration_seconds"

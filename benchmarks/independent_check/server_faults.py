@@ -1,6 +1,7 @@
-"""Injects faults into a cluster on this host: `server_faults.py CLUSTER_DIRECTORY SEED DURATION_SECONDS`.
+"""Injects faults on this host: `server_faults.py CLUSTER_DIRECTORY SEED DURATION_SECONDS RUN_DIRECTORY`.
 
-Each fault ends, and the cluster becomes healthy, before the next begins.
+Each fault ends, and the cluster becomes healthy, before the next begins. majority_faults.json gets the
+intervals in which a group may have lacked a majority.
 """
 
 import contextlib
@@ -16,7 +17,8 @@ import threading
 import time
 from pathlib import Path
 
-FAULTS = ("kill", "kill gateway", "pause", "wipe", "corrupt", "kill two", "kill all")
+MAJORITY_FAULTS = ("kill two", "kill all")
+FAULTS = ("kill", "kill gateway", "pause", "wipe", "corrupt", *MAJORITY_FAULTS)
 FAULT_SECONDS = 8
 HEALTH_TIMEOUT_SECONDS = 120
 
@@ -81,11 +83,16 @@ def inject_fault(cluster: str, fault: str, generator: random.Random) -> None:
 def main() -> None:
     generator, stop_time = random.Random(sys.argv[2]), time.monotonic() + float(sys.argv[3])
     threading.Thread(target=evict_index_files, args=[sys.argv[1]], daemon=True).start()
+    intervals = []
     for fault in itertools.cycle(generator.sample(FAULTS, len(FAULTS))):
         time.sleep(FAULT_SECONDS / 2)
         if time.monotonic() > stop_time:
             break
+        start_time = time.time()
         inject_fault(sys.argv[1], fault, generator)
+        if fault in MAJORITY_FAULTS:
+            intervals.append((start_time, time.time()))
+    Path(sys.argv[4], "majority_faults.json").write_text(json.dumps(intervals))
 
 
 if __name__ == "__main__":
