@@ -266,6 +266,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K139: An undeclared buffer was replaced with its rounded download](k139-rounded-buffer.md)
 - [K140: A survivor that lost its lease dropped its takeovers](k140-takeover-after-own-expiry.md)
 - [K141: The Node.js client took over only after all of its other work](k141-node-client-takeover.md)
+- [K143: Each distinct row of a declined text took a task](k143-declined-rows-take-a-task-each.md)
 - [K144: A task that skipped `load_model` got a seventh of its share](k144-task-without-load-model.md)
 - [K145: `train` ignored SIGTERM while every store was paused](k145-sigterm-during-a-download.md)
 - [K146 and K147: two failing simulator seeds](k146-failing-simulator-seeds.md)
@@ -277,6 +278,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K152: a forked ledger made an intact shard refuse all requests](k152-forked-ledger-stops-a-shard.md)
 - [K155: Documented ways to leave out an item raised TypeError or KeyError](k155-items-left-out-crash.md)
 - [K156: `iter_steps` kept the optimizers of finished tasks](k156-optimizers-in-reference-cycles.md)
+- [K157: Editing weights through `load_state_dict` is refused (open)](k157-edit-through-load-state-dict.md)
 - [K160: The task after an outage started from the version before it](k160-prefetch-before-an-outage.md)
 - [K161: After an upgrade, the old clients' tasks halved every share](k161-tasks-before-an-upgrade.md)
 - [K162: A delayed `OpenSession` counted as a lost lease](k162-late-opening.md)
@@ -296,6 +298,10 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K179: moving all machines stranded members, `refresh` and tokens](k179-moved-machines.md)
 - [K180: `is_complete` was briefly true](k180-briefly-complete.md)
 - [K181: Starved registries lose leaderships to each other (open)](k181-elections-on-starved-registries.md)
+- [K183: a store whose reads hung stopped the members that uploaded to it](k183-hung-reads-on-one-store.md)
+- [K184: `audit` converted a backup of the previous release](k184-audit-converts-a-backup.md)
+- [K185: `node add` blocked while a server was dead](k185-node-add-with-a-dead-server.md)
+- [K186: `audit` checked a fresh update in memory instead of on disk](k186-audit-of-a-cached-update.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost on the whole job](cost-of-the-fixes.md)

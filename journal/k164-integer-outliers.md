@@ -12,3 +12,5 @@ not scaled by the task's size. The median counts as at least the update's record
 **Tests.** `test_huge_integer_delta_is_refused` in `tests/client/test_buffers.py`, and `test_integers_are_limited_by_the_median_or_a_count_per_record` in `tests/ledger/test_outliers.py`.
 
 **Cost.** Stores read the integer tensors. One more field in receipts, stored blobs and the ledger's entries; earlier ones count as 0.
+
+**Still open.** The fix's tester added 10¹² to integers that the others leave constant, since norms of 0 are no samples. And a true token counter is now refused if a member's records are over 120 times as long as the others'.

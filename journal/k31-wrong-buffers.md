@@ -22,3 +22,5 @@ an F32 delta errs by only 6e-8 of the base. The tests follow the one in the last
 | 32 members | 0.4622 | 0.4624 |
 | 256 members, 4 rounds; 8 rounds | 1.034; 0.768 | 0.946; 0.746 |
 | 256 members, simultaneous start | 1.093 | 0.989 |
+
+**Still open.** The fix's tester showed that the refusal also hits a running mean whose values are all positive, which 0.3.0 accepted. Exempting names that end in `mean` has not been tried.

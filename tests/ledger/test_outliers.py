@@ -161,3 +161,9 @@ def test_first_update_with_a_root_mean_square_of_20_is_refused(ledger):
 def test_integers_are_limited_by_the_median_or_a_count_per_record(ledger, other_norm, max_norm):
     assert all(submit_norms(ledger, dict.fromkeys([1, 2, 3], other_norm), "integer_norm"))
     assert submit_norms(ledger, {4: max_norm, 5: max_norm + 1}, "integer_norm") == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K164: norms of 0 are no samples")
+def test_huge_change_of_constant_integers_is_refused(ledger):
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], 0.0), "integer_norm")
+    assert submit_norms(ledger, {4: 1e9}, "integer_norm") == [False]
