@@ -23,4 +23,4 @@ an F32 delta errs by only 6e-8 of the base. The tests follow the one in the last
 | 256 members, 4 rounds; 8 rounds | 1.034; 0.768 | 0.946; 0.746 |
 | 256 members, simultaneous start | 1.093 | 0.989 |
 
-**Still open.** The fix's tester showed that the refusal also hits a running mean whose values are all positive, which 0.3.0 accepted. Exempting names that end in `mean` has not been tried.
+**A regression.** The fix's tester showed that the refusal also hit a running mean whose values are all positive. A mean is subtracted, so only its absolute error matters, and names that end in `mean` are now exempt (`test_positive_running_mean_may_approach_zero`).

@@ -197,7 +197,6 @@ def test_huge_integer_delta_is_refused(start_new_cluster, tmp_path, element_coun
                 assert task.submit({"counts": counts * 2**60 if is_huge else -counts}).accepted
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="K31: every positive buffer counts as a divisor")
 def test_positive_running_mean_may_approach_zero(config):
     base, value = (np.array(values, get_dtype("BF16")) for values in ([0.05, 0.4], [0.0005, 0.41]))
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"running_mean": base})))

@@ -144,9 +144,10 @@ def _recover_buffer_value(
         if array.shape == base.shape and np.array_equal((array - base).astype(delta.dtype), delta):
             return array.copy()
     value: npt.NDArray[Any] = base + delta.astype(base.dtype)
-    # A positive statistic is a divisor, so its relative error matters. This allows up to 1/8.
+    # A positive statistic other than a mean is a divisor, so its relative error is limited, to 1/8.
     if (
         delta.itemsize == 2
+        and not name.endswith("mean")
         and (base > 0).all()
         and (abs(value) < 4 * np.spacing(abs(delta)))[delta < 0].any()
     ):
