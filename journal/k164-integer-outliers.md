@@ -9,8 +9,14 @@
 **Fix.** Receipts have a third norm, of the integers' deltas. `--max-ratio` and `--max-buffer-rms` apply to it. In the floats' norm, BatchNorm's counters would hide the weights, and the buffers' is
 not scaled by the task's size. The median counts as at least the update's record count, since a counter depends on the member's batch size.
 
-**Tests.** `test_huge_integer_delta_is_refused` in `tests/client/test_buffers.py`, and `test_integers_are_limited_by_the_median_or_a_count_per_record` in `tests/ledger/test_outliers.py`.
+**Tests.** `test_huge_integer_delta_is_refused` in `tests/client/test_buffers.py`, and `test_integers_are_limited_by_the_median_or_a_count_per_token` in `tests/ledger/test_outliers.py`.
 
 **Cost.** Stores read the integer tensors. One more field in receipts, stored blobs and the ledger's entries; earlier ones count as 0.
 
-**Still open.** The fix's tester added 10¹² to integers that the others leave constant, since norms of 0 are no samples. And a true token counter is now refused if a member's records are over 120 times as long as the others'.
+**Two faults of that fix.** Its tester added 10¹² to integers that the others leave constant, since norms of 0 were no samples. And a true token counter was refused if a member's records were over 120 times as long as the others'.
+
+- A norm of 0 is now a sample if the update changes a float. A zero update shows nothing, and neither does an entry of an earlier release, whose integers were not measured.
+- The median counts as at least the update's tokens. If it states none, or the run weighs by records, 8,192 per record stand for them.
+
+The last four tests of `tests/ledger/test_outliers.py` show this. The limit is looser for small changes: one norm cannot tell a counter from a table of indexes, so any change that a token counter could make passes.
+Each member has one more sample in the live state. Until three other members have one, only `--max-buffer-rms` applies, as for buffers (K43).

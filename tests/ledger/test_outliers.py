@@ -157,13 +157,29 @@ def test_first_update_with_a_root_mean_square_of_20_is_refused(ledger):
     assert not ledger.submit_update(1, norm=200.0).accepted
 
 
-@pytest.mark.parametrize(("other_norm", "max_norm"), [(1.0, 3000.0), (500.0, 15_000.0)])
-def test_integers_are_limited_by_the_median_or_a_count_per_record(ledger, other_norm, max_norm):
+@pytest.mark.parametrize(
+    ("other_norm", "work", "max_norm"),
+    [(1.0, 1, 3000.0), (500.0, 1, 15_000.0), (0.0, 1000, 30_000.0), (0.0, 0, 30.0 * 100 * 8192)],
+)
+def test_integers_are_limited_by_the_median_or_a_count_per_token(ledger, other_norm, work, max_norm):
     assert all(submit_norms(ledger, dict.fromkeys([1, 2, 3], other_norm), "integer_norm"))
-    assert submit_norms(ledger, {4: max_norm, 5: max_norm + 1}, "integer_norm") == [True, False]
+    assert submit_norms(ledger, {4: max_norm, 5: max_norm + 1}, "integer_norm", work=work) == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K164: norms of 0 are no samples")
 def test_huge_change_of_constant_integers_is_refused(ledger):
     submit_norms(ledger, dict.fromkeys([1, 2, 3], 0.0), "integer_norm")
     assert submit_norms(ledger, {4: 1e9}, "integer_norm") == [False]
+
+
+@pytest.mark.parametrize("states_work", [False, True])
+def test_token_counter_of_a_member_with_long_records_is_accepted(ledger, states_work):
+    for member, token_count in enumerate([1600, 1600, 1600, 100 * 2**17], 1):
+        assert ledger.submit_update(member, integer_norm=token_count, work=token_count * states_work).accepted
+
+
+@pytest.mark.parametrize(("rule_version", "norm"), [(3, 1.0), (4, 0.0)])
+def test_unmeasured_or_zero_update_does_not_show_that_integers_are_constant(ledger, rule_version, norm):
+    ledger.apply_command(commands.TimelineCommand(2, rule_version))
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], norm))
+    ledger.apply_command(commands.TimelineCommand(3, 4))
+    assert submit_norms(ledger, {4: 1e9}, "integer_norm") == [True]

@@ -19,6 +19,7 @@ MIN_OTHER_MEMBER_COUNT = 3  # With fewer samples, one member would set the media
 _MAX_SAMPLE_NORM = 1e100  # Keeps scaled samples finite.
 _MAX_REPORTED_MEMBER_COUNT = 256
 _MAX_WORK_SCALING = 4.0  # Beyond that by records, since the ledger cannot verify work.
+_UNSTATED_TOKENS_PER_RECORD = 2**13  # For the limit on the integers of an update that states no work.
 _MIN_MODEL_FRACTION = 1 / 60  # The default ratio then admits half of the initial model's norm.
 _MIN_REFERENCE_RMS = 0.1  # For an initial model at or near zero, which does not show the weights' scale.
 
@@ -72,12 +73,20 @@ class OutlierDetector:
         self._deltas.add_sample(member_number, sample)
         self._buffers.add_sample(member_number, _create_buffer_sample(buffer_norm))
 
-    def check_integers(self, member_number: int, sample: NormSample) -> Outlier | None:
-        """Add the sample of an update's integer deltas, and return a limit that it exceeds."""
+    def check_integers(self, member_number: int, sample: NormSample, float_norm: float) -> Outlier | None:
+        """Add the sample of an update's integer deltas, and return a limit that it exceeds.
+
+        A norm of 0 is a sample if the floats have changed: training then leaves the integers constant.
+        """
         limits = self._state.limits
-        self._integers.add_sample(member_number, sample)
-        # Whatever the others' batch sizes are, a counter may add 1 for each record.
-        median = max(self._integers.compute_median(member_number, sample), sample.record_count)
+        self._integers.add_sample(
+            member_number, sample, allows_zero=self.rule_version >= 4 and float_norm > 0
+        )
+        if not sample.norm:
+            return None
+        # Whatever the others' batch sizes and record lengths are, a counter may add 1 per record or token.
+        token_count = sample.work or _UNSTATED_TOKENS_PER_RECORD * sample.record_count
+        median = max(self._integers.compute_median(member_number, sample), sample.record_count, token_count)
         for max_norm, kind in (
             (limits.max_ratio * median, LimitKind.RATIO),
             (limits.max_buffer_rms * self._norm_per_rms, LimitKind.BUFFER_RMS),
@@ -123,9 +132,9 @@ class _SampleTable:
         self._samples = samples
         self._load_columns()
 
-    def add_sample(self, member_number: int, sample: NormSample) -> None:
+    def add_sample(self, member_number: int, sample: NormSample, allows_zero: bool = False) -> None:
         previous = self._samples.get(member_number)
-        if sample.norm <= (previous.norm if previous else 0.0):
+        if not (sample.norm or allows_zero) or (previous and sample.norm <= previous.norm):
             return
         sample = msgspec.structs.replace(sample, norm=min(sample.norm, _MAX_SAMPLE_NORM))
         if previous is None:

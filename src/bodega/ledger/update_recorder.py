@@ -67,7 +67,7 @@ class UpdateRecorder:
         sample = NormSample(command.norm, command.work, command.record_count)
         self._add_sample(member_number, sample, command.buffer_norm)
         integer_sample = NormSample(command.integer_norm, command.work, command.record_count)
-        integer_outlier = self.outliers.check_integers(member_number, integer_sample)
+        integer_outlier = self.outliers.check_integers(member_number, integer_sample, command.norm)
         outlier = self.outliers.find_outlier(member_number, sample, command.buffer_norm) or integer_outlier
         if outlier:
             refusal = Refusal(command.session_id, command.update_id, outlier)
