@@ -20,13 +20,41 @@ def test_overlap_verdict_is_repeated_after_the_session_ends_and_a_restart(ledger
     overlapping = [msgspec.structs.replace(first, update_id=f"u{index}") for index in range(20)]
     for command in [*overlapping, *[overlapping[-1]] * 20]:
         assert ledger.apply_command(command).rejection == Rejection.OFFSETS_ALREADY_ACCEPTED
-    assert len(ledger.live.overlaps[1]) == MAX_REFUSAL_COUNT
     assert ledger.submit_update(1).accepted
     ledger.apply_command(CloseCommand(1, 1))
     asyncio.run(ledger.database.save_state(ledger.live))
     with contextlib.closing(Ledger(tmp_path)) as restarted:
-        for command in overlapping[-MAX_REFUSAL_COUNT:]:
+        for command in overlapping:
             assert restarted.apply_command(command).rejection == Rejection.OFFSETS_ALREADY_ACCEPTED
+
+
+def test_rejections_of_many_sessions_are_repeated_to_their_member_around_a_checkpoint(ledger, tmp_path):
+    rejected_commands, expected_verdicts = [], []
+
+    def reject_updates():
+        ledger.advance_time(0, [Opening(1, "")])
+        ledger.apply_command(first := ledger.create_acceptance(1, session_id=ledger.live.position))
+        outlier = ledger.create_acceptance(1, norm=1e9, session_id=first.session_id)
+        for command in (outlier, msgspec.structs.replace(first, update_id="overlap")):
+            rejected_commands.append(command)
+            expected_verdicts.append(ledger.apply_command(command))
+        ledger.apply_command(CloseCommand(first.session_id, 1))
+
+    async def reject_during_checkpoint():
+        asyncio.get_running_loop().call_soon(reject_updates)
+        await ledger.database.save_state(ledger.live)
+
+    for _ in range(2 * MAX_REFUSAL_COUNT):
+        reject_updates()
+    asyncio.run(reject_during_checkpoint())
+    assert list(map(ledger.apply_command, rejected_commands)) == expected_verdicts
+    asyncio.run(ledger.database.save_state(ledger.live))
+    (snapshot_directory := tmp_path / "snapshot").mkdir()
+    asyncio.run(ledger.database.copy_to(snapshot_directory))
+    with contextlib.closing(Ledger(snapshot_directory)) as replica:
+        assert list(map(replica.apply_command, rejected_commands)) == expected_verdicts
+        other_command = msgspec.structs.replace(rejected_commands[0], member_number=2)
+        assert replica.apply_command(other_command).rejection == Rejection.SESSION_EXPIRED
 
 
 @pytest.mark.parametrize(("rule_version", "expected_lost_count"), [(3, 1), (4, 0)])

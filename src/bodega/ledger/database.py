@@ -1,6 +1,7 @@
 """The ledger's SQLite file: the live state and the recent history, saved in one transaction.
 
 Older rows are *sealed*: moved to segments, so that the file's size does not grow with the run's length.
+Rejections are not sealed: only a faulty trainer or client causes many.
 
 SQLite has no checksums, so every value carries its own, and a scrub checks the B-trees. A checksum
 cannot prove that a row is absent, so a lookup by key reads two copies of the index.
@@ -19,12 +20,12 @@ import msgspec
 
 from bodega.ledger.database_errors import translate_errors
 from bodega.ledger.encoding import encode_parts, iter_slices
-from bodega.ledger.history import UpdateEntry, add_row_digests
+from bodega.ledger.history import RejectionKey, UpdateEntry, add_row_digests
 from bodega.ledger.live_state import LiveState
 from bodega.ledger.segments import MODELS, TABLES, UPDATES, RowT, SegmentManifest, Segments, Table
 from bodega.ledger.settings import LedgerSettings
 from bodega.protocol.errors import CorruptionError
-from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion, Verdict
 from bodega.raft.errors import is_resource_error
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
 from bodega.runtime.disk import Disk
@@ -46,7 +47,14 @@ CREATE TABLE IF NOT EXISTS updates (
     UNIQUE (session_id, update_id)
 );
 CREATE INDEX IF NOT EXISTS updates_second_index ON updates (session_id, update_id);
+CREATE TABLE IF NOT EXISTS rejections (
+    session_id INTEGER, member_number INTEGER, update_id TEXT, value BLOB NOT NULL,
+    PRIMARY KEY (session_id, member_number, update_id)
+) WITHOUT ROWID;
 """
+_FIND_REJECTION_QUERY = (
+    "SELECT value FROM rejections WHERE session_id = ? AND member_number = ? AND update_id = ?"
+)
 _FIND_UPDATE_QUERY = " UNION ALL ".join(
     f"SELECT value FROM updates INDEXED BY {index} WHERE session_id = :session_id AND update_id = :update_id"
     for index in ("sqlite_autoindex_updates_1", "updates_second_index")
@@ -72,6 +80,7 @@ class LedgerDatabase:
         self._unsaved_updates: dict[tuple[int, str], UpdateEntry] = {}
         self._recent_updates: list[AcceptedUpdate] = []  # The unsaved ones, after some saved ones.
         self._unsaved_models: list[ModelVersion] = []
+        self._unsaved_rejections: dict[RejectionKey, Verdict] = {}
         with self._translate_errors():
             self._reader = sqlite3.connect(self._path, check_same_thread=False)
 
@@ -100,6 +109,16 @@ class LedgerDatabase:
 
     def add_model(self, model: ModelVersion) -> None:
         self._unsaved_models.append(model)
+
+    def add_rejection(self, key: RejectionKey, verdict: Verdict) -> None:
+        self._unsaved_rejections[key] = verdict
+
+    def find_rejection(self, key: RejectionKey) -> Verdict | None:
+        if verdict := self._unsaved_rejections.get(key):
+            return verdict
+        with self._translate_errors():
+            rows = self._reader.execute(_FIND_REJECTION_QUERY, key).fetchall()
+        return self._decode_value(rows[0][0], Verdict) if rows else None
 
     def find_update(self, session_id: int, update_id: str) -> UpdateEntry | None:
         if entry := self._unsaved_updates.get((session_id, update_id)):
@@ -134,6 +153,7 @@ class LedgerDatabase:
         """
         entries = list(self._unsaved_updates.values())
         models = list(self._unsaved_models)
+        rejections = list(self._unsaved_rejections.items())
         state = await encode_parts(live)
         statements: list[tuple[str, list[object]]] = []
         async for batch in iter_slices(entries, _ROWS_PER_STATEMENT):
@@ -154,10 +174,17 @@ class LedgerDatabase:
                     "REPLACE INTO models VALUES (?, ?)",
                     [(model.version, _encode_value(model)) for model in models],
                 )
+                connection.executemany(
+                    "REPLACE INTO rejections VALUES (?, ?, ?, ?)",
+                    [(*key, _encode_value(verdict)) for key, verdict in rejections],
+                )
 
         async with self._write_lock:
             await self._run_in_thread(write_rows)
         del self._unsaved_models[: len(models)]
+        for key, verdict in rejections:
+            if self._unsaved_rejections.get(key) is verdict:
+                del self._unsaved_rejections[key]
         while entries:  # Freeing the entries takes time too.
             await asyncio.sleep(0)
             for entry in entries[:_RELEASED_ROWS_PER_SLICE]:

@@ -30,7 +30,6 @@ async def encode_parts(live: LiveState) -> object:
         "deferred_updates",
         "outliers",
         "refusals",
-        "overlaps",
         "closed_opening_ids",
     ):
         setattr(state, name, msgspec.Raw(msgspec.msgpack.encode(getattr(live, name))))

@@ -1,13 +1,15 @@
-"""The part of the ledger's state that only grows: accepted updates and model versions."""
+"""The part of the ledger's state that only grows: accepted updates, rejections and model versions."""
 
 from collections.abc import Iterable
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 import msgspec
 import xxhash
 
 from bodega.protocol.history import START_MARK, HistoryMark
-from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion, Verdict
+
+RejectionKey: TypeAlias = tuple[int, int, str]  # The session id, the member number and the update id.
 
 
 class UpdateEntry(msgspec.Struct, array_like=True, gc=False):
@@ -20,6 +22,10 @@ class History(Protocol):
     def add_update(self, entry: UpdateEntry) -> None: ...
 
     def add_model(self, model: ModelVersion) -> None: ...
+
+    def add_rejection(self, key: RejectionKey, verdict: Verdict) -> None: ...
+
+    def find_rejection(self, key: RejectionKey) -> Verdict | None: ...
 
     def find_update(self, session_id: int, update_id: str) -> UpdateEntry | None: ...
 

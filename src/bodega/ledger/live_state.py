@@ -77,9 +77,7 @@ class LiveState(msgspec.Struct):
     rule_version: int = 2  # Of the last TimelineCommand.
     outliers: OutlierState = msgspec.field(default_factory=OutlierState)
     refusals: dict[int, tuple[Refusal, ...]] = {}  # By member number, oldest first.
-    # Likewise: the session and update ids of its last overlapping updates, and its last closed opening ids.
-    overlaps: dict[int, tuple[tuple[int, str], ...]] = {}
-    closed_opening_ids: dict[int, tuple[int, ...]] = {}
+    closed_opening_ids: dict[int, tuple[int, ...]] = {}  # The last ones by member number, oldest first.
 
     @property
     def final_update_count(self) -> int:

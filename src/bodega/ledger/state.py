@@ -56,6 +56,7 @@ from bodega.protocol.ledger_messages import (
     Verdict,
 )
 from bodega.protocol.manifest import RunManifest
+from bodega.protocol.outliers import Outlier
 from bodega.protocol.topology import ControlState, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
@@ -155,9 +156,8 @@ class LedgerState:
         if outlier := self.updates.find_refusal(session_id, member_number, update_id):
             return Verdict(False, rejection=Rejection.OUTLIER, outlier=outlier)
         if self.has_expired(session_id):
-            if (session_id, update_id) in self.live.overlaps.get(member_number, ()):
-                return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
-            return Verdict(False, rejection=Rejection.SESSION_EXPIRED)
+            verdict = self._history.find_rejection((session_id, member_number, update_id))
+            return verdict or Verdict(False, rejection=Rejection.SESSION_EXPIRED)
         if session is not None and session.member_number != member_number:
             return _create_ownership_error(session_id)
         return None
@@ -342,14 +342,14 @@ class LedgerState:
         for shard, ranges in command.shard_ranges.items():
             merged = merge_ranges(session.accepted_ranges.get(shard, b""), ranges, live.rule_version >= 4)
             if merged is None:
-                return self._reject_overlap(command)
+                return self._reject_update(command, Rejection.OFFSETS_ALREADY_ACCEPTED)
             merged_ranges[shard] = merged
         if self.updates.count_refusals(command.session_id, command.member_number) >= MAX_REFUSAL_COUNT:
             return InputError(
                 f"session {command.session_id} had {MAX_REFUSAL_COUNT} updates refused; open another"
             )
         if outlier := self.updates.refuse_outlier(command):
-            return Verdict(False, rejection=Rejection.OUTLIER, outlier=outlier)
+            return self._reject_update(command, Rejection.OUTLIER, outlier)
 
         if session.update_id_bound is not None:
             session.update_id_bound = max(
@@ -380,12 +380,16 @@ class LedgerState:
         self.updates.add_update(entry, command.buffer_norm)
         return self._create_verdict(entry)
 
-    def _reject_overlap(self, command: AcceptCommand) -> Verdict:
-        """Record the verdict, since the accepted ranges that imply it end with the session."""
-        key, overlaps = (command.session_id, command.update_id), self.live.overlaps
-        if self.live.rule_version >= 4 and key not in (keys := overlaps.get(command.member_number, ())):
-            overlaps[command.member_number] = (*keys, key)[-MAX_REFUSAL_COUNT:]
-        return Verdict(False, rejection=Rejection.OFFSETS_ALREADY_ACCEPTED)
+    def _reject_update(
+        self, command: AcceptCommand, reason: Rejection, outlier: Outlier | None = None
+    ) -> Verdict:
+        """Record the verdict, since the live state that implies it ends with the session."""
+        verdict = Verdict(False, rejection=reason, outlier=outlier)
+        if self.live.rule_version >= 4:
+            self._history.add_rejection(
+                (command.session_id, command.member_number, command.update_id), verdict
+            )
+        return verdict
 
     def _create_verdict(self, entry: UpdateEntry) -> Verdict:
         update = entry.update
