@@ -162,7 +162,8 @@ def test_undeclared_buffer_is_not_replaced_with_its_rounded_download(config):
     ("metadata", "names", "expected_error"),
     [
         ({}, ["running_var", "scale"], None),
-        ({}, ["running_var", "scale", "weight"], "most of the model"),
+        ({}, ["running_var", "scale", "weight"], None),  # As a teacher model or a queue of features may be.
+        ({}, ["running_var", "scale", "weight", "bias"], "every floating-point tensor"),
         ({}, ["scale"], "does not list"),
         ({BUFFER_NAMES_KEY: '["weight"]'}, ["running_var", "scale", "weight"], None),
         ({FROZEN_TENSORS_KEY: "{}"}, ["running_var"], None),

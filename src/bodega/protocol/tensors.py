@@ -357,16 +357,17 @@ def _check_entries(
                 f"tensor {name!r} of the update has dtype {entry.dtype}, "
                 f"but the model's has dtype {spec.dtype}"
             )
-    if undeclared_names := {name for name in buffer_names if schema[name].is_buffer is None}:
-        _check_undeclared_buffers(schema, undeclared_names)
+    if buffer_names:
+        _check_undeclared_buffers(schema, buffer_names)
 
 
-def _check_undeclared_buffers(schema: Mapping[str, TensorSpec], names: set[str]) -> None:
-    sizes = {name: math.prod(spec.shape) for name, spec in schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
-    if 2 * sum(sizes.get(name, 0) for name in names) > sum(sizes.values()):
+def _check_undeclared_buffers(schema: Mapping[str, TensorSpec], buffer_names: frozenset[str]) -> None:
+    float_names = {name for name, spec in schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
+    undeclared_names = [name for name in float_names if schema[name].is_buffer is None]
+    if undeclared_names and float_names <= buffer_names:
         raise InputError(
-            f"the update lists most of the model's values as buffers, such as {min(names & sizes.keys())!r}, "
-            "although the initial model does not declare them; list only statistics, not trained weights"
+            "the update lists every floating-point tensor as a buffer, although the initial model does not "
+            f"declare {min(undeclared_names)!r}; list only statistics, not trained weights"
         )
 
 
