@@ -67,6 +67,7 @@ def test_a_token_enrols_once_and_the_credentials_serve_a_second_run(start_new_cl
     assert "has 3 tokens, expected one; pass --name" in run_command(*arguments, expected_exit_code=2).stderr
     run_command(*arguments, "--name", "revoked")
     run_command("member", "revoke", cluster.path, "revoked")
+    run_command("member", "revoke", cluster.path, "--credentials", tmp_path / "revoked.toml")
     members = json.loads(run_command("member", "list", cluster.path, "--json").stdout)
     assert [(member["state"], member["trained_record_count"]) for member in members] == [
         ("disconnected", len(TEXTS)),

@@ -6,11 +6,16 @@ import shutil
 from unittest import mock
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster, stop_cluster
-from bodega.protocol.errors import AccessDeniedError
+from bodega.cluster.revocation import revoke_credentials
+from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.limits import MAX_MEMBER_COUNT
+from bodega.transport import certificates
 from tests.cluster.commands import run_command, train_texts
 from tests.sources.corpus_support import write_json_lines
 
@@ -94,3 +99,25 @@ def test_a_new_member_sees_what_it_shares_with_an_unlisted_one(cluster, tmp_path
     with mock.patch("secrets.randbelow", side_effect=[5 + MAX_MEMBER_COUNT, 6]):
         cluster.add_member("added", tmp_path / "added.toml")
     assert count_shared_records("added") == 1
+
+
+@pytest.mark.parametrize("is_signed_by_member", [False, True])
+def test_credentials_with_another_members_certificate_revoke_nobody(
+    create_cluster, tmp_path, is_signed_by_member
+):
+    cluster, path = create_cluster(), tmp_path / "library.toml"
+    credentials = cluster.add_member("library", path)
+    own, other = (
+        x509.load_pem_x509_certificate(identity.tls.certificate.encode())
+        for identity in (credentials, cluster.add_member("archive", tmp_path / "archive.toml"))
+    )
+    key = certificates.load_private_key(credentials.tls.private_key, "the member's key")
+    signing_key = key if is_signed_by_member else ec.generate_private_key(ec.SECP256R1())
+    builder = certificates.start_certificate(other.subject, own.subject, key.public_key())
+    chain = certificates.sign_certificate(builder, signing_key) + credentials.tls.certificate
+    with pytest.raises(InputError, match="not those of a member"):
+        asyncio.run(
+            revoke_credentials(cluster, replace(credentials, tls=replace(credentials.tls, certificate=chain)))
+        )
+    run_command("member", "revoke", cluster.path, "--credentials", path)
+    assert cluster.list_revoked_numbers() == [cluster.get_member("library").number]

@@ -90,7 +90,9 @@ def check_identity(identity: TlsIdentity) -> None:
     _check_chain(identity.ca_certificate, x509.load_pem_x509_certificates(identity.certificate.encode()))
 
 
-def check_peer_certificate(ca_certificate: str, certificate: str, peer: Peer) -> None:
+def check_peer_certificate(
+    ca_certificate: str, certificate: str, peer: Peer, allow_expired: bool = False
+) -> None:
     """Raise AccessDeniedError unless `certificate` is from the authority, or from `peer`'s own issuer."""
     subject, is_own = build_subject(peer), False
     with contextlib.suppress(
@@ -106,12 +108,12 @@ def check_peer_certificate(ca_certificate: str, certificate: str, peer: Peer) ->
         )
     if not is_own:
         raise AccessDeniedError(f"the request has no certificate of {peer.role} {peer.name!r}")
-    _check_chain(ca_certificate, chain)
+    _check_chain(ca_certificate, chain, allow_expired)
 
 
-def _check_chain(ca_certificate: str, chain: list[x509.Certificate]) -> None:
+def _check_chain(ca_certificate: str, chain: list[x509.Certificate], allow_expired: bool = False) -> None:
     certificate = chain[0]
-    if certificate.not_valid_after_utc < datetime.datetime.now(datetime.UTC):
+    if not allow_expired and certificate.not_valid_after_utc < datetime.datetime.now(datetime.UTC):
         raise AccessDeniedError(
             f"the credentials' certificate expired on {certificate.not_valid_after_utc:%Y-%m-%d}; "
             "ask the operator for new credentials"
@@ -126,12 +128,11 @@ def _check_chain(ca_certificate: str, chain: list[x509.Certificate]) -> None:
 
 def read_member_number(ca_certificate: str, certificate: str) -> int:
     """Raise InputError unless `certificate` is a member's, from that authority. It may have expired."""
-    with contextlib.suppress(ValueError, TypeError, InvalidSignature):
-        chain = x509.load_pem_x509_certificates(certificate.encode())
-        chain[-1].verify_directly_issued_by(x509.load_pem_x509_certificate(ca_certificate.encode()))
-        attribute, *_ = chain[0].subject.get_attributes_for_oid(NameOID.SERIAL_NUMBER)
-        if number := int(attribute.value):
-            return number
+    with contextlib.suppress(ValueError, AccessDeniedError):
+        _, name, number = x509.load_pem_x509_certificate(certificate.encode()).subject
+        member = Peer(Role.MEMBER, str(name.value), int(number.value))
+        check_peer_certificate(ca_certificate, certificate, member, allow_expired=True)
+        return member.member_number
     raise InputError("the credentials are not those of a member of this cluster")
 
 
