@@ -24,3 +24,7 @@ copy were removed at once, although a restored leader may just have promoted the
 **Cost.** One log entry per lost version. A moved replica is deleted after one more round trip, and a removed node, which may ask for nothing, keeps its last replicas on its disk.
 
 A model that followed the runbook on several machines found that `bodega up`, which admits a removed server again, refused to run there. It now does that step without starting anything (`test_up_on_several_machines_only_finishes_a_restore`).
+
+A copy whose servers had all been removed since still could not start: only a ledger admits servers, and the current voters were empty. Once every one of them reports an empty log,
+`force-recovery` now adds the returned servers to the operator's topology and `up` offers it to the processes; the restored ledger then replaces it like any lost topology.
+That needs `--accept-data-loss`, because unmounted volumes look empty too (`test_restore_of_a_copy_whose_servers_were_all_removed_needs_the_override`).

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster.launcher import start_cluster, stop_cluster
-from bodega.cluster.recovery import plan_forced_recovery
+from bodega.cluster.recovery import plan_forced_recovery, plan_readmission
 from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until
 from tests.cluster.test_topology_changes import FAST_SETTINGS
 
@@ -61,6 +61,32 @@ def test_restore_brings_back_a_server_that_was_removed_after_the_copy(start_new_
     run_command("up", cluster.path, "--detach", "--timeout-seconds", 60)
     assert cluster.read_topology().replicas == topology.replicas
     train_texts(cluster, "second", TEXTS)
+    check_model(cluster, TEXTS)
+
+
+def test_restore_of_a_copy_whose_servers_were_all_removed_needs_the_override(start_new_cluster, tmp_path):
+    cluster = start_new_cluster(**OPTIONS, settings=FAST_SETTINGS)
+    train_texts(cluster, "first", TEXTS[:100])
+    nodes = ["server-1", "server-2", "server-3"]
+    stop_cluster(cluster)
+    shutil.copytree(cluster.nodes_path, tmp_path / "copy")
+    run_command("up", cluster.path, "--detach")
+    run_command("node", "add", cluster.path, "--count", 3)
+    run_command("node", "remove", cluster.path, *nodes)
+    data_directories = list(cluster.nodes_path.glob("server-*/data"))
+    for node in nodes:
+        shutil.copytree(tmp_path / "copy" / node, cluster.get_node_directory(node))
+    assert asyncio.run(plan_readmission(cluster)) == []  # The later history is intact.
+    stop_cluster(cluster)
+    for directory in data_directories:
+        shutil.rmtree(directory)
+
+    start_cluster(cluster)
+    wait_until(lambda: asyncio.run(plan_readmission(cluster)))
+    run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
+    run_command("up", cluster.path, "--detach", "--timeout-seconds", 60)
+    assert get_status(cluster).is_serving
+    train_texts(cluster, "second", TEXTS[50:])
     check_model(cluster, TEXTS)
 
 

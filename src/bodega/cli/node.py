@@ -14,7 +14,7 @@ from bodega.cluster.launcher import launch_cluster, wait_until_serving
 from bodega.cluster.machines import MachinesFile
 from bodega.cluster.tag_keys import find_tag_key
 from bodega.protocol.errors import InputError, NotFoundError
-from bodega.protocol.topology import ProcessInfo, ProcessRole
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
 
@@ -93,15 +93,22 @@ def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_da
     is lost.
     """
     replicas = asyncio.run(recovery.plan_forced_recovery(cluster, groups))
-    if not replicas:
+    is_ledger_included = not groups or LEDGER_GROUP in groups
+    processes = asyncio.run(recovery.plan_readmission(cluster)) if is_ledger_included else []
+    if not replicas and not processes:
         raise click.ClickException("no replica of a leaderless group is waiting for a dead peer")
     for process_name, request in replicas:
         print_progress(f"{request.group} on {process_name} waits for {', '.join(request.ignored_peers)}")
+    for node in dict.fromkeys(process.node for process in processes):
+        print_progress(f"The ledger is empty, and would be restored from the removed server {node}")
     if not accept_data_loss:
         print_progress("\n" + click.get_current_context().get_help())
         raise InputError("nothing was changed; repeat with --accept-data-loss to take that risk")
     asyncio.run(recovery.force_recovery(cluster, replicas))
-    print_progress("They vote again. Run `bodega audit` once the cluster serves.")
+    if processes:
+        recovery.readmit_processes(cluster, processes)
+    outcome = "`bodega up` now admits them" if processes else "They vote again"
+    print_progress(f"{outcome}. Run `bodega audit` once the cluster serves.")
 
 
 @manage_nodes.command("renew")

@@ -213,8 +213,8 @@ class Diagnosis:
         if empty and not list_removed_peers(self._topology, self._poll):
             yield Problem(
                 f"No leader for {_format_names(empty)}: no replica has opened any data.",
-                "If it lasts, every copy is lost, unless a removed server has one. Restore one node's data/, "
-                "or start a new run.",
+                "If it lasts, restore one node's data/, or start a new run. If only removed servers have a "
+                "copy, put their directories back under nodes/ and run `bodega node force-recovery`.",
             )
         if electing:
             yield Problem(

@@ -43,3 +43,10 @@ def list_removed_peers(topology: Topology, poll: StatusPoll) -> list[str]:
     names = poll.list_absent_peers(LEDGER_GROUP)
     is_blocked = poll.find_leader(LEDGER_GROUP) is None and topology.processes.keys().isdisjoint(names)
     return names if is_blocked and topology.removed_nodes else []
+
+
+def list_readmission_targets(topology: Topology, poll: StatusPoll) -> list[str]:
+    """Return the processes that lack `topology`, if no ledger exists that could send it."""
+    if not poll.is_group_empty(LEDGER_GROUP, topology.replicas[LEDGER_GROUP]):
+        return []
+    return [name for name, status in poll.statuses.items() if status.topology_version < topology.version]

@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.forks import list_removed_peers
+from bodega.cluster.forks import list_readmission_targets, list_removed_peers
 from bodega.cluster.status import poll_cluster
+from bodega.node.process_config import read_process_config
 from bodega.node.status_poll import StatusPoll
-from bodega.node.topology_changes import DATA_ROLES
+from bodega.node.topology_changes import DATA_ROLES, add_processes
 from bodega.node.topology_restore import (
     fetch_ledger_topology,
     is_topology_lost,
@@ -16,8 +19,8 @@ from bodega.node.topology_restore import (
     supersede_lost_topology,
 )
 from bodega.protocol.errors import BodegaError, ConflictError, InputError, RetryableError
-from bodega.protocol.process_messages import ForceRecovery
-from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.process_messages import ForceRecovery, OfferTopology
+from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
 _RETRY_SECONDS = 0.2
@@ -62,10 +65,39 @@ async def force_recovery(cluster: ClusterDirectory, requests: list[tuple[str, Fo
                         await asyncio.sleep(_RETRY_SECONDS)
 
 
+async def plan_readmission(cluster: ClusterDirectory) -> list[ProcessInfo]:
+    """Return the processes of the removed servers whose directories are back, if the ledger is empty.
+
+    Only a ledger admits servers, but none can start from a copy whose servers have all been removed since.
+    """
+    async with cluster.connect_as_operator() as router:
+        poll = await poll_cluster(router, CALL_TIMEOUT_SECONDS)
+    topology = router.topology
+    if not poll.is_group_empty(LEDGER_GROUP, topology.replicas[LEDGER_GROUP]):
+        return []
+    processes = [
+        process
+        for directory in cluster.list_node_directories()
+        if directory.name in topology.removed_nodes
+        for process in read_process_config(directory).topology.processes.values()
+        if process.node == directory.name
+    ]
+    data_nodes = {process.node for process in processes if process.role in DATA_ROLES}
+    return [process for process in processes if process.node in data_nodes]
+
+
+def readmit_processes(cluster: ClusterDirectory, processes: list[ProcessInfo]) -> None:
+    """`reconcile_topology` spreads this topology, and the restored ledger replaces it like any lost one."""
+    topology = cluster.read_topology()
+    cluster.save_topology(replace(add_processes(topology, processes), version=topology.version + 1))
+
+
 async def reconcile_topology(router: Router, ignored_voters: Collection[str] = ()) -> bool:
     """Replace a lost topology that only cluster.toml may hold. Return whether the ledger has a leader."""
     poll = await poll_cluster(router)
     if (leader := poll.find_leader(LEDGER_GROUP)) is None:
+        for name in list_readmission_targets(router.topology, poll):
+            await router.call_process(name, OfferTopology(router.topology))
         await _ignore_removed_voters(router, poll)
     else:
         await supersede_lost_topology(router, leader.process_name, router.topology, ignored_voters)

@@ -9,7 +9,7 @@ import msgspec
 
 from bodega.cluster.diagnosis import MISSING_MODEL_PROBLEM, UNREACHABLE_MODEL_PROBLEM, Diagnosis, Problem
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.forks import list_removed_peers
+from bodega.cluster.forks import list_readmission_targets, list_removed_peers
 from bodega.cluster.members import MemberReport, build_member_reports
 from bodega.node import layout
 from bodega.node.status_poll import StatusPoll
@@ -149,7 +149,9 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
         is_model_lost = poll.statuses.keys() >= set(router.topology.get_process_names(ProcessRole.STORE))
         status.problems.insert(0, MISSING_MODEL_PROBLEM if is_model_lost else UNREACHABLE_MODEL_PROBLEM)
     is_lost = control is not None and is_topology_lost(router.topology, control.topology)
-    is_lost |= bool(list_removed_peers(router.topology, poll))
+    is_lost |= bool(
+        list_removed_peers(router.topology, poll) or list_readmission_targets(router.topology, poll)
+    )
     return Observation(status, poll, summary, is_lost)
 
 

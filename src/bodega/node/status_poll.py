@@ -63,6 +63,12 @@ class StatusPoll:
         awaited_names = {name for replica in replicas for name in replica.status.waiting_for}
         return sorted(awaited_names - {replica.process_name for replica in replicas})
 
+    def is_group_empty(self, group: str, voters: Iterable[str]) -> bool:
+        """Tell whether all `voters` report an empty log."""
+        replicas = self.get_replicas(group)
+        names = {name for name, status, _ in replicas if status.has_opened_log and not status.last_index}
+        return names.issuperset(voters)
+
     def remove_status(self, name: str, error: BodegaError) -> None:
         self.errors[name] = error
         for group in self.statuses.pop(name).groups:

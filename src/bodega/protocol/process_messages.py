@@ -18,7 +18,7 @@ class GetTopology(Request[Topology]):
 class OfferTopology(Request[None]):
     """The receiver adopts `topology` if its own has a lower version."""
 
-    roles = NODES
+    roles = NODES | OPERATORS
     topology: Topology
 
 

@@ -14,7 +14,6 @@ import pytest
 
 # The bug, its script, and whether the script shows it in every run.
 CASES = [
-    ("K15", "restore_after_removing_every_server", True),
     ("K142", "group_sigterm_hangs_pool", True),
 ]
 
