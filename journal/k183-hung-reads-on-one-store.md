@@ -9,5 +9,6 @@ while reads complete late, so uploads still finish if all disks are that slow. A
 a restart at another store; now only a new offset counts.
 
 **Tests.** `test_upload_leaves_a_store_whose_reads_hang`, and `test_upload_completes_if_every_read_outlasts_the_initial_timeout` for slow disks.
+Both pass without the doubling, the failure of queued reads or the uploader's rule, so `tests/store/test_read_timeout.py` and `tests/transport/test_uploads.py` check those.
 
 **Cost.** An upload that starts at that store loses about 5 s, and may be sent twice. `status` does not report hung reads.
