@@ -9,7 +9,7 @@ A model that listed the project's promises found 23 places where two texts disag
 | D3 | A majority serves | Only once its members have finished the restart protocol. A survivor cannot prove that its disk is current, so no safe fix is known; the guarantee now says so. |
 | D4 | Starting a dead node empty | K10. |
 | D5 | An accepted update that counts for nothing | Left as it is, and an exception to P1. It needs a run of 0.2.0 that was stopped while it deferred an update with a root mean square over 1,000, which would destroy the model. Logs of 0.3.0 replay that rule. |
-| D6 | Which stores hold an update | Any two on different servers. P1's text was outdated. |
+| D6 | Which stores hold an update | Any two on different servers, or one if the cluster has only one server with a store. P1's text was outdated. |
 | D7 | A restore is detected | By each member that ran after the copy. A consistent copy does not show its age. |
 | D8 | The progress timeout | One for an idle trainer, two while it waits for the service. All three texts now say that. |
 | D9 | No key service | The member keeps its lease, and trains what it has tagged. |
