@@ -1,6 +1,7 @@
 import itertools
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -229,3 +230,13 @@ def test_restore_undoes_the_addition_of_a_server_but_not_the_replacement_of_an_a
         "successor",
     }
     assert (merged.replicas, merged.removed_nodes) == (restored.replicas, ["added", "aggregator"])
+
+
+def test_blob_with_three_receipts_in_one_zone_gets_a_copy_in_an_added_zone():
+    before = create_topology(5)
+    grown = add_active_servers(before, *(describe_server(f"{z}{n}", z) for z in "bc" for n in range(2)))
+    receipt_stores = tuple(before.active_stores[:3])
+    location = SimpleNamespace(name="model", receipt_stores=receipt_stores)
+    assert before.get_blob_stores("model", receipt_stores) == list(receipt_stores)
+    for stores in (grown.get_blob_stores("model", receipt_stores), grown.get_retaining_stores(location)):
+        assert len({grown.processes[store].zone for store in stores}) == 2

@@ -91,7 +91,8 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
         """Return the stores that should keep a blob: active `receipt_stores`, then others across zones."""
         chosen = [self.processes[store] for store in receipt_stores if store in self._failure_domains]
         candidates = [self.processes[store] for store in self.rank_stores(blob_name)]
-        while len(chosen) < BLOB_REPLICA_COUNT and (
+        # The receipts may be from before the cluster had a second zone.
+        while (len(chosen) < BLOB_REPLICA_COUNT or not self.is_blob_quorum(s.name for s in chosen)) and (
             candidates := [store for store in candidates if all(store.node != other.node for other in chosen)]
         ):
             chosen.append(
