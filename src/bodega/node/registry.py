@@ -166,6 +166,7 @@ class RegistryService:
     def _configure_groups(self) -> None:
         """Also run each replica that is only on the disk: if it was restored, its peers wait for it."""
         topology = self._context.router.topology
+        self.host.failure_domains = {name: (p.node, p.zone) for name, p in topology.processes.items()}
         for group, voters in topology.replicas.items():
             if self._context.process_name in topology.get_group_hosts(group) or self.host.has_group(group):
                 self.host.set_group(group, voters, functools.partial(self.open_state_machine, group))

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from bodega.protocol.errors import InputError, NotFoundError, check_format_version
+from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.driver.context import ReplicaContext, SnapshotLink
 from bodega.raft.driver.leadership_return import LeadershipReturn
 from bodega.raft.driver.replica import Replica
@@ -54,6 +55,7 @@ class ReplicaHost:
         The leaders together keep no more log for lagging followers than is free beyond `reserved_disk_bytes`.
         """
         self.has_backlog: Callable[[], bool] = lambda: False
+        self.failure_domains: FailureDomains = {}  # Takes effect with `set_group`.
         self.has_defect = False  # Such as a slow disk.
         self._is_low_on_space = self._is_degraded = False
         self._name = name
@@ -168,6 +170,7 @@ class ReplicaHost:
             self._supervisors[group] = ReplicaSupervisor(context, voters)
         supervisor = self._supervisors[group]
         supervisor.desired_voters, supervisor.is_retiring = voters, self._is_retiring
+        supervisor.failure_domains = self.failure_domains
         supervisor.is_degraded = self._is_degraded
         supervisor.awaited_witnesses = self._awaited_witnesses
         supervisor.has_polled_witnesses = self._has_polled_witnesses

@@ -5,10 +5,12 @@ replica. So in a healthy group the leader sends at once only to the followers th
 others are *deferred*: they get a batch every `max_deferral_ticks`, or as soon as a commit is late.
 """
 
+import itertools
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from bodega.raft.consensus.failure_domains import count_domain_voters, loses_fault_tolerance
 from bodega.raft.consensus.state import ReplicaState
 from bodega.raft.messages import (
     AppendRequest,
@@ -389,19 +391,16 @@ class Leader:
         if (is_upgrade_due := self._is_upgrade_due()) or learners != self._log.membership.learners:
             self._append_internal_entry(Membership(voters, learners, is_upgraded=is_upgrade_due))
             return
-        # A leader never removes itself; it hands over and its successor removes it.
-        surplus_voters = [voter for voter in voters if voter not in desired_voters and voter != name]
-        for learner in learners:
-            if self._is_caught_up(self.followers[learner]):
-                # A dead voter goes first: among four voters, a restarted one would wait for it.
-                dead_voters = [voter for voter in surplus_voters if not self._is_active(voter)]
-                if not (len(voters) == 3 and self._remove_one_voter(dead_voters)):
-                    self._append_internal_entry(
-                        Membership((*voters, learner), _remove_member(learners, learner))
-                    )
-                return
+        if (learner := self._choose_promoted_learner()) is not None:
+            # A dead voter goes first: among four voters, a restarted one would wait for it.
+            dead_voters = [
+                v for v in self._rank_surplus_voters((*voters, learner))[:1] if not self._is_active(v)
+            ]
+            if not (len(voters) == 3 and self._remove_one_voter(dead_voters)):
+                self._append_internal_entry(Membership((*voters, learner), _remove_member(learners, learner)))
+            return
         if len(voters) > len(desired_voters):
-            if self._remove_one_voter(sorted(surplus_voters, key=self._is_active)):
+            if self._remove_one_voter(self._rank_surplus_voters(voters)):
                 return
             if name not in desired_voters:
                 self.start_transfer(candidates=desired_voters)
@@ -413,6 +412,29 @@ class Leader:
             and preferred.ready_ticks >= wait_factor * self._settings.preferred_leader_ticks
         ):
             self.start_transfer(candidates=desired_voters[:1])
+
+    def _choose_promoted_learner(self) -> str | None:
+        """In a growing group no removal follows, so learners wait for each other if fewer would be unsafe."""
+        state, voters, learners = self._state, self._log.membership.voters, self._log.membership.learners
+        ready_learners = [learner for learner in learners if self._is_caught_up(self.followers[learner])]
+        new_voters = (*voters, *ready_learners)
+        is_partial_growth = len(new_voters) < len(state.desired_voters)
+        if is_partial_growth and loses_fault_tolerance(state.failure_domains, voters, new_voters):
+            return None
+        return next(iter(ready_learners), None)
+
+    def _rank_surplus_voters(self, voters: tuple[str, ...]) -> list[str]:
+        """Return those to remove before the leader, which hands over so that its successor removes it."""
+        state = self._state
+        ranked_voters = sorted(
+            (voter for voter in voters if voter not in state.desired_voters),
+            key=lambda voter: (
+                count_domain_voters(state.failure_domains, _remove_member(voters, voter)),
+                self._is_active(voter),
+                voter == state.name,
+            ),
+        )
+        return list(itertools.takewhile(lambda voter: voter != state.name, ranked_voters))
 
     def _remove_one_voter(self, candidates: list[str]) -> bool:
         current = self._log.membership

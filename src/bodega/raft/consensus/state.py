@@ -3,6 +3,7 @@
 from collections import deque
 
 from bodega.protocol.errors import InvariantError
+from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.consensus.fence import RestartFence
 from bodega.raft.consensus.log import Log
 from bodega.raft.messages import AnyMessage, AppendResponse, Branch, LogSlice, VoteRequest, VoteResponse
@@ -32,6 +33,7 @@ class ReplicaState:
         # Set by the driver.
         self.applied_index = log.base.index
         self.desired_voters: tuple[str, ...] = ()
+        self.failure_domains: FailureDomains = {}
         # Processes outside the group that may still report other desired voters.
         self.awaited_witnesses: tuple[str, ...] = ()
         self.has_polled_witnesses = True  # Each has answered or failed once.

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from bodega.protocol.errors import FormatVersionError
 from bodega.raft.consensus.core import RaftCore
+from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.consensus.log import Log
 from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.consensus.recovery import Phase
@@ -29,6 +30,7 @@ class ReplicaSupervisor:
     def __init__(self, context: ReplicaContext, desired_voters: tuple[str, ...]) -> None:
         self.replica: Replica | None = None
         self.desired_voters = desired_voters
+        self.failure_domains: FailureDomains = {}
         self.awaited_witnesses: tuple[str, ...] = ()
         self.has_polled_witnesses = True
         self.is_retiring = False
@@ -85,6 +87,7 @@ class ReplicaSupervisor:
     def configure_core(self) -> None:
         if self.replica is not None:
             self.replica.core.desired_voters = self.desired_voters
+            self.replica.core.failure_domains = self.failure_domains
             self.replica.core.awaited_witnesses = self.awaited_witnesses
             self.replica.core.has_polled_witnesses = self.has_polled_witnesses
             self.replica.core.is_retiring = self.is_retiring
