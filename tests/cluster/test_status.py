@@ -4,10 +4,14 @@ import asyncio
 import json
 import shutil
 
+import aiohttp
+
+from bodega.cluster.dashboard.server import serve_dashboard
 from bodega.cluster.launcher import launch_cluster, start_cluster, stop_cluster
 from bodega.cluster.status import fetch_status
 from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import terminate_pids
+from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.tls import TlsNetwork
 from tests.cluster.commands import check_model, get_pids, get_status, run_command, train_texts, wait_until
 
@@ -52,6 +56,18 @@ def test_handshakes_that_outlast_a_poll_are_no_outage(start_new_cluster, monkeyp
     status = json.loads(run_command("status", cluster.path, "--json").stdout)
     assert (status["is_serving"], status["done_tag_count"]) == (True, 0)
     run_command("up", cluster.path, "--detach", "--timeout-seconds", 20)
+
+    async def wait_for_serving_snapshot():
+        url = asyncio.get_running_loop().create_future()
+        server = asyncio.create_task(serve_dashboard(cluster, 0, url.set_result))
+        async with asyncio.timeout(40), aiohttp.ClientSession(await url) as session:
+            while not (await (await session.get("/snapshot.json")).json())["snapshot"]["status"][
+                "is_serving"
+            ]:
+                await asyncio.sleep(0.2)
+        await cancel_tasks([server])
+
+    asyncio.run(wait_for_serving_snapshot())
 
 
 def test_silent_processes_mean_neither_a_lost_model_nor_a_current_count(start_new_cluster):

@@ -120,9 +120,10 @@ async def iter_observations(cluster: ClusterDirectory) -> AsyncGenerator[Observa
     """Poll over the same connections, since on a busy host the TLS handshakes alone outlast a poll."""
     while True:
         # Leaving this block saves a newer topology, and entering it loads one that another command saved.
+        config = cluster.read_config()  # `node renew` changes its certificate.
         async with cluster.connect_as_operator() as router:
             observation = await _observe_through_router(cluster, router)
-            while router.topology.version == cluster.read_topology().version:
+            while router.topology.version == config.plan.topology.version and cluster.read_config() == config:
                 yield observation
                 observation = await _observe_through_router(cluster, router)
         yield observation

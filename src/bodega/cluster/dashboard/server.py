@@ -13,7 +13,7 @@ from bodega.cluster.dashboard.timeline import Snapshot, Timeline
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.machines import LOOPBACK_HOST, is_loopback_host
 from bodega.cluster.members import build_member_reports, escape_name
-from bodega.cluster.status import observe_cluster
+from bodega.cluster.status import iter_observations
 from bodega.node.http import serve_application
 from bodega.protocol.errors import BodegaError
 
@@ -36,10 +36,11 @@ def choose_default_port(cluster: ClusterDirectory) -> int:
 async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Callable[[str], None]) -> None:
     """Serve until cancelled. Port 0 picks a free one."""
     timeline, takeovers = Timeline(), TakeoverTable()
+    observations = iter_observations(cluster)
 
     async def take_snapshot() -> tuple[msgspec.Raw, float]:
         start_time = time.monotonic()
-        observation = await observe_cluster(cluster)
+        observation = await anext(observations)
         members = build_member_reports(cluster.list_members(), observation.ledger)
         for member in members:
             member.name = escape_name(member.name)
@@ -68,6 +69,8 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
                 (snapshot, snapshot_time), error_message = await take_snapshot(), ""
             except (BodegaError, OSError) as error:
                 error_message = str(error)
+                await observations.aclose()  # It may have ended with the error.
+                observations = iter_observations(cluster)
 
 
 @web.middleware
