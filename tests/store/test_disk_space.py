@@ -66,6 +66,27 @@ def test_backlog_and_its_third_copies_leave_room_for_the_next_version(tmp_path):
     )
 
 
+def test_backlog_leaves_room_for_three_copies_of_the_next_version(tmp_path):
+    async def scenario(cluster):
+        await share_disk(cluster, 12.5)
+        cluster.ledger.topology.__dict__["blob_quorum_size"] = 3  # As after `node add` of a fifth server.
+        cluster.start_aggregator()
+        expected_weights = await cluster.fetch_final_weights()
+        await cluster.stop_process("aggregator")
+        await cluster.wait_for_collection()
+        expected_weights = expected_weights + (await cluster.submit_update("1"))[0]
+        await cluster.wait_for_collection()
+        submission = asyncio.create_task(cluster.submit_update("2"))  # It would leave room for two copies.
+        await wait_until(lambda: cluster.get_metric("store-0", "is_refusing_updates"))
+        await asyncio.wait([submission], timeout=1)
+        if not submission.cancel():
+            expected_weights = expected_weights + submission.result()[0]
+        cluster.start_aggregator()
+        assert np.array_equal(await cluster.fetch_final_weights(), expected_weights)
+
+    run_scenario(tmp_path, scenario, LARGE_ELEMENT_COUNT, store_count=5, min_free_bytes=BLOB_BYTES * 2)
+
+
 def test_full_disk_deletes_only_third_copies_that_the_receipt_stores_confirm(tmp_path):
     async def scenario(cluster):
         disk = await share_disk(cluster, 100)

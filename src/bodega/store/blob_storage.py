@@ -52,9 +52,9 @@ class BlobStorage:
         disk: Disk,
         schema: dict[str, TensorSpec],
         settings: StoreSettings,
-        reserved_bytes: int = 0,
+        get_reserved_bytes: Callable[[], int] = lambda: 0,
     ) -> None:
-        """An upload ends if a chunk would leave less than `reserved_bytes` and its `min_free_bytes` free."""
+        """An upload ends if a chunk would leave less than the reserved bytes and `min_free_bytes` free."""
         self.index = BlobIndex()
         self.partial_uploads: dict[tuple[BlobKey, int], PartialUpload] = {}  # By key and size.
         self.free_byte_count = 0  # Less what admitted uploads will still write.
@@ -66,7 +66,7 @@ class BlobStorage:
         self._schema = schema
         self._max_update_bytes = compute_max_update_bytes(schema)
         self._settings = settings
-        self._reserved_bytes = reserved_bytes
+        self._get_reserved_bytes = get_reserved_bytes
         # Small blobs written in this pass of the collector and in the previous one, when most are read.
         self._recent_blobs: dict[BlobKey, bytes] = {}
         self._older_blobs: dict[BlobKey, bytes] = {}
@@ -115,7 +115,7 @@ class BlobStorage:
         if not offset and not self.has_started(info):
             self._start_upload(info, min_free_bytes)
         return finish_write(
-            self._append_to_file(info, offset, data, min(min_free_bytes, self._reserved_bytes))
+            self._append_to_file(info, offset, data, min(min_free_bytes, self._get_reserved_bytes()))
         )
 
     def has_started(self, info: BlobInfo) -> bool:

@@ -26,6 +26,7 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.partial_upload import PartialUpload
 from bodega.store.settings import StoreSettings
+from bodega.store.space_limits import SpaceLimits
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.router import Router
 
@@ -46,10 +47,9 @@ class Collector:
         router: Router,
         storage: BlobStorage,
         settings: StoreSettings,
-        required_free_bytes: int,
-        retention_free_bytes: int,
+        limits: SpaceLimits,
     ) -> None:
-        """Below `required_free_bytes`, unretained old models are deleted even if they are in use."""
+        """Without room for an update, unretained old models are deleted even if they are in use."""
         self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
         self.pass_count = 0
         self.deleted_blob_count = 0
@@ -62,8 +62,7 @@ class Collector:
         self._storage = storage
         self._index = storage.index
         self._settings = settings
-        self._required_free_bytes = required_free_bytes
-        self._retention_free_bytes = retention_free_bytes
+        self._limits = limits
         self._contact_deadline = math.inf  # Of the request to the ledger that is in flight.
         self._reset_ledger_state()
 
@@ -151,7 +150,7 @@ class Collector:
                 max(self.retained_models, default=-1),
                 self._mark,
                 self._challenge,
-                self._storage.free_byte_count < self._retention_free_bytes,
+                self._storage.free_byte_count < self._limits.retention_bytes,
                 topology_version=self._router.topology.version,
             ),
         )
@@ -256,7 +255,8 @@ class Collector:
             return
         now = asyncio.get_running_loop().time()
         published_keys = self.model.blob_keys
-        missing_byte_count = self._required_free_bytes - self._storage.free_byte_count
+        required_free_bytes = self._limits.update_bytes + self._limits.update_byte_count
+        missing_byte_count = required_free_bytes - self._storage.free_byte_count
         supersession_times = {}
         for key, blob in list(self._index.models.items()):  # The oldest come first.
             if key in published_keys or key in self._retained_keys:

@@ -3,7 +3,7 @@
 import asyncio
 import collections
 
-from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
+from bodega.protocol.blob_sizes import estimate_update_bytes
 from bodega.protocol.blobs import BlobKind, parse_blob_name
 from bodega.protocol.errors import (
     AccessDeniedError,
@@ -28,7 +28,7 @@ from bodega.store.collector import Collector
 from bodega.store.repair import Repairer
 from bodega.store.replication import Replicator
 from bodega.store.settings import StoreSettings
-from bodega.store.space_limits import compute_space_limits
+from bodega.store.space_limits import SpaceLimits
 from bodega.store.space_recovery import SpaceRecovery
 from bodega.store.suspect_files import SuspectFileResolver
 from bodega.store.uploads import UploadReceiver
@@ -44,23 +44,13 @@ class StoreService:
         self._name = context.process_name
         settings = context.config.get_settings("store", StoreSettings)
         schema = create_update_schema(context.config.model_schema, context.config.manifest)
-        update_byte_count = estimate_update_bytes(schema, context.config.manifest.upload_encoding)
-        limits = compute_space_limits(
-            settings, update_byte_count, estimate_version_bytes(schema, context.config.manifest)
-        )
+        limits = SpaceLimits(context.config, lambda: context.router.topology)
         self._storage = storage = BlobStorage(
-            context.data_directory, context.runtime.disk, schema, settings, limits.repair_bytes
+            context.data_directory, context.runtime.disk, schema, settings, lambda: limits.repair_bytes
         )
         self._index = storage.index
-        self._collector = collector = Collector(
-            self._name,
-            context.router,
-            storage,
-            settings,
-            limits.update_bytes + update_byte_count,
-            limits.retention_bytes,
-        )
-        self._admission = Admission(context, storage, collector, settings, update_byte_count, limits)
+        self._collector = collector = Collector(self._name, context.router, storage, settings, limits)
+        self._admission = Admission(context, storage, collector, settings, limits.update_byte_count, limits)
         self._replicator = Replicator(self._name, context.router, storage, settings)
         self._receiver = UploadReceiver(
             context, storage, collector, self._admission, self._replicator, self._check_loaded

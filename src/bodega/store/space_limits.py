@@ -3,44 +3,58 @@
 Only the publication of a version frees updates, so every other write leaves room for the next version.
 """
 
-from typing import NamedTuple
+from collections.abc import Callable
 
 from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.config import NodeConfig
+from bodega.protocol.topology import Topology
 from bodega.store.settings import StoreSettings
 
-_QUORUM_COPY_COUNT = 2  # Both copies of a blob may go to stores that share a disk.
+_MIN_COPY_COUNT = 2
 
 
-class SpaceLimits(NamedTuple):
-    """In ascending order."""
+class SpaceLimits:
+    """The limits, in ascending order. They follow the topology, since all copies may go to one disk."""
 
-    model_bytes: int  # For the next version, and for a lost copy of the newest one.
-    repair_bytes: int  # For any other lost copy, and for the next chunk of a blob that was admitted.
-    update_bytes: int
-    third_copy_bytes: int
-    retention_bytes: int  # Below this, the ledger stops raising the number of retained versions.
+    def __init__(self, config: NodeConfig, get_topology: Callable[[], Topology]) -> None:
+        self.update_byte_count = estimate_update_bytes(config.model_schema, config.manifest.upload_encoding)
+        self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
+        self._min_free_bytes = config.get_settings("store", StoreSettings).min_free_bytes
+        self._get_topology = get_topology
 
+    @property
+    def model_bytes(self) -> int:
+        """For the next version, and for a lost copy of the newest one."""
+        return self._min_free_bytes // 4
 
-def compute_space_limits(
-    settings: StoreSettings, update_byte_count: int, version_byte_count: int
-) -> SpaceLimits:
-    repair_bytes = settings.min_free_bytes // 2 + _QUORUM_COPY_COUNT * version_byte_count
-    update_bytes = max(settings.min_free_bytes + version_byte_count, repair_bytes + update_byte_count)
-    third_copy_bytes = update_bytes + _QUORUM_COPY_COUNT * update_byte_count
-    # Further versions may be retained before the ledger has the report.
-    retention_bytes = (
-        third_copy_bytes + settings.min_free_bytes // 4 + _QUORUM_COPY_COUNT * version_byte_count
-    )
-    return SpaceLimits(
-        settings.min_free_bytes // 4, repair_bytes, update_bytes, third_copy_bytes, retention_bytes
-    )
+    @property
+    def repair_bytes(self) -> int:
+        """For any other lost copy, and for the next chunk of a blob that was admitted."""
+        return self._min_free_bytes // 2 + self._copy_count * self._version_byte_count
+
+    @property
+    def update_bytes(self) -> int:
+        return max(
+            self._min_free_bytes + self._version_byte_count, self.repair_bytes + self.update_byte_count
+        )
+
+    @property
+    def third_copy_bytes(self) -> int:
+        return self.update_bytes + self._copy_count * self.update_byte_count
+
+    @property
+    def retention_bytes(self) -> int:
+        """Below this, the ledger stops raising the number of retained versions.
+
+        Further versions may be retained before the ledger has the report.
+        """
+        return self.third_copy_bytes + self._min_free_bytes // 4 + self._copy_count * self._version_byte_count
+
+    @property
+    def _copy_count(self) -> int:
+        return max(_MIN_COPY_COUNT, self._get_topology().blob_quorum_size)
 
 
 def compute_upload_reserve_bytes(config: NodeConfig) -> int:
     """Return the free space with which a store accepts updates and all of their copies."""
-    return compute_space_limits(
-        config.get_settings("store", StoreSettings),
-        estimate_update_bytes(config.model_schema, config.manifest.upload_encoding),
-        estimate_version_bytes(config.model_schema, config.manifest),
-    ).third_copy_bytes
+    return SpaceLimits(config, lambda: config.topology).third_copy_bytes
