@@ -5,6 +5,7 @@ A server repairs damage as soon as it reads it, so the audit also reports what w
 
 import asyncio
 import contextlib
+import statistics
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable
 
@@ -155,8 +156,14 @@ class _Audit:
                 if len({digest.applied_index for digest in digests.values()}) <= 1:
                     break
             else:
-                self._report.findings.append(f"the replicas of {group} were never at the same log index")
-                return
+                index = max(statistics.multimode(digest.applied_index for digest in digests.values()))
+                self._report.findings += [
+                    f"{group} on {name} was not compared: it is at index {digest.applied_index}, not {index}"
+                    for name, digest in digests.items()
+                    if digest.applied_index != index
+                ]
+                names = [name for name in names if digests[name].applied_index == index]
+                digests = {name: digests[name] for name in names}
         self._report.replica_count += len(digests)
         counts = Counter(digest.digest for digest in digests.values())
         if len(counts) > 1:

@@ -1,0 +1,30 @@
+"""A replica that applies nothing, as on a full disk, does not keep the audit from comparing the others."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from bodega.cluster.audit import AuditReport, _Audit
+from bodega.protocol.process_messages import StateDigest
+
+
+@pytest.mark.parametrize("has_diverged", [False, True])
+def test_replicas_at_one_index_are_compared_without_a_stalled_one(has_diverged):
+    digests = {
+        "a": StateDigest(3, b"old"),
+        "b": StateDigest(9, b"\0"),
+        "c": StateDigest(9, bytes([has_diverged])),
+    }
+    router = SimpleNamespace(
+        topology=SimpleNamespace(replicas={"shard-0": list(digests)}),
+        call_process=AsyncMock(side_effect=lambda name, *_: digests[name]),
+    )
+    audit = _Audit(router, report := AuditReport())
+    audit._poll_group = AsyncMock(return_value=SimpleNamespace(is_caught_up=lambda *_: True))
+    audit._choose_index = AsyncMock(return_value=9)
+    asyncio.run(audit._compare_replicas("shard-0"))
+    assert report.replica_count == 2
+    assert "shard-0 on a was not compared" in report.findings[0]
+    assert ["disagree at log index 9" in finding for finding in report.findings[1:]] == [True] * has_diverged
