@@ -364,6 +364,10 @@ class LedgerLeader:
     async def get_summary(self, peer: Peer, request: messages.GetLedgerSummary) -> messages.LedgerSummary:
         await self._leadership.confirm_leadership()
         live = self._live
+        listed_sessions = live.sessions
+        if len(listed_sessions) > messages.MAX_SUMMARY_SESSION_COUNT:
+            newest_ids = {session.member_number: key for key, session in live.sessions.items()}
+            listed_sessions = {key: live.sessions[key] for key in newest_ids.values()}
         sessions = [
             messages.SessionSummary(
                 session_id=session_id,
@@ -372,7 +376,7 @@ class LedgerLeader:
                 accepted_record_count=session.accepted_record_count,
                 remaining_lease_seconds=(session.deadline_ms - live.time_ms) / 1000,
             )
-            for session_id, session in live.sessions.items()
+            for session_id, session in listed_sessions.items()
         ]
         return messages.LedgerSummary(
             ledger_position=live.position,

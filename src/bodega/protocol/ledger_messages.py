@@ -478,6 +478,9 @@ class RevokeMember(LedgerRequest[None]):
     member_number: Count
 
 
+MAX_SUMMARY_SESSION_COUNT = 2**15  # Of more, a summary has each member's newest, so that it fits in a frame.
+
+
 class SessionSummary(msgspec.Struct):
     session_id: int
     member_number: int
