@@ -4,8 +4,11 @@ import asyncio
 import random
 
 import numpy as np
+import pytest
 
+from bodega.protocol.aggregator_messages import CheckActivity
 from bodega.protocol.tensors import encode_update
+from bodega.transport.accepted_updates import list_updates
 from bodega.transport.uploads import upload_blob
 from tests.store.store_cluster import both_sizes, create_chunk, run_scenario, send_chunks
 from tests.waiting import wait_until
@@ -89,6 +92,30 @@ def test_one_of_two_aggregators_stands_by_and_takes_over(tmp_path):
         expected += await submit_updates(cluster, "b", 3)
         assert np.array_equal(await cluster.fetch_final_weights(), expected)
 
+    run_scenario(tmp_path, scenario)
+
+
+@pytest.mark.parametrize(("takeover_seconds", "expected_activity"), [(2.0, False), (600.0, True)])
+def test_aggregator_on_a_slow_link_lets_a_standby_compete(
+    tmp_path, monkeypatch, takeover_seconds, expected_activity
+):
+    async def list_updates_slowly(*arguments):
+        return await asyncio.sleep(1.1, await list_updates(*arguments))
+
+    async def scenario(cluster):
+        cluster.config.settings["aggregator"]["takeover_seconds"] = takeover_seconds
+        await submit_updates(cluster, "a", 1)
+        cluster.start_aggregator()
+        check_activity, replies = cluster.services["aggregator"].get_handlers()[CheckActivity], []
+
+        async def record_activity():
+            replies.append(await check_activity(None, CheckActivity()))
+
+        cluster.ledger.before_publish = record_activity
+        await cluster.fetch_final_weights()  # Without a standby, it still publishes.
+        assert replies[-1] == expected_activity
+
+    monkeypatch.setattr("bodega.aggregation.aggregator.list_updates", list_updates_slowly)
     run_scenario(tmp_path, scenario)
 
 

@@ -39,7 +39,7 @@ from bodega.protocol.ledger_messages import (
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.slices import MIN_SLICE_BYTES
 from bodega.protocol.topology import ProcessRole
-from bodega.transport.accepted_updates import call_ledger, list_updates
+from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
@@ -80,6 +80,7 @@ class Aggregator:
         self._newest_version: ModelVersion | None = None
         self._is_active = all(self._name < peer for peer in self._list_peers())
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
+        self._is_link_slow = False  # To the ledger. A standby then competes although each step is in time.
         self._is_blocked = False
         # Of the last two versions. The shorter counts, since waiting out a failure is no cost of a version.
         self._write_seconds: collections.deque[float] = collections.deque(maxlen=2)
@@ -126,7 +127,8 @@ class Aggregator:
         return await self._worker.fold_slice(request)
 
     async def _check_activity(self, peer: Peer, request: CheckActivity) -> bool:
-        return self._is_active and asyncio.get_running_loop().time() < self._progress_deadline
+        is_in_time = asyncio.get_running_loop().time() < self._progress_deadline
+        return self._is_active and is_in_time and not self._is_link_slow
 
     def _list_peers(self) -> list[str]:
         return [
@@ -168,7 +170,11 @@ class Aggregator:
                 await self._publish_version(state, [])
                 continue
             update_count = min(state.accepted_count - state.aggregated_count, self._version_capacity)
+            # These updates exist, so each page takes one round trip.
+            page_count = update_count // LIST_PAGE_UPDATES + 1
+            read_deadline = loop.time() + page_count * self._settings.takeover_seconds / 2
             updates = await list_updates(self._router, state.aggregated_count, update_count, _POLL_SECONDS)
+            self._is_link_slow = loop.time() > read_deadline
             if not updates:
                 self._is_blocked = False
                 continue
