@@ -2,14 +2,18 @@
 
 import asyncio
 import json
+import shutil
 import subprocess
 import sys
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
 import pytest
 
+import bodega
 from bodega.aggregation.slice_worker import SliceWorker
+from bodega.cli import lifecycle
 from bodega.cluster.initial_model import load_initial_model
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
@@ -68,10 +72,9 @@ def test_damaged_copy_does_not_become_version_0(tmp_path):
     run_scenario(tmp_path, scenario)
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_audit_and_export_find_a_damaged_version_0_in_a_run_without_a_digest(
-    start_new_cluster, tmp_path, monkeypatch, is_damaged
-):
+def prepare_run_without_digest(tmp_path, monkeypatch, is_damaged):
+    """Return a model's path. `init` then writes no digest, and may damage the aggregator's copy."""
+
     def map_copy(path):
         data = path.read_bytes()
         return data[:-8] + bytes(8) if is_damaged else data
@@ -81,9 +84,54 @@ def test_audit_and_export_find_a_damaged_version_0_in_a_run_without_a_digest(
     (path := tmp_path / "model.safetensors").write_bytes(
         encode_tensors({"a": np.ones(MIN_SLICE_BYTES // 8 + 9)})
     )
+    return path
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_audit_and_export_find_a_damaged_version_0_in_a_run_without_a_digest(
+    start_new_cluster, tmp_path, monkeypatch, is_damaged
+):
+    path = prepare_run_without_digest(tmp_path, monkeypatch, is_damaged)
     cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
     asyncio.run(fetch_model(cluster))
     for arguments in (["audit"], ["model", "export", "--output", tmp_path / "export.safetensors"]):
         command = [sys.executable, "-m", "bodega", *arguments, cluster.path]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         assert bool(result.returncode) == ("version 0 differs" in result.stdout + result.stderr) == is_damaged
+
+
+def test_first_start_of_a_run_without_a_digest_refuses_a_damaged_copy(tmp_path, monkeypatch):
+    def start_cluster():
+        lifecycle.start_cluster.callback(cluster, detach=True, timeout_seconds=0)
+
+    path = prepare_run_without_digest(tmp_path, monkeypatch, is_damaged=True)
+    cluster = initialize_cluster(tmp_path / "cluster", ClusterOptions(model_path=path))
+    monkeypatch.setattr("bodega.cluster.launcher.launch_cluster", launch_cluster := AsyncMock())
+    with pytest.raises(InputError, match="differs from"):
+        start_cluster()
+    (blob_directory := cluster.get_node_directory("server-1") / "data/server-1-store/blobs").mkdir(
+        parents=True
+    )
+    start_cluster()  # A run that has started may not need the copy any more.
+    blob_directory.rmdir()
+    shutil.copy(cluster.path / INITIAL_MODEL_FILE_NAME, cluster.get_node_directory("aggregator"))
+    start_cluster()
+    assert launch_cluster.await_count == 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K17: no server or member has the original or its digest",
+)
+def test_member_cannot_download_a_damaged_version_0_of_a_run_without_a_digest(
+    start_new_cluster, tmp_path, monkeypatch
+):
+    path = prepare_run_without_digest(tmp_path, monkeypatch, is_damaged=True)
+    cluster = start_new_cluster(node_count=1, shard_count=1, tag_scheme="shared-key", model_path=path)
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    with (
+        bodega.Client(credentials, bodega.Texts(["text"]), tmp_path / "state") as client,
+        pytest.raises(InputError),
+    ):
+        client.download_model(tmp_path / "export.safetensors")

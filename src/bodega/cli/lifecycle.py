@@ -9,6 +9,7 @@ from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, enable_progress_log, print_progress
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initial_version import check_initial_copies
 from bodega.cluster.upgrade import add_gateways
 from bodega.node.supervisor import Supervisor
 from bodega.protocol.errors import InputError
@@ -41,6 +42,7 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
             f"no node of {cluster.path} has a loopback address; copy each directory under nodes/ to its "
             "machine and run `bodega serve` there"
         )
+    check_initial_copies(cluster)
     enable_progress_log()
     if detach:
         print_progress("Starting the cluster...")

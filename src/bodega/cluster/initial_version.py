@@ -1,5 +1,6 @@
 """Checks version 0 of a run whose manifest has no digest, with which an aggregator would have done so."""
 
+import filecmp
 import itertools
 
 from bodega.client.model_files import map_file
@@ -12,6 +13,17 @@ from bodega.transport.router import Router
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 _LEDGER_TIMEOUT_SECONDS = 10.0
+
+
+def check_initial_copies(cluster: ClusterDirectory) -> None:
+    """Before the first start, raise InputError if an aggregator's copy differs from the cluster's."""
+    path = cluster.path / INITIAL_MODEL_FILE_NAME
+    has_started = any(cluster.nodes_path.glob("*/data/*/blobs"))
+    if has_started or cluster.read_config().plan.manifest.initial_model_digest or not path.exists():
+        return
+    for copy_path in cluster.nodes_path.glob(f"*/{INITIAL_MODEL_FILE_NAME}"):
+        if not filecmp.cmp(path, copy_path, shallow=False):
+            raise InputError(f"{copy_path} differs from {path}; replace the damaged file with the other")
 
 
 async def check_initial_version(cluster: ClusterDirectory, router: Router) -> None:
