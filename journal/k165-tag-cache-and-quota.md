@@ -1,6 +1,6 @@
 # K165: losing the tag cache costs quota
 
-A model listing the promises found that losing the state directory "costs only time", although the key quota never resets. `test_a_lost_tag_cache_costs_quota` reproduces it:
+A model listing the promises found that losing the state directory "costs only time", although the key quota never resets. `test_lost_tag_cache_costs_no_quota`, an expected failure, reproduces it:
 the same records, tagged again from empty state directories, end in `QuotaExceededError`.
 
 **Why the quota cannot forgive a repetition.** It bounds how many guessed texts a member can test under one key. A blinded element is uniformly distributed whatever its text, so a request

@@ -23,7 +23,10 @@ Under the previous row's rule, the last update of seed 2892 had 29% of the work 
 **What remains.** The share is FedAvg's, but the loss is not: the others' eight rounds have entered the model at full weight, and a published version is final. Reporting the size early
 only moved the loss to the others. The guide promises shares, not a loss, and each rule in the table that lowered this loss raised the others'. FedAvg avoids that by making them wait for the long task.
 
-**Tests.** The last in `tests/aggregation/test_mean_schedules.py`, and `test_first_task_with_half_of_the_tokens_gets_half_of_the_weight` in `tests/ledger/test_weighting.py`.
+The last test in `tests/aggregation/test_mean_schedules.py` shows this with two weights, as an expected failure. The loss is 2.47 instead of 1, and under 1.1 with eight tasks. The weight on which the members agree
+overshoots by half, since the late delta repeats progress that the model has made. Averaging the long task's weights with the model would avoid that, but needs its base version, which the stores may have deleted. It has not been tried.
+
+**Tests.** The last but one in `tests/aggregation/test_mean_schedules.py`, and `test_first_task_with_half_of_the_tokens_gets_half_of_the_weight` in `tests/ledger/test_weighting.py`.
 
 **Cost.** The others' loss in the table. With four long tasks (`--records 32768`), the last step raised their loss from 2.04-2.12 to 2.10-2.30, and lowered the others' from 2.37-2.68 to 2.21-2.47.
 It left all 22 rows of the quality table's seed 1 unchanged to four decimals. The change starts with [rule version 4](k38-stated-work.md).

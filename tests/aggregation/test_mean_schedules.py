@@ -1,10 +1,15 @@
 """The `mean` rule stays within its bounds, and the checks find a rule that does not."""
 
+import contextlib
+
+import numpy as np
 import pytest
 
 from bodega.aggregation import outer_step
+from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger import weighting
 from tests.aggregation.mean_schedules import check_schedule
+from tests.ledger.mean_ledger import Ledger
 
 
 def list_violations(seeds):
@@ -51,3 +56,38 @@ def test_checker_finds_shares_that_are_consistent_but_too_small(monkeypatch):
 
 def test_schedule_that_ends_with_a_large_update_ends_near_the_fixed_point():
     assert list_violations([2892]) == []
+
+
+@pytest.mark.parametrize(
+    "task_count",
+    [
+        8,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K42: the others' rounds have had the full weight"
+            ),
+        ),
+    ],
+)
+def test_member_with_half_of_the_tokens_gets_the_loss_of_federated_averaging(tmp_path, task_count):
+    """Each task reaches its member's optimum, so synchronous averaging ends midway, with a loss of 1."""
+    optima, task_counts = {1: np.array([1.0, -1.0]), 2: np.array([1.0, 1.0])}, {1: 8, 2: task_count}
+    models, state, base_versions = [{"weight": np.zeros(2)}], {}, {}
+    with contextlib.closing(Ledger(tmp_path)) as ledger:
+        ledger.open_sessions(2)
+        for step in range(1, 9):
+            for member in sorted(optima.keys() - base_versions.keys()):
+                base_versions[member] = len(models) - 1
+                ledger.start_tasks([member])
+            for member in [member for member in optima if step * task_counts[member] % 8 == 0]:
+                version = base_versions.pop(member)
+                ledger.submit_update(member, base_version=version, work=25_600 // task_counts[member])
+                ledger.publish_model()
+                accumulator = UpdateAccumulator(models[-1], state)
+                accumulator.add_update(
+                    {"weight": optima[member] - models[version]["weight"]}, ledger.list_weights()[-1]
+                )
+                model, state = accumulator.compute_version()
+                models.append(model)
+    assert np.square(models[-1]["weight"] - optima[2]).sum() < 1.1

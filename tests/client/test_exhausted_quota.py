@@ -42,10 +42,16 @@ def test_tagged_records_are_trained_before_the_quota_error(start_new_cluster, tm
     )
 
 
-def test_a_lost_tag_cache_costs_quota(start_new_cluster, tmp_path):
+@pytest.mark.xfail(
+    strict=True, raises=QuotaExceededError, reason="K165: a blinded repetition looks like new records"
+)
+def test_lost_tag_cache_costs_no_quota(start_new_cluster, tmp_path):
     cluster = start_new_cluster(node_count=1, settings={"key_service": {"max_evaluations_per_member": 200}})
-    cluster.add_member("library", tmp_path / "library.toml")
+    credentials = cluster.add_member("library", tmp_path / "library.toml")
     path = write_json_lines(tmp_path / "records.jsonl", create_texts(100))
-    command = ["overlap", path, "--credentials", tmp_path / "library.toml", "--state-directory"]
-    for name, exit_code in [("first", 0), ("second", 0), ("third", 1), ("first", 0)]:  # Two key nodes.
-        run_command(*command, tmp_path / name, expected_exit_code=exit_code)
+    for name in ("first", "second"):  # Each of the two key nodes has its own quota.
+        run_command(
+            "overlap", path, "--credentials", tmp_path / "library.toml", "--state-directory", tmp_path / name
+        )
+    with bodega.Client(credentials, [path], tmp_path / "third") as client:
+        assert next(iter(client.iter_tasks()))

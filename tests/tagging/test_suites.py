@@ -1,5 +1,6 @@
 """The two OPRF suites, without a network."""
 
+import functools
 import random
 
 import numpy as np
@@ -147,3 +148,30 @@ def test_self_test_fails_with_one_faulty_lane_in_any_stage(monkeypatch, target, 
     for column in range(GROUP_SIZE):  # noqa: B007
         with pytest.raises(InvariantError, match="kernel"):
             suite.run_self_test()
+
+
+@pytest.mark.parametrize("target", list_supported_targets(), ids=lambda target: target.name)
+def test_wrong_addends_fail_the_self_test_or_the_check_of_a_batch(monkeypatch, target):
+    monkeypatch.setenv(TARGET_VARIABLE, target.name)
+    run_stage, fault_mask = Kernel._run_stage, np.uint64(2**40 if target.has_double_limbs else 1)
+
+    def run_faulty_stage(kernel, stage, *arguments):
+        output = run_stage(kernel, stage, *arguments)
+        output[1, columns] ^= fault_mask * (stage.__name__ == "prepare_addends")
+        return output
+
+    # The stage runs only for tables that are not cached, as in a process's first self-test.
+    tabulate_base = functools.cache(ristretto255._tabulate_base.__wrapped__)
+    monkeypatch.setattr(ristretto255, "_tabulate_base", tabulate_base)
+    monkeypatch.setattr(Kernel, "_run_stage", run_faulty_stage)
+    monkeypatch.setattr("secrets.token_bytes", random.Random(0).randbytes)
+    for lane in range(GROUP_SIZE):
+        columns = slice(lane, None, GROUP_SIZE)
+        with pytest.raises(InvariantError, match="kernel"):
+            ristretto255.run_self_test()
+        tabulate_base.cache_clear()
+    columns = slice(1)  # The self-test's few blinds may not use this entry.
+    tag_key = ristretto255.generate_key()
+    batch = ristretto255.blind_digests(ristretto255.compute_public_key(tag_key), bytes(32 * 1024))
+    with pytest.raises(InputError, match=r"check elements|invalid ristretto255"):
+        batch.finalize_answer(ristretto255.evaluate_elements(tag_key, batch.elements))
