@@ -1,7 +1,10 @@
 """A member's TCP connections through an HTTP or SOCKS proxy."""
 
+import asyncio
+import base64
 import contextlib
 import ipaddress
+import re
 import socket
 import urllib.parse
 import urllib.request
@@ -20,6 +23,8 @@ _SCHEMES = {
 # HTTP's Forbidden and Proxy Authentication Required, and SOCKS5's "not allowed by ruleset".
 _REFUSAL_CODES = (403, 407, 2)
 _SOCKS_REFUSALS = ("Username and password", "No acceptable authentication")  # These errors have no code.
+_HTTP_RESPONSE_PATTERN = re.compile(rb"HTTP/\S+ +((\d{3})[^\r\n]*+).*?\n\r?\n", re.DOTALL)
+_MAX_RESPONSE_BYTES = 2**16
 
 
 def find_proxy_url(host: str, port: int) -> str | None:
@@ -57,20 +62,51 @@ async def connect_through_proxy(proxy_url: str, host: str, port: int, resolver: 
             f"HTTPS_PROXY must be SCHEME://[USER:PASSWORD@]HOST[:PORT], with one of {', '.join(_SCHEMES)}; "
             "so must ALL_PROXY, which applies without it"
         ) from None
-    # python_socks encodes an HTTP password as Latin-1, so this sends the URL's own bytes.
-    user, password = (
-        urllib.parse.unquote_to_bytes(text or "").decode("latin-1") for text in (url.username, url.password)
-    )
+    user, password = (urllib.parse.unquote_to_bytes(text or "") for text in (url.username, url.password))
     if url.scheme != "http" and not (user + password).isascii():
         raise InputError("the user and password of a SOCKS proxy in HTTPS_PROXY or ALL_PROXY must be ASCII")
     proxy_type = python_socks.ProxyType[type_name]
     proxy_host = await _resolve_address(resolver, url.hostname)
     target_host = host if is_resolved_by_proxy else await _resolve_address(resolver, host)
-    proxy = Proxy(proxy_type, proxy_host, proxy_port, user, password, is_resolved_by_proxy)
     try:
+        if url.scheme == "http":
+            return await _open_http_tunnel((proxy_host, proxy_port), user, password, host, port)
+        proxy = Proxy(
+            proxy_type, proxy_host, proxy_port, user.decode(), password.decode(), is_resolved_by_proxy
+        )
         tcp_socket: socket.socket = await proxy.connect(target_host, port)
     except python_socks.ProxyError as error:
         is_refused = error.error_code in _REFUSAL_CODES or str(error).startswith(_SOCKS_REFUSALS)
         message = f"the proxy of HTTPS_PROXY or ALL_PROXY did not connect to {host}:{port}: {error}"
         raise (AccessDeniedError if is_refused else OSError)(message) from None
+    return tcp_socket
+
+
+async def _open_http_tunnel(
+    proxy_address: tuple[str, int], user: bytes, password: bytes, host: str, port: int
+) -> socket.socket:
+    """python_socks takes the first TCP segment for the whole response, and the rest would break TLS."""
+    from python_socks import ProxyError
+
+    authority = b"%s:%d" % (f"[{host}]".encode() if ":" in host else host.encode("idna"), port)
+    request = b"CONNECT %s HTTP/1.1\r\nHost: %s\r\n" % (authority, authority)
+    if user:
+        request += b"Proxy-Authorization: Basic %s\r\n" % base64.b64encode(user + b":" + password)
+    loop, response = asyncio.get_running_loop(), b""
+    with contextlib.ExitStack() as cleanup:
+        family = socket.AF_INET6 if ":" in proxy_address[0] else socket.AF_INET
+        tcp_socket = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
+        try:
+            await loop.sock_connect(tcp_socket, proxy_address)
+        except OSError as error:
+            raise ProxyError(f"it is unreachable: {error}") from None
+        await loop.sock_sendall(tcp_socket, request + b"\r\n")
+        # Nothing follows the headers of a success, because the client sends TLS's first message.
+        while not (match := _HTTP_RESPONSE_PATTERN.match(response)):
+            if not (data := await loop.sock_recv(tcp_socket, _MAX_RESPONSE_BYTES - len(response))):
+                raise ProxyError("it sent no HTTP response")
+            response += data
+        if (status_code := int(match[2])) // 100 != 2:
+            raise ProxyError(match[1].decode(errors="replace"), error_code=status_code)
+        cleanup.pop_all()
     return tcp_socket
