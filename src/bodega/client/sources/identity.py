@@ -6,6 +6,7 @@ key order, null members (Parquet adds them) and the type of a selected scalar (C
 """
 
 import contextlib
+import datetime
 import functools
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -152,11 +153,16 @@ def _select_value(value: Any, path: str | None) -> Any:
             is_plain_step = head in value and "." not in tail
             name, path = (head, tail) if is_plain_step else find_field(value, path)
             value = value[name]
-        elif isinstance(value, (list, tuple)) and head.isdecimal() and int(head[:20]) < len(value):
+        elif _is_list(value) and head.isdecimal() and int(head[:20]) < len(value):
             value, path = value[int(head[:20])], tail if dot else None
         else:
             raise InvalidRecordError(f"text_field selects {head!r} in a {type(value).__name__} that lacks it")
     return value
+
+
+def _is_list(value: Any) -> bool:
+    """pandas and a Dataset's numpy and torch formats hold a list in an array."""
+    return isinstance(value, (list, tuple)) or getattr(value, "ndim", 0) > 0
 
 
 def _canonicalize_value(value: Any, normalization: Normalization, depth: int) -> Any:
@@ -186,6 +192,12 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
     if hasattr(value, "tolist"):  # NumPy and PyTorch.
         _check_float_spellings(value)
         return _canonicalize_value(value.tolist(), normalization, depth + 1)
+    if type(value) is datetime.date:  # Like a decimal, it arrives from Parquet as a string.
+        return str(value)
+    if isinstance(value, Decimal):
+        return _canonicalize_value(
+            LOST_SPELLING if depth else convert_decimal_field(value), normalization, depth
+        )
     if value is LOST_SPELLING:
         raise LostSpellingError
     raise InvalidRecordError(f"the selected field contains a {type(value).__name__}, which JSON cannot hold")
@@ -207,6 +219,14 @@ def _get_narrow_float_type(dtype: Any) -> str | None:
 def format_scalar(value: bool | float) -> str:
     """Return the string that `value` equals among several fields."""
     return str(_convert_scalar_to_string(_canonicalize_value(value, Normalization.EXACT, 0)))
+
+
+def convert_decimal_field(value: Any) -> Any:
+    """Among several fields, the string "3.85" equals the number, but "3.80" does not."""
+    if not isinstance(value, Decimal):
+        return value
+    spellings = (str(int(value)), format_scalar(float(value))) if value.is_finite() else ()
+    return str(value) if str(value) in spellings else LOST_SPELLING
 
 
 def _convert_scalar_to_string(value: Any) -> Any:

@@ -1,5 +1,6 @@
 """Records in a Python sequence or a Hugging Face dataset, read in place. A line is the index plus 1."""
 
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -55,15 +56,21 @@ class SequenceSource:
             raise InputError("format and encoding apply only to files, but source is a sequence of records")
         if isinstance(records, Texts) and len(options.field_paths) > 1:
             raise InputError(f"text_field={options.text_field!r} names several fields; Texts has one")
+        schema = getattr(getattr(records, "features", None), "arrow_schema", None)
+        format_name = getattr(records, "format", {}).get("type") if schema else None
+        if format_name in ("arrow", "polars"):
+            raise InputError(
+                f"a Dataset in the {format_name} format has no rows; pass dataset.with_format(None)"
+            )
         self._records = records
+        self._records_lock = threading.Lock()  # Tagging and training both read, maybe through one open file.
         self._paths = options.field_paths
         self._normalization = normalization
         self._options = options
         self._record_count = self._count_records()
         self._spelling_check = None
-        schema = getattr(getattr(records, "features", None), "arrow_schema", None)
         # With another format, a dataset's values have their own types, which need not be the schema's.
-        if schema and getattr(records, "format", {}).get("type") is None:
+        if schema and format_name is None:
             from bodega.client.sources.spellings import SpellingCheck  # It imports pyarrow.
 
             self._spelling_check = SpellingCheck(
@@ -80,11 +87,12 @@ class SequenceSource:
         return None
 
     def _get_rows(self, indexes: Sequence[int]) -> list[Any]:
-        if isinstance(self._records, Texts):
-            return [{self._paths[0]: text} for text in _get_elements(self._records.texts, indexes)]
-        if hasattr(self._records, "__getitems__"):  # PyTorch's batch protocol, which `datasets` implements.
-            return list(self._records.__getitems__(list(indexes))) if indexes else []
-        return _get_elements(self._records, indexes)
+        with self._records_lock:
+            if isinstance(self._records, Texts):
+                return [{self._paths[0]: text} for text in _get_elements(self._records.texts, indexes)]
+            if hasattr(self._records, "__getitems__"):  # PyTorch's batch protocol, as in `datasets`.
+                return list(self._records.__getitems__(list(indexes))) if indexes else []
+            return _get_elements(self._records, indexes)
 
     def _encode_rows(self, rows: list[Any]) -> list[bytes]:
         if isinstance(self._records, Texts):
@@ -151,7 +159,7 @@ class SequenceSource:
             identities = encode_identities(rows, self._paths, Normalization.EXACT)
         return SequenceBatch(decode_identities(identities), rows)
 
-    def check_records(self, entries: IndexEntries) -> None:
+    def check_records(self, entries: IndexEntries, may_block: bool = True) -> None:
         """A sequence is checked when it is read."""
 
     def describe_unread_data(self) -> list[str]:

@@ -6,7 +6,6 @@ replaced with one for which `encode_row` raises LostSpellingError, if `text_fiel
 
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
-from decimal import Decimal
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -16,9 +15,9 @@ from bodega.client.sources.identity import (
     LOST_SPELLING,
     InvalidRecordError,
     LostSpellingError,
+    convert_decimal_field,
     encode_row,
     find_field,
-    format_scalar,
 )
 from bodega.protocol.manifest import Normalization
 
@@ -38,7 +37,7 @@ class SpellingCheck:
             with contextlib.suppress(InvalidRecordError):  # Validation reports a missing field.
                 name, _ = find_field(column_types, path)
                 if pyarrow.types.is_decimal(column_types[name]):
-                    self._converters[name] = _convert_decimal_field
+                    self._converters[name] = convert_decimal_field
                 elif converter := _create_converter(column_types[name]):
                     self._converters[name] = converter
 
@@ -52,13 +51,6 @@ class SpellingCheck:
             except InvalidRecordError:
                 continue  # Validation reports it.
         return None
-
-
-def _convert_decimal_field(value: Any) -> Any:
-    """Among several fields, the string "3.85" equals the number, but "3.80" does not."""
-    if not isinstance(value, Decimal):
-        return value
-    return str(value) if str(value) in (str(int(value)), format_scalar(float(value))) else LOST_SPELLING
 
 
 def _convert_members(value: Any, converters: Mapping[str, _Converter]) -> Any:
