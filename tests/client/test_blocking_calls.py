@@ -1,6 +1,7 @@
 """Blocking calls do not deadlock the client's event loop or its worker threads."""
 
 import asyncio
+import gzip
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +9,7 @@ import pytest
 
 import bodega
 from bodega.client.fake_trainer import compute_fake_delta
+from bodega.client.sources import changes
 from tests.client.real_processes import expect_trained_once, list_sessions
 from tests.cluster.commands import wait_until
 
@@ -90,3 +92,32 @@ def test_record_filter_that_exits_does_not_hang_the_client(create_member):
     client = bodega.Client(*create_member("a", range(10)), record_filter=lambda row: sys.exit(7))
     with pytest.raises(SystemExit), client:
         next(client.iter_tasks())
+
+
+@pytest.mark.parametrize("is_touched_during_parse", [False, True])
+def test_changed_file_is_parsed_outside_every_event_loop(create_member, monkeypatch, is_touched_during_parse):
+    credentials, data = create_member("a", range(30))
+    (path := data.with_suffix(".jsonl.gz")).write_bytes(gzip.compress(data.read_bytes()))
+    create_rescan, event_loops = changes.Rescan, []
+
+    def rewrite_file():
+        path.write_bytes(gzip.compress(data.read_bytes(), mtime=len(event_loops)))
+
+    def record_rescan(*arguments):
+        event_loops.append(asyncio._get_running_loop())
+        rescan = create_rescan(*arguments)
+        if is_touched_during_parse:
+            rewrite_file()
+        return rescan
+
+    async def count_records():
+        async with bodega.AsyncClient(credentials, path) as client:
+            task, record_count = await anext(client.iter_tasks()), 0
+            async for batch in task.iter_batches(10):
+                record_count += len(batch)
+                rewrite_file()
+            return record_count
+
+    monkeypatch.setattr(changes, "Rescan", record_rescan)
+    assert asyncio.run(count_records()) == 30
+    assert set(event_loops) == {None}

@@ -180,6 +180,7 @@ class TaskRecords:
         self.is_restarted = False  # A dataset has started again from its first record since then.
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
+        self._checked_records: tuple[RecordBatch, slice] | None = None
         self._cut_lock = threading.Lock()
         self._unfinished_batches: set[Batch] = set()
 
@@ -244,7 +245,20 @@ class TaskRecords:
         is_unclaimed = self.split_entries().trained["offset"] == UNCLAIMED_OFFSET
         return Mark.PARTLY_TRAINED not in self._marks and not is_unclaimed.any()
 
+    def check_next_batch(self, batch_size: int) -> None:
+        """Do the check that `cut_batch` has refused. It can take minutes."""
+        with self._cut_lock:
+            chunk, selection = self._chunk, self._select_next_records(batch_size)
+        if chunk is not None:
+            chunk.check_records(selection)
+            self._checked_records = chunk, selection
+
+    def _select_next_records(self, batch_size: int) -> slice:
+        start = len(self._marks) - self._chunk_indexes.start
+        return slice(start, start + batch_size)
+
     def cut_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
+        """Raise WouldBlockError if `check_next_batch` must run first."""
         with self._cut_lock:
             return self._cut_batch(batch_size, auto_mark)
 
@@ -253,7 +267,9 @@ class TaskRecords:
         stop = min(start + batch_size, self._chunk_indexes.stop)
         if self._chunk is None or stop <= start:
             return None
-        self._chunk.check_records(slice(start - self._chunk_indexes.start, stop - self._chunk_indexes.start))
+        selection = self._select_next_records(batch_size)
+        if self._checked_records != (self._chunk, selection):  # A file may change during every check.
+            self._chunk.check_records(selection, may_block=False)
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         self._batch_bounds.append(stop)
         self._initial_step_counts.append(self.steps.open_batch(auto_mark))

@@ -9,6 +9,10 @@ import numpy.typing as npt
 from bodega.protocol.tags import TagArray
 
 
+class WouldBlockError(Exception):
+    """A check would parse a whole file, and `may_block` is false."""
+
+
 class RecordBatch(Protocol):
     @property
     def texts(self) -> list[str]:
@@ -18,7 +22,7 @@ class RecordBatch(Protocol):
     def rows(self) -> Sequence[dict[str, Any]]:
         """Each record with all of its fields; decoded on first use."""
 
-    def check_records(self, selection: slice) -> None:
+    def check_records(self, selection: slice, may_block: bool = True) -> None:
         """Raise InputError if one of these records has left the source since it was read."""
 
 

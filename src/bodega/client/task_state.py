@@ -11,6 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.batch import Batch
+from bodega.client.corpus import WouldBlockError
 from bodega.client.model_copy import Model
 from bodega.client.optimizer_steps import count_optimizer_steps, has_created_optimizer
 from bodega.client.pipeline.backlog import split_by_shard
@@ -100,7 +101,8 @@ class TaskState:
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
         """Return the next batch if it needs no waiting. This may be called off the event loop."""
         if self.records.buffered_count >= batch_size and self.session.is_lease_valid and not self.is_over():
-            return self.records.cut_batch(batch_size, auto_mark)
+            with contextlib.suppress(WouldBlockError):
+                return self.records.cut_batch(batch_size, auto_mark)
         return None
 
     async def wait_for_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
@@ -110,8 +112,11 @@ class TaskState:
         batch, session = None, None
         while await self._wait_until_trainable():
             if session is self.session:  # A recovery drops the records that were taken before it.
-                batch = self.records.cut_batch(batch_size, auto_mark)
-                break
+                with contextlib.suppress(WouldBlockError):
+                    batch = self.records.cut_batch(batch_size, auto_mark)
+                    break
+                await run_in_thread(self.records.check_next_batch, batch_size)
+                continue
             session = self.session
             if self.records.buffered_count < batch_size:
                 await self._take_records(self._claims.claimer, batch_size)

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
+from bodega.client.corpus import WouldBlockError
 from bodega.client.sources.discovery import SourceFile, compute_signature
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.range_reads import read_ranges
@@ -37,7 +38,7 @@ class ChangeDetector:
         self._rescans: dict[int, Rescan] = {}  # By index of a changed file that is not read in place.
         self._rescan_lock = threading.Lock()
 
-    def check_records(self, entries: IndexEntries) -> None:
+    def check_records(self, entries: IndexEntries, may_block: bool = True) -> None:
         """Raise InputError for a record that its file no longer has."""
         file_indexes = entries["file_index"]
         for file_index in set(file_indexes.tolist()):
@@ -50,7 +51,9 @@ class ChangeDetector:
                 if self._is_in_place[file_index]:
                     is_present = _verify_in_place(file.path, file_entries)
                 else:
-                    is_present = self._verify_by_rescan(file_index, status, file_entries["checksum"])
+                    is_present = self._verify_by_rescan(
+                        file_index, status, file_entries["checksum"], may_block
+                    )
             except OSError as error:
                 raise InputError(
                     f"cannot reopen {file.path}, which was tagged earlier: {error.strerror}"
@@ -59,18 +62,24 @@ class ChangeDetector:
                 raise create_change_error(file.path, file_entries["line"][~is_present][0])
 
     def _verify_by_rescan(
-        self, file_index: int, status: os.stat_result, checksums: npt.NDArray[np.uint64]
+        self, file_index: int, status: os.stat_result, checksums: npt.NDArray[np.uint64], may_block: bool
     ) -> npt.NDArray[np.bool_]:
         file = self._files[file_index]
-        with self._rescan_lock:
+        if not self._rescan_lock.acquire(blocking=may_block):
+            raise WouldBlockError
+        try:
             is_present = np.zeros(len(checksums), np.bool_)
             if rescan := self._rescans.get(file_index):
                 is_present = rescan.confirm_records(checksums, status)
             # The starting length excludes whatever is being appended. An insertion moves records past it.
             for byte_count in sorted({min(file.byte_count, status.st_size), status.st_size}):
                 if not is_present.all():
+                    if not may_block:
+                        raise WouldBlockError
                     rescan = self._rescans[file_index] = Rescan(file, self._options, status, byte_count)
                     is_present |= rescan.confirm_records(checksums, status)
+        finally:
+            self._rescan_lock.release()
         return is_present
 
 

@@ -174,8 +174,8 @@ class FileSource:
             elif not is_valid:
                 yield self._validate_block(block, file_index, 0, progress)
 
-    def check_records(self, entries: IndexEntries) -> None:
-        self._change_detector.check_records(entries)
+    def check_records(self, entries: IndexEntries, may_block: bool = True) -> None:
+        self._change_detector.check_records(entries, may_block)
 
     def describe_unread_data(self) -> list[str]:
         finder = FileFinder(self._options, self._state_root)

@@ -120,7 +120,7 @@ class RecordSource(Protocol):
     ) -> SourceBatch:
         """Read and verify records. A spooled record's offset is relative to its `spool_offsets` element."""
 
-    def check_records(self, entries: IndexEntries) -> None:
+    def check_records(self, entries: IndexEntries, may_block: bool = True) -> None:
         """Raise InputError if one of these records has been withdrawn since it was read. Thread-safe."""
 
     def describe_unread_data(self) -> list[str]:

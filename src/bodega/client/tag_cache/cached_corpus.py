@@ -62,8 +62,8 @@ class _ReorderedBatch:
     def rows(self) -> list[dict[str, Any]]:
         return list(map(self._batch.rows.__getitem__, self._indexes))
 
-    def check_records(self, selection: slice) -> None:
-        self._source.check_records(self._entries[selection])
+    def check_records(self, selection: slice, may_block: bool = True) -> None:
+        self._source.check_records(self._entries[selection], may_block)
 
 
 class CachedCorpus:
