@@ -36,6 +36,10 @@ def test_the_parent_of_a_link_is_that_of_its_target(source):
         ("WikiTrain-1.txt", "WikiTest.csv"),
         ("Train_data/a.txt", "Test_data/b.txt"),
         ("train set/a.txt", "test set/b.txt"),
+        ("News Train.csv", "News Test.csv"),
+        ("News Train Set/a.txt", "News Test Set/b.txt"),
+        ("news train.txt", "news test.txt"),
+        ("wiki_train.txt", "wiki_Test.txt"),
         ("trainset.txt", "testset.txt"),
         ("Train/a.txt", "Test/a.txt"),
         ("train/dev-docs.txt", "test/dev-docs.txt"),
@@ -48,8 +52,18 @@ def test_splits_are_found_in_any_case_and_above_other_words(names):
     assert tuple(iter_texts(names)) == names
 
 
-def test_capitalized_titles_are_not_splits():
-    create_files(*(names := ["The_Acid_Test.txt", "The_Train/1.txt", "Train_Robbery.txt"]))
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["The_Acid_Test.txt", "The_Train/1.txt", "Train_Robbery.txt"],
+        ["The Test.txt", "The Train.txt"],
+        ["Staff Evaluation 2021.txt", "Staff Training 2019.txt"],
+        ["Teacher Evaluation/b.txt", "Teacher Training/a.txt"],
+        ["essays/The-Turing-Test.txt", "poems/night-train.txt"],
+    ],
+)
+def test_capitalized_titles_are_not_splits(names):
+    create_files(*names)
     assert list(iter_texts(".")) == names
 
 

@@ -66,9 +66,12 @@ class FileContent:
         """If so, an incomplete structure at the end is a write in progress, and not damage."""
         return os.fstat(self.file.fileno()).st_size > self.source_file.byte_count
 
+    def is_whole_file(self) -> bool:
+        return os.fstat(self.file.fileno()).st_size == self._byte_count
+
     def is_last_line_cut(self, options: SourceOptions) -> bool:
         """Whether an unterminated line at the end of a stream may be only the start of a line."""
-        if os.fstat(self.file.fileno()).st_size == self._byte_count:
+        if self.is_whole_file():
             return False
         if self.source_file.compression or not options.is_utf8:
             return True

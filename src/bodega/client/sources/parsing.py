@@ -26,12 +26,17 @@ from bodega.protocol.manifest import IDENTITY_VERSION
 _FINE_TIMESTAMP_RESOLUTION_NS = 20_000_000  # Two ticks of a 100 Hz kernel clock.
 _COARSE_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # FAT.
 _TAIL_BYTES = 4096
+# An older `text-file` is not half written, so a start need not open each of possibly millions.
+_MAX_WRITE_PAUSE_NS = 3600 * 10**9
 
 
 def add_tail_digest(source_file: SourceFile) -> SourceFile:
     """Hash the last bytes. While they stay at their offset, whatever follows them has been appended."""
-    if source_file.format in (SourceFormat.TEXT_FILE, SourceFormat.PARQUET):  # No record can be appended.
-        return source_file
+    if source_file.format is SourceFormat.PARQUET or (
+        source_file.format is SourceFormat.TEXT_FILE
+        and time.time_ns() - source_file.change_time_ns > _MAX_WRITE_PAUSE_NS
+    ):
+        return source_file  # Every change counts as a rewrite.
     try:
         with open(source_file.path, "rb", buffering=0) as file:
             digest = _compute_tail_digest(file.fileno(), source_file.byte_count)
@@ -72,7 +77,7 @@ def iter_payload_blocks(
         if compute_signature(status) != source_file.signature:
             on_change()
             digest = _compute_tail_digest(file.fileno(), source_file.byte_count)
-            if byte_count is None and source_file.tail_digest not in (None, digest):
+            if byte_count is None and source_file.tail_digest != digest:
                 byte_count = status.st_size  # A rewrite may have moved records past the starting length.
         byte_count = min(source_file.byte_count if byte_count is None else byte_count, status.st_size)
         content = FileContent(file, source_file, byte_count, stop)

@@ -36,4 +36,4 @@ def read_text_file(content: FileContent, options: SourceOptions) -> Iterator[Pay
     stream = open_text(content.open_stream(), options, newline="")
     text = stream.read(MAX_RECORD_BYTES + 1).removeprefix("\ufeff")
     rows: list[NumberedRow] = [(1, NUL_REASON if "\0" in text else {options.field_paths[0]: text})]
-    return encode_rows(iter(rows if text and not content.has_grown() else []))
+    return encode_rows(iter(rows if text and content.is_whole_file() else []))
