@@ -6,8 +6,13 @@ A model testing the network found it: after one of three servers was cut off, a 
 
 **Fix.** A balanced link has a defect if either of its open connections reports one. While the link in use and a standby both have one, the maintenance timer replaces the standby, with a backoff.
 
-**Tests.** `test_member_behind_a_load_balancer_leaves_a_cut_off_gateway` and `test_defect_of_all_gateways_causes_few_handshakes`.
+The fix's tester then used a least-connections balancer, and 5 of 20 members had no update accepted from 40 to 140 s after the cut. Each connection that they closed left the cut-off gateway with the fewest, so it got the next one too.
+Now a member keeps up to three replaced connections open until their gateway's defect ends. And if only its bulk connection has the defect, it transfers on the main one until the next attempt, unless its link is slow.
+In that case all 20 members then had 24 or 25 updates accepted from 40 to 90 s after the cut (one run).
 
-**Cost.** An affected member needs 2 to 15 s for each draw of the balancer. While all gateways have a defect, each member makes a handshake every 2 to 15 s, and after two minutes every 30 to 45 s.
+**Tests.** The first four of `tests/transport/test_gateway_links.py`.
 
-**Still open.** Behind a least-connections balancer, 5 of 20 members had no update accepted from 40 to 140 s after the cut. The standby is closed before its replacement connects, so the cut-off gateway has the fewest connections and is chosen again (strict xfail: `test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway`).
+**Cost.** An affected member needs 2 to 15 s for each draw of the balancer, and has up to three more connections. While all gateways have a defect, each member makes a handshake every 2 to 15 s, and after two minutes every 30 to 45 s.
+
+**Still open.** A member whose main and standby connections both lead to the cut-off gateway stays there if three more still leave it with the fewest (strict xfail: `test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway`).
+In virtual time, with 20 members per seed, 1 of 600 stayed, against 82 of 240 before. No bounded number of connections can cover every deficit.

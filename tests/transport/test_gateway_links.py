@@ -1,6 +1,7 @@
 """A member's choice of connections, against three minimal gateways in virtual time."""
 
 import asyncio
+import contextlib
 import itertools
 import math
 import random
@@ -86,6 +87,12 @@ class Deployment:
             connection.finish_call(len(frame), encode_frame(FrameKind.RESPONSE, call_id, chunk))
         return is_read
 
+    def count_connections(self, gateway_index):
+        return sum(
+            not channel.is_closed and channel.transport.remote.endpoint.peer.name == "abc"[gateway_index]
+            for channel in self.throttles
+        )
+
     def drop_connections(self, channels):
         for channel in channels:
             self.throttles[channel].resume_time = math.inf
@@ -147,12 +154,13 @@ def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes)
     "other_connection_counts",
     [
         (0, 2, 0),
+        (0, 2, 2),
         pytest.param(
-            (0, 2, 2),
+            (0, 9, 9),
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
-                reason="K98: a standby is closed before its replacement connects",
+                reason="K98: the cut-off gateway has the fewest connections at every attempt",
             ),
         ),
     ],
@@ -160,11 +168,7 @@ def test_member_behind_a_load_balancer_leaves_a_cut_off_gateway(backend_indexes)
 def test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway(other_connection_counts):
     async def run_scenario(deployment):
         def count_connections(index):
-            own_count = sum(
-                not channel.is_closed and channel.transport.remote.endpoint.peer.name == "abc"[index]
-                for channel in deployment.throttles
-            )
-            return other_connection_counts[index] + own_count
+            return other_connection_counts[index] + deployment.count_connections(index)
 
         deployment.backend_indexes = itertools.repeat(0)
         await deployment.open_standbys()
@@ -172,6 +176,47 @@ def test_member_behind_a_least_connections_balancer_leaves_a_cut_off_gateway(oth
         deployment.servers[0].publish_report(CUT_OFF)
         await asyncio.sleep(140)
         assert not deployment.links.current.report.defects
+
+    check_deployment(run_scenario, is_balanced=True)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_many_members_behind_a_least_connections_balancer_leave_a_cut_off_gateway(seed):
+    async def run_scenario(deployment):
+        async def transfer_regularly(router):
+            await router.call_gateway(Ping())
+            while True:
+                await asyncio.sleep(router.runtime.random.uniform(1, 3))
+                with contextlib.suppress(RetryableError):
+                    channel = router.gateways.get_channel(router.gateways.current, is_bulk=True)
+                    await channel.start_call(GetTopology())
+
+        generator = random.Random(seed)
+        deployment.backend_indexes = (generator.randrange(3) for _ in itertools.count())
+        routers = [
+            MemberRouter(
+                Runtime(deployment, None, random.Random(100 * seed + index)), deployment.router.topology
+            )
+            for index in range(20)
+        ]
+        tasks = [asyncio.create_task(transfer_regularly(router)) for router in routers]
+        try:
+            await asyncio.sleep(60)
+            deployment.backend_indexes = (
+                min(range(3), key=deployment.count_connections) for _ in itertools.count()
+            )
+            deployment.servers[0].publish_report(CUT_OFF)
+            for seconds in (60, 300):  # The gateway closes idle connections in between.
+                await asyncio.sleep(seconds)
+                # The expected failure of the previous test may apply to one.
+                assert sum(bool(router.gateways.current.report.defects) for router in routers) <= 1
+            deployment.servers[0].publish_report(HealthReport())
+            await asyncio.sleep(300)  # Until then a standby may have an idle bulk connection.
+            assert sum(map(deployment.count_connections, range(3))) <= 3 * len(routers)
+        finally:
+            await cancel_tasks(tasks)
+            for router in routers:
+                await router.close()
 
     check_deployment(run_scenario, is_balanced=True)
 
@@ -185,6 +230,7 @@ def test_defect_of_all_gateways_causes_few_handshakes(is_balanced, max_dial_coun
             server.publish_report(CUT_OFF)
         await asyncio.sleep(600)
         assert deployment.dial_count <= max_dial_count
+        assert sum(map(deployment.count_connections, range(3))) <= 5
 
     check_deployment(run_scenario, is_balanced)
 

@@ -21,6 +21,7 @@ from bodega.protocol.health_messages import HealthReport, Ping
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, Topology
 from bodega.runtime.environment import Runtime
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.channel import Channel
 from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
 from bodega.transport.peer_authentication import PeerConnector
@@ -39,6 +40,7 @@ _HANDSHAKE_BACKOFF_FACTOR = 40
 # lasted, so that a defect of all gateways causes few handshakes.
 _REBALANCE_BACKOFF_FRACTION = 0.25
 _MAX_REBALANCE_BACKOFF_SECONDS = 30.0
+_MAX_RETIRED_CHANNEL_COUNT = 3  # See `_retire_channel`.
 
 
 def _has_transfer(channel: Channel, now: float) -> bool:
@@ -78,6 +80,16 @@ class GatewayLink:
             and not channel.is_closed
             and channel.accept_time < channel.connect_time == math.inf
         )
+
+    @property
+    def has_only_bulk_defect(self) -> bool:
+        """Whether a load balancer led the bulk connection to a defective gateway, and the main one not."""
+        has_defects = {
+            is_bulk: bool(channel.report.defects)
+            for is_bulk, channel in self.channels.items()
+            if channel.transport is not None and not channel.is_closed
+        }
+        return self.is_balanced and has_defects == {False: False, True: True}
 
     def is_handshake_overdue(self, now: float) -> bool:
         return self.is_in_handshake and now - self.channels[False].open_time >= _OVERDUE_HANDSHAKE_SECONDS
@@ -126,6 +138,7 @@ class GatewayLinks:
         self._handshake_backoff_fraction = runtime.random.random()
         self._sharing_end_time = -math.inf  # Until then, no bulk connection is opened.
         self._defect_time = math.inf  # Since when the gateway in use has reported a defect.
+        self._retired_channels: list[Channel] = []  # Oldest first.
         self.update_topology(topology)
         self._first_link = next(iter(self.links), None)
 
@@ -221,6 +234,8 @@ class GatewayLinks:
         self._start_sharing()
         for link in self.links:
             link.close(error)
+        while self._retired_channels:
+            self._retired_channels.pop().close(error)
 
     def _add_second_link(self) -> None:
         process, name = self.current.process, f"{self.current.name} (second connection)"
@@ -239,8 +254,14 @@ class GatewayLinks:
 
     def _handle_change(self, link: GatewayLink, channel: Channel) -> None:
         """`channel` has received a report, or is about to close."""
+        if channel in self._retired_channels and (channel.is_closed or not channel.report.defects):
+            self._retired_channels.remove(channel)
+            channel.close(OutcomeUnknownError(f"the connection to {link.process.name} is not needed"))
         if channel not in link.channels.values():
             return
+        if link.has_only_bulk_defect and not self._is_link_slow(channel.loop.time()):
+            self._retire_channel(link, True, OutcomeUnknownError(f"{link.process.name} reports a defect"))
+            self._start_sharing()
         has_connected = channel.receive_time > -math.inf
         # A gateway closes idle bulk connections.
         if not channel.is_closed or (has_connected and channel is not link.channels.get(False)):
@@ -279,11 +300,29 @@ class GatewayLinks:
         for is_bulk, channel in list(link.channels.items()):
             if keeps_transfers and _has_transfer(channel, channel.loop.time()):
                 continue
-            if is_bulk:  # Its send buffer would compete with the repeated transfers.
-                link.close_channel(is_bulk, error)
+            if is_bulk:
+                self._retire_channel(link, is_bulk, error)
             elif not channel.is_closed:
                 channel.fail_calls(error)
         self._record_report(link, link.choose_report())
+
+    def _retire_channel(self, link: GatewayLink, is_bulk: bool, error: BodegaError) -> None:
+        """Stop using a connection. Behind a load balancer it stays open while its gateway has a defect.
+
+        Otherwise that gateway would have the fewest connections, and so be chosen for the new ones.
+        """
+        is_slow = self._is_link_slow(asyncio.get_running_loop().time())
+        channel = link.channels.pop(is_bulk)
+        is_sending = is_slow and channel.has_calls  # Its send buffer would delay the repeated transfers.
+        if channel.is_closed or is_sending or not (link.is_balanced and channel.report.defects):
+            channel.close(error)
+            return
+        self._retired_channels.append(channel)
+        channel.fail_calls(error)
+        # After a ping, the gateway does not close the connection as idle.
+        channel.start_call(Ping()).add_done_callback(lambda ping: cancel_futures([ping]))
+        if len(self._retired_channels) > _MAX_RETIRED_CHANNEL_COUNT:
+            self._retired_channels.pop(0).close(error)
 
     def _start_sharing(self) -> None:
         """Put bulk transfers on the main connection for a while, unless they would delay it for long."""
@@ -431,7 +470,9 @@ class GatewayLinks:
             return
         for link in self.links[1:]:
             if self._is_rebalance_due(link, now):
-                link.close(OutcomeUnknownError(f"{link.process.name} reports a defect"))
+                error = OutcomeUnknownError(f"{link.process.name} reports a defect")
+                for is_bulk in list(link.channels):
+                    self._retire_channel(link, is_bulk, error)
             # TCP may back off for minutes after a partition. A handshake has its own timeout.
             if (
                 link.ping is not None
