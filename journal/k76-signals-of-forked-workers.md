@@ -12,4 +12,4 @@ That left them running after a second Ctrl-C, as the fix's tester showed, so the
 **Tests.** `test_trainer_may_terminate_a_forked_worker`, `test_ctrl_c_lets_a_spawned_worker_finish_the_batch`.
 
 **Cost.** A trainer cannot interrupt its own children with SIGINT, and the command starts `multiprocessing`'s resource tracker. A SIGTERM to the whole process group now ends the trainer's workers, as in any other program.
-A trainer that is in `Pool.map` then hangs until a second signal, where 0.3.0 finished the batch.
+A trainer that is in `Pool.map` then cannot finish its batch, as it did in 0.3.0 ([K142](k142-group-sigterm-hangs-pool.md)).

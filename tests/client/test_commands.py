@@ -277,6 +277,45 @@ def test_ctrl_c_lets_a_spawned_worker_finish_the_batch(create_member):
     assert json.loads(process.stdout)["trained_record_count"] > 0
 
 
+POOL_TRAINER_SOURCE = """
+import multiprocessing, os, signal, time
+import numpy as np
+
+def run_step(command_pid):
+    os.{signal_function}(command_pid, signal.SIGTERM)
+    time.sleep(7)
+
+def train(weights, batches):
+    global pool
+    pool = multiprocessing.get_context("fork").Pool(1)
+    pool.apply(int)
+    for _ in batches:
+        {step}
+    return {{name: np.ones_like(value) for name, value in weights.items()}}
+"""
+
+
+@pytest.mark.parametrize(
+    ("signal_function", "step", "is_submitted"),
+    [
+        ("killpg", "pool.map(run_step, [os.getpid()])", False),
+        ("kill", "pool.map(run_step, [os.getpid()])", True),
+        ("killpg", "multiprocessing.pool.ThreadPool(1).map(run_step, [os.getpid()])", True),
+    ],
+)
+def test_sigterm_ends_a_trainer_with_a_pool(create_member, signal_function, step, is_submitted):
+    credentials, data = create_member("a", range(200))
+    (data.parent / "custom.py").write_text(
+        POOL_TRAINER_SOURCE.format(signal_function=signal_function, step=step)
+    )
+    command = [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train"]
+    process = subprocess.run(
+        command, cwd=data.parent, capture_output=True, text=True, timeout=60, start_new_session=True
+    )
+    assert process.returncode == 1, process.stderr
+    assert ("in 1 updates" in process.stdout) == is_submitted
+
+
 SUBPROCESS_TRAINER_SOURCE = """
 import subprocess
 

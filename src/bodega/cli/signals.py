@@ -2,17 +2,28 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import signal
+import subprocess
+import sys
 import threading
-from collections.abc import Coroutine, Iterator
+import time
+import traceback
+from collections.abc import Callable, Coroutine, Iterator
 from multiprocessing import resource_tracker
+from multiprocessing.pool import ThreadPool
+from types import FrameType
 from typing import Any, TypeVar
 
 import click
 import psutil
 
+logger = logging.getLogger(__name__)
+
 ResultT = TypeVar("ResultT")
+
+_WORKER_WAIT_TIMEOUT_SECONDS = 5.0
 
 
 def run_until_signalled(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
@@ -83,8 +94,60 @@ def block_interrupts() -> Iterator[None]:
 def exit_with_children(signal_number: int, _: object) -> None:
     """A handler that also ends the processes that `block_interrupts` has kept Ctrl-C from."""
     signal.signal(signal_number, signal.SIG_DFL)
+    _terminate_children()
+    signal.raise_signal(signal_number)
+
+
+@contextlib.contextmanager
+def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
+    """Exit if `multiprocessing` waits for workers that a SIGTERM to the process group or cgroup has ended.
+
+    A handler cannot tell who else got the signal, and `Pool` replaces its workers at once, so an idle child
+    process detects it. The check then outlives the block, since a pool also hangs in its exit handler.
+    """
+
+    def watch_calls() -> None:
+        if sentinel.wait() != -signal.SIGTERM:
+            return
+        previous_frames: set[FrameType] = set()
+        while not ((frames := _list_multiprocessing_frames()) & previous_frames and is_stopping()):
+            previous_frames = frames
+            time.sleep(_WORKER_WAIT_TIMEOUT_SECONDS)
+        logger.error(
+            "SIGTERM also ended the trainer's workers, for which multiprocessing still waits; exiting. "
+            "To let the trainer finish, signal the command alone (KillMode=mixed under systemd)"
+        )
+        _terminate_children()
+        os._exit(1)
+
+    command = [sys.executable, "-ISc", "import sys; sys.stdin.read()"]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    ) as sentinel:
+        threading.Thread(target=watch_calls, daemon=True).start()
+        try:
+            yield
+        finally:
+            sentinel.kill()  # A forked worker may hold its pipe open.
+
+
+def _list_multiprocessing_frames() -> set[FrameType]:
+    """Return each thread's innermost one. Daemon threads are left out, since those of a pool always wait."""
+    current_frames, frames = sys._current_frames(), set()
+    for thread in threading.enumerate():
+        if thread.daemon or thread.ident not in current_frames:
+            continue
+        for frame, _ in traceback.walk_stack(current_frames[thread.ident]):
+            if frame.f_globals.get("__package__") == "multiprocessing":
+                # A result that a ThreadPool owes depends on no process.
+                if not isinstance(getattr(frame.f_locals.get("self"), "_pool", None), ThreadPool):
+                    frames.add(frame)
+                break
+    return frames
+
+
+def _terminate_children() -> None:
     for child in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.Error, ProcessLookupError):
             if os.getpgid(child.pid) == os.getpgrp():
                 child.terminate()
-    signal.raise_signal(signal_number)

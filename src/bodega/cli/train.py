@@ -19,7 +19,12 @@ import msgspec
 
 from bodega.cli.member_options import add_source_options, credentials_option
 from bodega.cli.options import json_option
-from bodega.cli.signals import block_interrupts, exit_with_children, isolate_forked_processes
+from bodega.cli.signals import (
+    block_interrupts,
+    exit_on_worker_deadlock,
+    exit_with_children,
+    isolate_forked_processes,
+)
 from bodega.cli.training_progress import TrainingProgress
 from bodega.client.async_client import DEFAULT_MAX_RECORDS, AsyncClient
 from bodega.client.batch import Batch
@@ -104,7 +109,10 @@ def train_records(
                     delay_seconds_per_record=delay_seconds_per_record,
                 )
 
-        with isolate_forked_processes():
+        watchdog = (
+            exit_on_worker_deadlock(lambda: client.is_stopping) if trainer else contextlib.nullcontext()
+        )
+        with watchdog, isolate_forked_processes():
             summary = asyncio.run(_run_client(client, train))
     click.echo(json.dumps(summary) if as_json else _format_summary(summary))
     if unconfirmed_count := summary["unconfirmed_update_count"]:

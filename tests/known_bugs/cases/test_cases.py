@@ -13,9 +13,7 @@ from pathlib import Path
 import pytest
 
 # The bug, its script, and whether the script shows it in every run.
-CASES = [
-    ("K142", "group_sigterm_hangs_pool", True),
-]
+CASES = []
 
 
 class PromiseViolationError(Exception):
