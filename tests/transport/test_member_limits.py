@@ -11,7 +11,9 @@ from bodega.protocol.errors import (
     AccessDeniedError,
     OutcomeUnknownError,
     RequestRefusedError,
+    RetryableError,
 )
+from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.ledger_messages import GetModelVersion
@@ -20,6 +22,7 @@ from bodega.transport import server as server_module
 from bodega.transport.channel import Channel, FutureCall
 from bodega.transport.framing import FrameKind, encode_prefix, encode_request_frame
 from tests.transport.loopback import MEMBER, create_peer_runtime, describe_process, serve_handlers
+from tests.transport.test_gateway_links import check_deployment
 from tests.waiting import wait_until
 
 REQUEST = EvaluateElements(b"")
@@ -154,3 +157,26 @@ def test_a_tokens_connections_do_not_count_against_its_member(monkeypatch):
                 channel.close(OutcomeUnknownError("closed"))
 
     asyncio.run(run_scenario())
+
+
+def test_idle_standbys_do_not_lock_their_member_out(monkeypatch):
+    """A proxy answers keepalive probes, so it can keep the standby of a dead client open."""
+    monkeypatch.setattr(server_module, "_MAX_CONNECTIONS_PER_MEMBER", 2)
+
+    async def run_scenario(deployment):
+        async def open_standby():
+            await (channel := Channel(deployment, deployment.gateways[0])).start_call(Ping())
+            return channel
+
+        used, idle = await open_standby(), await open_standby()
+        for _ in range(5):
+            await asyncio.sleep(60)
+            await used.start_call(Ping())
+        assert not idle.is_closed
+        await open_standby()
+        with pytest.raises(RetryableError):
+            await open_standby()
+        assert idle.is_closed
+        assert not used.is_closed
+
+    check_deployment(run_scenario)

@@ -91,6 +91,30 @@ def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
     asyncio.run(run_scenario())
 
 
+def test_gateway_that_the_proxy_forbids_is_passed_over(monkeypatch):
+    forbidden_targets = []
+
+    async def forbid_first_target(reader, writer, _):
+        target = (await reader.readuntil(b"\r\n\r\n")).split()[1]
+        forbidden_targets[:] = forbidden_targets or [target]
+        writer.write(f"HTTP/1.1 {403 if target in forbidden_targets else 200} Status\r\n\r\n".encode())
+
+    async def run_scenario():
+        async with serve_gateway() as gateway, serve_relay(gateway.address, forbid_first_target) as port:
+            monkeypatch.setenv("https_proxy", f"http://127.0.0.1:{port}")
+            gateways = {
+                name: msgspec.structs.replace(gateway, name=name, member_address=f"{name}.test:443")
+                for name in "ab"
+            }
+            router = MemberRouter(create_peer_runtime(MEMBER), Topology(1, gateways, {}))
+            try:
+                return await asyncio.wait_for(router.call_gateway(EvaluateElements(b"")), 60)
+            finally:
+                await router.close()
+
+    assert msgspec.msgpack.decode(asyncio.run(run_scenario()), type=Peer) == MEMBER
+
+
 def test_proxy_is_reached_while_the_default_executor_is_full(monkeypatch):
     async def negotiate_http(reader, writer, _):
         await reader.readuntil(b"\r\n\r\n")

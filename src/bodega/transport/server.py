@@ -181,6 +181,7 @@ class ServerConnection(FramedConnection):
         self.call_count = 0
         self._has_sent_frame = True
         self._may_idle = False
+        self._was_idle = False  # Between the last two calls of `close_if_idle`.
         self._lacks_alpn = False
         self._expiry_time: float | None = None  # Of a member's certificate, as a Unix time.
         self._sent_report = HealthReport()
@@ -201,7 +202,7 @@ class ServerConnection(FramedConnection):
         else:
             self.max_frame_bytes = limits.MAX_SERVER_FRAME_BYTES
         self._usage.connection_count += 1
-        if self._usage.connection_count > _MAX_CONNECTIONS_PER_MEMBER:
+        if self._usage.connection_count > _MAX_CONNECTIONS_PER_MEMBER and not self._evict_standby():
             message = f"member has over {_MAX_CONNECTIONS_PER_MEMBER} connections to this process"
             self.fail_connection(RequestRefusedError(message, retry_after_seconds=1.0))
         if (qualifier := self._server.required_run_qualifier) and self.peer.role in SERVER_ROLES:
@@ -262,9 +263,19 @@ class ServerConnection(FramedConnection):
             self.fail_connection(AccessDeniedError(f"member {self.peer.name!r} has been revoked"))
 
     def close_if_idle(self) -> None:
-        if not (self._has_sent_frame or self.call_count or self._may_idle):
+        self._was_idle = not (self._has_sent_frame or self.call_count)
+        if self._was_idle and not self._may_idle:
             self.fail_connection(OutcomeUnknownError(f"idle for over {limits.IDLE_TIMEOUT_SECONDS} s"))
         self._has_sent_frame = False
+
+    def _evict_standby(self) -> bool:
+        """Close an idle connection of this member. A proxy answers keepalive probes even for a dead one."""
+        for other in self._server.connections:
+            is_idle = other._was_idle and not (other._has_sent_frame or other.call_count)
+            if is_idle and other._usage is self._usage and other.transport is not None:
+                other.fail_connection(OutcomeUnknownError("idle at the member's limit of connections"))
+                return True
+        return False
 
     def handle_slow_transfer(self) -> None:
         self._has_sent_frame = True
