@@ -12,6 +12,21 @@ const AUTHENTICATION_TIMEOUT_SECONDS = 120;
 const WARNING_INTERVAL_SECONDS = 20;
 const RETRYABLE_CODES = new Set(["not_leader", "refused", "outcome_unknown", "unreachable", "untrusted_server"]);
 
+function parseCertificates(pem) {
+  return pem.split(/(?=-----BEGIN )/).filter((text) => text.trim()).map((text) => new X509Certificate(text));
+}
+
+/** Under TLS 1.3, a server's refusal of the certificate looks like a lost connection, which is retried. */
+function checkCertificate({ certificate, ca_certificate }) {
+  const chain = parseCertificates(certificate);
+  if (Date.now() > Date.parse(chain[0].validTo)) {
+    throw new Error("the credentials' certificate has expired; ask the operator for new credentials");
+  }
+  if (ca_certificate && !parseCertificates(ca_certificate).some(({ publicKey }) => chain.at(-1).verify(publicKey))) {
+    throw new Error("the credentials' certificate was not issued by their cluster's authority");
+  }
+}
+
 export class Router {
   #tlsCredentials;
   #runId;
@@ -77,9 +92,7 @@ export class Router {
     const address = process.member_address || process.address;
     const key = `${address} ${Boolean(addressee)}`;
     if (this.#connections.get(key)?.isClosed ?? true) {
-      if (Date.now() > Date.parse(new X509Certificate(this.certificate).validTo)) {
-        throw new Error("the credentials' certificate has expired; ask the operator for new credentials");
-      }
+      checkCertificate(this.#tlsCredentials);
       const runId = process.role === "key-service" ? undefined : this.#runId;
       this.#connections.set(key, new Connection(address, serverName, this.#tlsCredentials, runId));
     }

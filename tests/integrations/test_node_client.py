@@ -7,6 +7,7 @@ import json
 import random
 import subprocess
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
@@ -14,8 +15,10 @@ import safetensors.numpy
 
 import bodega
 from bodega.cluster.model import fetch_model
+from bodega.protocol.identity import Peer, Role
 from bodega.protocol.manifest import Aggregation, Normalization
 from bodega.tagging.normalization import UNICODE_VERSION, WHITE_SPACE, normalize_texts
+from bodega.transport.certificates import create_authority, issue_identity
 from tests.client.real_processes import fetch_summary
 from tests.cluster.commands import get_pids, get_status, wait_until
 from tests.integrations.extras import REPOSITORY_PATH, require_node_client
@@ -188,6 +191,17 @@ def test_node_client_exits_if_it_trusts_no_server(cluster, tmp_path):
         command, cwd=CLIENT_PATH, input=credentials_path.read_bytes(), timeout=60
     )
     assert output == b"untrusted_server\n"
+
+
+def test_node_client_refuses_a_certificate_of_another_authority(create_cluster, tmp_path):
+    create_cluster().add_member("node", path := tmp_path / "node.toml")
+    foreign = issue_identity(create_authority("another-run"), Peer(Role.MEMBER, "node", 1))
+    credentials = msgspec.toml.decode(path.read_bytes())
+    credentials["tls"] |= {"certificate": foreign.certificate, "private_key": foreign.private_key}
+    path.write_bytes(msgspec.toml.encode(credentials))
+    (tmp_path / "node.jsonl").write_text('{"text": "a"}\n')
+    command = ["node", CLIENT_PATH / "train.js", path, tmp_path / "node.jsonl"]
+    assert "not issued by" in subprocess.run(command, capture_output=True, text=True, timeout=150).stderr
 
 
 def test_lock_file_names_no_registry():
