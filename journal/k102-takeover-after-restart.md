@@ -6,8 +6,12 @@ Found by a model testing takeovers.
 
 **Cause.** The watcher searched the backlog once per page of freed tags. Records that were still being loaded or registered were never searched.
 
-**Fix.** Until the source is registered, the backlog retains the fingerprints and matches each new record against them. Reading the shard's list again would not do, since loading may outlast its 2 minutes. A shard whose list overflowed during loading is looked up again afterwards.
+**Fix.** Until the source is registered, the backlog retains the fingerprints and matches each new record against them. Reading the shard's list again would not do, since loading may outlast its 2 minutes.
+A shard whose list overflowed was at first looked up again only once loading had ended, which may be hours later. Now that is also done every 10 s, for the 2 minutes for which the shard keeps its filter.
 
-**Test.** tests/client/test_takeover.py. The repeated lookup has no test.
+**Tests.** The first three of tests/client/test_takeover.py.
 
-**Cost.** Up to about 4 million fingerprints (16 MiB) during loading. Beyond that some are evicted, and their records are claimed in the normal order. A record is taken over only once it is loaded.
+**Cost.** Up to about 4 million fingerprints (16 MiB) during loading, and up to 13 more lookups after an overflow.
+
+**Still open.** Beyond 4 million fingerprints, those of some shards are evicted, and their records are claimed in the normal order (strict xfail: `test_loading_client_takes_over_records_of_all_shards`).
+And a record is taken over only once it is loaded, since a claim needs its tag. Without the saved record states it must also be registered again, which during tagging waits for a full request.

@@ -1,11 +1,14 @@
 """A busy client takes over records that were not in its backlog when their holder's session ended."""
 
 import asyncio
+import contextlib
 
 import pytest
 
+from bodega.client.pipeline import backlog
+from bodega.client.pipeline import freed_tags as overflow_lookups
 from bodega.client.pipeline.backlog import Backlog
-from bodega.protocol.shard_messages import TagState
+from bodega.protocol.shard_messages import LookUpTags, ReadOverflowFilter, TagState
 from bodega.shard import freed_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
@@ -39,6 +42,67 @@ async def test_restarted_client_takes_over_records_that_it_loads_late(
         assert restarted.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
 
 
+class UnfinishedCorpus(DelayedCorpus):
+    async def iter_tags(self):
+        async for tags in super().iter_tags():
+            yield tags
+        await asyncio.Event().wait()
+
+
+@contextlib.asynccontextmanager
+async def restart_after_expiries(harness, state_directory):
+    """Yield a client that loaded SHARED_TEXTS 15 s ago and is still loading. Other tags were freed last."""
+    texts = create_texts(16_384, "own") + SHARED_TEXTS
+    async with harness.create_client(SHARED_TEXTS) as holder:
+        await harness.train_task(await anext(holder.iter_tasks(300)))
+        async with harness.create_client(texts, state_directory=state_directory) as first:
+            await harness.wait_until(lambda: first.get_statistics().registered_record_count == len(texts), 60)
+    async with harness.create_client(create_texts(50, "other")) as other:
+        await harness.train_task(await anext(other.iter_tasks(50)))
+    async with harness.create_client(UnfinishedCorpus(texts), state_directory=state_directory) as restarted:
+        await anext(restarted.iter_tasks(100))
+        await asyncio.sleep(30)
+        yield restarted
+
+
+@pytest.mark.parametrize("max_unfiltered_count", [0, 10_000])
+@simulate(shard_count=2, settings={"shard": {"max_retained_freed_tags": 5}})
+async def test_loading_client_takes_over_overflowed_records(
+    harness, tmp_path, monkeypatch, max_unfiltered_count
+):
+    monkeypatch.setattr(overflow_lookups, "_MAX_UNFILTERED_RECORD_COUNT", max_unfiltered_count)
+    async with restart_after_expiries(harness, tmp_path) as client:
+        assert client.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
+        await asyncio.sleep(150)  # The repeated lookups end.
+        harness.requests.clear()
+        await asyncio.sleep(30)
+        assert not any(
+            isinstance(request, LookUpTags | ReadOverflowFilter) for _, request in harness.requests
+        )
+
+
+@pytest.mark.parametrize(
+    "max_retained_count",
+    [
+        len(SHARED_TEXTS),
+        pytest.param(
+            100,
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="K102: fingerprints are evicted"
+            ),
+        ),
+    ],
+)
+@simulate(shard_count=2)
+async def test_loading_client_takes_over_records_of_all_shards(
+    harness, tmp_path, monkeypatch, max_retained_count
+):
+    monkeypatch.setattr(backlog, "_MAX_RETAINED_FINGERPRINT_COUNT", max_retained_count)
+    async with restart_after_expiries(harness, tmp_path) as client:
+        if client.get_statistics().taken_over_record_count < len(SHARED_TEXTS):
+            raise TimeoutError("records are unclaimed after 30 s")
+
+
 @simulate()
 async def test_taken_over_records_are_claimed_again_after_a_lost_lease(harness):
     async with harness.create_client(create_texts(3000, "own") + SHARED_TEXTS) as survivor:
@@ -56,12 +120,24 @@ async def test_taken_over_records_are_claimed_again_after_a_lost_lease(harness):
         assert set(await harness.look_up_texts(survivor, SHARED_TEXTS)) == {TagState.CONTESTED}
 
 
+@pytest.mark.parametrize(
+    "search_seconds",
+    [
+        5,
+        pytest.param(
+            20,
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="K83: a search reads the whole queue"
+            ),
+        ),
+    ],
+)
 @simulate(shard_count=1)
-async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypatch):
+async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypatch, search_seconds):
     free_matching_entries = Backlog.free_matching_entries
 
     async def search_slowly(*arguments):
-        await asyncio.sleep(5)  # As with 50 million records.
+        await asyncio.sleep(search_seconds)  # About 1 s per 10 million records.
         await free_matching_entries(*arguments)
 
     monkeypatch.setattr(Backlog, "free_matching_entries", search_slowly)
@@ -73,3 +149,24 @@ async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypa
             await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == 300, 30)
             await holder.close()
             await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 300, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K206: equal fingerprints count as a takeover")
+@simulate(shard_count=1)
+async def test_record_with_the_fingerprint_of_a_freed_one_does_not_count_as_taken_over(harness):
+    class CollidingCorpus(MemoryCorpus):
+        async def iter_tags(self):
+            tags = compute_simulated_tags(self.texts).copy()
+            tags[-len(SHARED_TEXTS) - 1, 0] = tags[-1, 0] ^ 2**40
+            yield tags
+
+    corpus = CollidingCorpus(create_texts(3000, "own") + SHARED_TEXTS)
+    async with harness.create_client(SHARED_TEXTS) as holder:
+        await harness.train_task(await anext(holder.iter_tasks(300)))
+        async with harness.create_client(corpus, shuffle=False) as survivor:
+            await anext(survivor.iter_tasks(100))
+            await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == 300, 30)
+            await holder.close()
+            await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count >= 300, 30)
+            await asyncio.sleep(5)
+    assert survivor.get_statistics().taken_over_record_count == 300

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from bodega.protocol.errors import CorruptionError, FormatVersionError
-from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
-from bodega.protocol.shard_messages import ListFreedTags, LookUpTags
+from bodega.protocol.limits import FILTER_PAGE_COUNT, MAX_FREED_FINGERPRINTS
+from bodega.protocol.overflow_filter import match_filter
+from bodega.protocol.shard_messages import ListFreedTags, LookUpTags, ReadOverflowFilter
 from bodega.protocol.tags import compute_fingerprints, decode_tags
 from bodega.runtime.checked_file import write_checked_file
 from bodega.shard.storage import EXPIRIES_FILE_NAME, EXPIRIES_FORMAT_VERSION
@@ -155,5 +156,13 @@ def test_lookup_finds_the_tags_that_overflowed_the_list_also_after_a_restart(tmp
         assert [page.has_gap for page in pages] == [True, False]
         result = await harness.send_request(LookUpTags(0, create_tags([0, 1, 7, 99])), OTHER_MEMBER)
         assert list(result.freed_flags) == [1, 0, 1, 0]
+        pages = [
+            await harness.send_request(ReadOverflowFilter(0, index), OTHER_MEMBER)
+            for index in range(FILTER_PAGE_COUNT)
+        ]
+        is_match = match_filter(
+            b"".join(page.data for page in pages), decode_tags(create_tags([0, 1, 7, 99]))
+        )
+        assert list(is_match) == [True, True, True, False]
 
     run_scenario(tmp_path, scenario, max_retained_freed_tags=3)

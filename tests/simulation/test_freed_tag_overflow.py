@@ -2,10 +2,8 @@
 
 import asyncio
 
-import pytest
-
 from bodega.client.pipeline import freed_tags
-from bodega.protocol.shard_messages import LookUpTags, TagState
+from bodega.protocol.shard_messages import LookUpTags, ReadOverflowFilter, TagState
 from bodega.simulation.deterministic.processes import ClientProfile
 from bodega.transport.member_router import MemberRouter
 from tests.simulation.scripting import ScriptedMember, create_texts
@@ -42,16 +40,16 @@ def test_busy_client_takes_over_only_the_freed_records_that_dropped_off_the_list
     assert TagState.UNCLAIMED not in get_states_after_overflow(10, 0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K83: the lookups grow with the queue")
 def test_takeover_after_an_overflow_meets_its_deadline_with_hundreds_of_lookups(monkeypatch):
     """One record stands for a full request, which takes 0.15 s."""
     call_leader = MemberRouter.call_leader
 
     async def call_slowly(router, request, *arguments, **options):
-        await asyncio.sleep(0.15 * isinstance(request, LookUpTags))
+        await asyncio.sleep(0.15 * isinstance(request, LookUpTags | ReadOverflowFilter))
         return await call_leader(router, request, *arguments, **options)
 
+    max_count = freed_tags._MAX_UNFILTERED_RECORD_COUNT // freed_tags.MAX_CLAIM_TAGS
+    monkeypatch.setattr(freed_tags, "_MAX_UNFILTERED_RECORD_COUNT", max_count)
     monkeypatch.setattr(freed_tags, "MAX_CLAIM_TAGS", 1)
     monkeypatch.setattr(MemberRouter, "call_leader", call_slowly)
-    if TagState.UNCLAIMED in get_states_after_overflow(30, 5.0):
-        raise TimeoutError("records are unclaimed after 30 s")
+    assert TagState.UNCLAIMED not in get_states_after_overflow(30, 5.0)

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 
 from bodega.protocol.history import START_MARK, HistoryMark
+from bodega.protocol.limits import FILTER_PAGE_COUNT
 from bodega.protocol.request import GATEWAYS, MEMBERS, OPERATORS, Count, GroupRequest, ResponseT, WaitSeconds
 from bodega.protocol.topology import format_shard_group
 
@@ -108,6 +109,18 @@ class ListFreedTags(ShardRequest[FreedTagPage]):
 
     roles = GATEWAYS
     position: Count
+
+
+class FilterPage(msgspec.Struct):
+    data: bytes  # Empty if the shard has no filter.
+
+
+class ReadOverflowFilter(ShardRequest[FilterPage]):
+    """Read a page of the filter behind `LookupResult.freed_flags`, to look up only the tags that match."""
+
+    roles = MEMBERS
+    is_bulk = True
+    page_index: Annotated[int, msgspec.Meta(ge=0, lt=FILTER_PAGE_COUNT)]
 
 
 class SavedPosition(msgspec.Struct):

@@ -19,7 +19,8 @@ import numpy as np
 
 from bodega.index.tag_index import TagIndex
 from bodega.protocol.identity import get_registrant_value
-from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
+from bodega.protocol.limits import FILTER_PAGE_BYTES, MAX_FREED_FINGERPRINTS
+from bodega.protocol.overflow_filter import FILTER_WORD_COUNT, compute_filter_bits, match_filter
 from bodega.protocol.shard_messages import FreedTagPage, TagState
 from bodega.protocol.tags import FINGERPRINT_DTYPE, TAG_BYTES, TagArray, compute_fingerprints, decode_tags
 from bodega.raft.interface import Leadership
@@ -29,7 +30,6 @@ from bodega.shard.state import Session
 
 _MAX_CLOCK_STEP_SECONDS = 5.0  # So that an outage does not count towards the retention time.
 _PAGE_TAG_COUNT = 16_384
-_FILTER_WORD_COUNT = 2**19  # 4 MiB. A false positive only makes a client claim a record early.
 
 _get_stop_position = attrgetter("stop_position")
 
@@ -46,15 +46,6 @@ class Expiry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def start_position(self) -> int:
         return self.stop_position - len(self.tags) // TAG_BYTES
-
-
-def _compute_filter_bits(tags: TagArray) -> tuple[np.typing.NDArray[np.intp], np.typing.NDArray[np.uint64]]:
-    """Return the index of each tag's word in an overflow filter, and a mask of three bits."""
-    keys = tags[:, 0] ^ tags[:, 1]
-    masks = np.zeros(len(tags), np.uint64)
-    for shift in (40, 46, 52):
-        masks |= np.uint64(1) << (keys >> np.uint64(shift) & np.uint64(63))
-    return (keys % np.uint64(_FILTER_WORD_COUNT)).astype(np.intp), masks
 
 
 class ExpiryLog:
@@ -110,10 +101,10 @@ class ExpiryLog:
         if self.overflows and self.overflows[-1].clock_seconds // period_seconds == period:
             words = np.frombuffer(self.overflows.pop().overflow_filter, "<u8").copy()
         else:
-            words = np.zeros(_FILTER_WORD_COUNT, "<u8")
+            words = np.zeros(FILTER_WORD_COUNT, "<u8")
         stop_position = 0
         for expiry in expiries:
-            np.bitwise_or.at(words, *_compute_filter_bits(decode_tags(expiry.tags)))
+            np.bitwise_or.at(words, *compute_filter_bits(decode_tags(expiry.tags)))
             stop_position = expiry.stop_position
         self.overflows.append(Expiry(stop_position, 0, b"", self._clock_seconds, words.tobytes()))
 
@@ -125,12 +116,21 @@ class ExpiryLog:
         """Return `LookupResult.freed_flags`."""
         if not self.overflows:
             return b""
-        indexes, masks = _compute_filter_bits(tags)
         is_freed = np.zeros(len(tags), np.bool_)
         for overflow in self.overflows:
-            is_freed |= np.frombuffer(overflow.overflow_filter, "<u8")[indexes] & masks == masks
+            is_freed |= match_filter(overflow.overflow_filter, tags)
         is_freed &= np.frombuffer(states, np.uint8) == TagState.UNCLAIMED.value
         return is_freed.tobytes()
+
+    def read_filter_page(self, page_index: int) -> bytes:
+        """Return a page of the union of the filters, or no bytes if there is none."""
+        pages = [
+            np.frombuffer(
+                overflow.overflow_filter, np.uint8, FILTER_PAGE_BYTES, page_index * FILTER_PAGE_BYTES
+            )
+            for overflow in self.overflows
+        ]
+        return bytes(np.bitwise_or.reduce(pages)) if pages else b""
 
     def read_tags(self, position: int, max_count: int) -> tuple[TagArray, np.typing.NDArray[np.uint64], int]:
         """Return the tags from `position`, each one's holder as a registrant value, and the next position."""

@@ -23,8 +23,10 @@ from bodega.protocol.request import GroupRequest
 from bodega.protocol.shard_messages import (
     ClaimTags,
     CountDoneTags,
+    FilterPage,
     ListFreedTags,
     LookUpTags,
+    ReadOverflowFilter,
     RegisterTags,
     WaitUntilSaved,
 )
@@ -46,6 +48,7 @@ REQUEST_TYPES = (
     LookUpTags,
     RegisterTags,
     ListFreedTags,
+    ReadOverflowFilter,
     WaitUntilSaved,
     CountDoneTags,
     CountTakeovers,
@@ -214,6 +217,8 @@ class ShardService:
                 return await leader.lookup_tags(request)
             case ListFreedTags():
                 return await leader.freed_tags.list_freed_tags(request.position)
+            case ReadOverflowFilter():
+                return FilterPage(self._storage.expiry_log.read_filter_page(request.page_index))
             case WaitUntilSaved():
                 return await leader.wait_until_saved(request)
             case CountDoneTags():

@@ -80,7 +80,7 @@ class Backlog:
         self.declined_record_count = 0  # Not done, but this client will not train them.
         self.taken_over_record_count = 0
         self.saved_positions = [0] * shard_count  # The highest ledger position seen from each shard.
-        self.search_counts = [0] * shard_count  # Completed searches of UNIQUE for freed tags.
+        self.search_counts = [0] * shard_count  # Starts and ends of searches for freed tags: odd during one.
         self._excluded_record_count = 0
         self._freed_fingerprints: dict[int, npt.NDArray[np.unsignedinteger]] = {}  # By shard, sorted.
         self._queues = [
@@ -153,25 +153,26 @@ class Backlog:
 
     async def free_matching_entries(self, shard: int, match_entries: EntryMatcher) -> None:
         """UNIQUE is searched too, because the hint that another member has registered a tag may be lost."""
-        for stage in _UNASKED_STAGES:
+        self.search_counts[shard] += 1
+        for stage in (Stage.SHARED, Stage.UNIQUE):
             for entries in self._queues[stage][shard].remove_matching_entries(match_entries):
                 if len(entries):
                     self._add_count(stage, shard, -len(entries))
                     self.append_entries(Stage.FREED, shard, entries)
                 await asyncio.sleep(0)
-            self.search_counts[shard] += stage == Stage.UNIQUE
+        self.search_counts[shard] += 1
 
     def iter_unasked_entries(self, shard: int) -> Iterator[Entries]:
         """Yield the entries in short steps, and leave them queued. No other search may run meanwhile."""
         visited_entries: list[Entries] = []
 
         def match_nothing(entries: Entries) -> list[int]:
-            visited_entries.append(entries.copy())
+            visited_entries.append(entries.copy() if entries.flags.writeable else entries)
             return []
 
         for stage in _UNASKED_STAGES:
             for _ in self._queues[stage][shard].remove_matching_entries(match_nothing):
-                yield np.concatenate(visited_entries)
+                yield from visited_entries
                 visited_entries.clear()
 
     async def demote_matching_entries(self, shard: int, match_entries: EntryMatcher) -> None:

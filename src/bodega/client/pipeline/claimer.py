@@ -353,7 +353,7 @@ class Claimer:
                 contested = entries.compress(outcome.states == TagState.CONTESTED)
                 self._watcher.add_entries(shard, contested, outcome.claim_ids)
             if len(unread := self._restore_source_order(entries.compress(outcome.states == TagState.UNREAD))):
-                has_missed_search = backlog.search_counts[shard] != search_count
+                has_missed_search = backlog.search_counts[shard] != search_count or search_count % 2
                 backlog.append_entries(Stage.FREED if has_missed_search else Stage.SHARED, shard, unread)
             done = entries.compress(outcome.states == TagState.DONE)
             backlog.set_states(done, RecordState.DONE)

@@ -4,15 +4,19 @@ import asyncio
 
 import numpy as np
 
-from bodega.client.pipeline.backlog import Backlog, sort_by_tag
+from bodega.client.pipeline.backlog import Backlog, Stage, sort_by_tag
 from bodega.client.pipeline.record_queue import ENTRY_DTYPE, Entries, EntryMatcher
-from bodega.protocol.limits import MAX_CLAIM_TAGS
-from bodega.protocol.shard_messages import LookUpTags
-from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
+from bodega.protocol.limits import FILTER_PAGE_COUNT, MAX_CLAIM_TAGS
+from bodega.protocol.overflow_filter import FILTER_BYTES, match_filter
+from bodega.protocol.shard_messages import LookUpTags, ReadOverflowFilter
+from bodega.protocol.tags import FINGERPRINT_DTYPE, TAG_BYTES, compute_fingerprints
+from bodega.runtime.tasks import run_subtask, unwrap_exception_group
 from bodega.transport.member_router import MemberRouter
 
 _PREFIX_BITS = 21
-_LOOKUP_TIMEOUT_SECONDS = 5.0  # The notices of the other shards wait meanwhile.
+_LOOKUP_TIMEOUT_SECONDS = 5.0  # The searches of the other shards wait meanwhile.
+_MAX_UNFILTERED_RECORD_COUNT = FILTER_BYTES // TAG_BYTES  # More tags are larger than the filter.
+_CONCURRENT_PAGE_COUNT = 4  # 2 s on a link of 1 Mbit/s.
 
 
 def create_fingerprint_matcher(data: bytes | bytearray) -> EntryMatcher:
@@ -35,6 +39,11 @@ def create_fingerprint_matcher(data: bytes | bytearray) -> EntryMatcher:
 
 async def fetch_overflowed_fingerprints(router: MemberRouter, backlog: Backlog, shard: int) -> bytes:
     """Return the fingerprints of the queued records that may have overflowed the list of freed tags."""
+    overflow_filter = None
+    if backlog.counts[[Stage.UNIQUE, Stage.SHARED], shard].sum() > _MAX_UNFILTERED_RECORD_COUNT:
+        overflow_filter = await run_subtask(_fetch_overflow_filter(router, shard))
+        if len(overflow_filter) < FILTER_BYTES:  # Its retention time has passed.
+            return b""
 
     async def look_up_entries(entries: Entries) -> bytes:
         tags = entries["tag"].take(sort_by_tag(entries), axis=0)
@@ -44,6 +53,8 @@ async def fetch_overflowed_fingerprints(router: MemberRouter, backlog: Backlog, 
 
     parts, pending_entries = [], np.zeros(0, ENTRY_DTYPE)
     for entries in backlog.iter_unasked_entries(shard):
+        if overflow_filter:
+            entries = entries.compress(match_filter(overflow_filter, entries["tag"]))
         pending_entries = np.concatenate([pending_entries, entries])
         while len(pending_entries) >= MAX_CLAIM_TAGS:
             parts.append(await look_up_entries(pending_entries[:MAX_CLAIM_TAGS]))
@@ -52,3 +63,17 @@ async def fetch_overflowed_fingerprints(router: MemberRouter, backlog: Backlog, 
     if len(pending_entries):
         parts.append(await look_up_entries(pending_entries))
     return b"".join(parts)
+
+
+async def _fetch_overflow_filter(router: MemberRouter, shard: int) -> bytes:
+    semaphore = asyncio.Semaphore(_CONCURRENT_PAGE_COUNT)
+
+    async def fetch_page(page_index: int) -> bytes:
+        async with semaphore:
+            request = ReadOverflowFilter(shard, page_index)
+            return (await router.call_leader(request, _LOOKUP_TIMEOUT_SECONDS)).data
+
+    with unwrap_exception_group():
+        async with asyncio.TaskGroup() as tasks:
+            pages = [tasks.create_task(fetch_page(index)) for index in range(FILTER_PAGE_COUNT)]
+    return b"".join(page.result() for page in pages)

@@ -5,7 +5,6 @@ the backlog, and are searched for the tags that expiries have freed or other mem
 """
 
 import asyncio
-import contextlib
 import dataclasses
 
 import numpy as np
@@ -30,6 +29,8 @@ _MAX_POLL_COUNT = 2  # The newest, and the one that it replaces, whose answer ma
 _MIN_HINTED_FRACTION = 0.02
 # A search for freed tags first waits about as long as it takes, so that one covers many pages of them.
 _SEARCH_DELAY_SECONDS_PER_RECORD = 1e-7
+# While the source is loading, the lookup after an overflow is repeated for a shard's default retention time.
+_OVERFLOW_REPEAT_SECONDS, _OVERFLOW_RETENTION_SECONDS = 10.0, 120.0
 
 
 @dataclasses.dataclass
@@ -55,8 +56,8 @@ class ClaimWatcher:
         self._uses_sharing_hints = uses_sharing_hints
         self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
         self._unsearched_fingerprints: dict[int, bytearray] = {}  # Of freed tags, by shard.
-        self._overflowed_shards: set[int] = set()  # Their lists had a gap while the backlog was loading.
-        self._page_lock = asyncio.Lock()  # Two polls may report the same gap.
+        self._overflowed_shards: set[int] = set()  # Their lists had a gap, so a lookup is due.
+        self._gap_times: dict[int, float] = {}  # By shard: when its latest gap was reported.
         self._search_lock = asyncio.Lock()
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
@@ -82,7 +83,8 @@ class ClaimWatcher:
     async def run(self) -> None:
         changed = self._backlog.changed
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._search_after_loading())
+            tasks.create_task(self._clear_fingerprints_after_loading())
+            tasks.create_task(self._run_overflow_lookups(tasks))
             tasks.create_task(self._run_searches())
             while True:
                 await changed.wait_until(
@@ -168,18 +170,20 @@ class ClaimWatcher:
         self.record_count -= int(np.count_nonzero(has_ended))
         self._backlog.append_entries(Stage.FREED, shard, entries.compress(has_ended))
 
-    async def _search_freed_tags(self, shard: int, freed: FreedTags) -> None:
-        fingerprints = freed.fingerprints
-        if fingerprints and self._backlog.is_loading:
-            self._backlog.retain_freed_fingerprints(shard, fingerprints)
-        # After a failure the position stays, so the next poll reports the gap again.
-        with contextlib.suppress(RetryableError):
-            if freed.has_gap:
-                if self._backlog.is_loading:
-                    self._overflowed_shards.add(shard)
-                async with self._search_lock:
-                    fingerprints += await fetch_overflowed_fingerprints(self._router, self._backlog, shard)
-            self._freed_positions[shard] = freed.position
+    def _record_freed_tags(self, shard: int, freed: FreedTags) -> None:
+        self._freed_positions[shard] = freed.position
+        if freed.fingerprints and self._backlog.is_loading:
+            self._backlog.retain_freed_fingerprints(shard, freed.fingerprints)
+        if freed.has_gap:
+            self._gap_times[shard] = asyncio.get_running_loop().time()
+            self._queue_overflow_lookup(shard)
+        self._queue_search(shard, freed.fingerprints)
+
+    def _queue_overflow_lookup(self, shard: int) -> None:
+        self._overflowed_shards.add(shard)
+        self._backlog.changed.notify_waiters()
+
+    def _queue_search(self, shard: int, fingerprints: bytes) -> None:
         if fingerprints:
             self._unsearched_fingerprints.setdefault(shard, bytearray()).extend(fingerprints)
             self._backlog.changed.notify_waiters()
@@ -187,34 +191,52 @@ class ClaimWatcher:
     async def _run_searches(self) -> None:
         backlog, fingerprints = self._backlog, self._unsearched_fingerprints
         while True:
-            await backlog.changed.wait_until(lambda: fingerprints)
-            await asyncio.sleep(_SEARCH_DELAY_SECONDS_PER_RECORD * int(backlog.counts.sum(axis=0).max()))
+            if not fingerprints:  # Otherwise they have accumulated during the previous search.
+                await backlog.changed.wait_until(lambda: fingerprints)
+                await asyncio.sleep(_SEARCH_DELAY_SECONDS_PER_RECORD * int(backlog.counts.sum(axis=0).max()))
             for shard in list(fingerprints):
                 async with self._search_lock:
                     matcher = create_fingerprint_matcher(fingerprints.pop(shard))
                     await backlog.free_matching_entries(shard, matcher)
 
-    async def _search_after_loading(self) -> None:
-        """Repeat the lookups of overflowed tags that covered only a part of the source."""
+    async def _clear_fingerprints_after_loading(self) -> None:
+        await self._backlog.changed.wait_until(lambda: not self._backlog.is_loading)
+        self._backlog.clear_freed_fingerprints()
+
+    async def _run_overflow_lookups(self, tasks: asyncio.TaskGroup) -> None:
         backlog = self._backlog
-        await backlog.changed.wait_until(lambda: not backlog.is_loading)
-        backlog.clear_freed_fingerprints()
-        while self._overflowed_shards:
+
+        async def repeat_lookup(shard: int) -> None:
+            gap_age_seconds = asyncio.get_running_loop().time() - self._gap_times[shard]
+            timeout_seconds = (
+                _OVERFLOW_REPEAT_SECONDS if gap_age_seconds < _OVERFLOW_RETENTION_SECONDS else None
+            )
+            await backlog.changed.wait_until(lambda: not backlog.is_loading, timeout_seconds)
+            self._queue_overflow_lookup(shard)
+
+        repeats: dict[int, asyncio.Task[None]] = {}  # By shard.
+        while True:
+            await backlog.changed.wait_until(lambda: self._overflowed_shards)
             for shard in sorted(self._overflowed_shards):
-                with contextlib.suppress(RetryableError):
+                self._overflowed_shards.remove(shard)
+                was_loading = backlog.is_loading
+                if shard in repeats:
+                    repeats.pop(shard).cancel()
+                try:
                     async with self._search_lock:
-                        if fingerprints := await fetch_overflowed_fingerprints(self._router, backlog, shard):
-                            await backlog.free_matching_entries(
-                                shard, create_fingerprint_matcher(fingerprints)
-                            )
-                    self._overflowed_shards.remove(shard)
+                        fingerprints = await fetch_overflowed_fingerprints(self._router, backlog, shard)
+                except RetryableError:
+                    self._overflowed_shards.add(shard)
+                    continue
+                self._queue_search(shard, fingerprints)
+                if was_loading:
+                    repeats[shard] = tasks.create_task(repeat_lookup(shard))
             await asyncio.sleep(_MIN_POLL_SECONDS)
 
     async def _search_backlog(self, notices: RecordNotices) -> None:
-        async with self._page_lock:
-            for shard, freed in notices.freed_tags.items():
-                if freed.position > self._freed_positions[shard]:
-                    await self._search_freed_tags(shard, freed)
+        for shard, freed in notices.freed_tags.items():
+            if freed.position > self._freed_positions[shard]:
+                self._record_freed_tags(shard, freed)
         hints = np.frombuffer(notices.sharing_hints if self._uses_sharing_hints else b"", SHARING_HINT_DTYPE)
         for shard in np.unique(hints["shard"]).tolist():
             fingerprints = self._shared_fingerprints[shard]
