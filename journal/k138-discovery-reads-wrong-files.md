@@ -11,7 +11,9 @@ A second model still trained `wiki_Test.txt`, `Test_data/` and a link to a parti
 are now splits in any spelling, and so is a capitalized word beside a lower-case `train`. Every directory that supplies a file is checked for a table's log.
 
 **Titles.** `The-Great-Train-Robbery.jsonl` beside `The-Turing-Test.jsonl` is refused, and that stays. The same two files could be a training and a test split, so the
-directory is ambiguous; the extension `.txt` or spaces in the names mark them as titles, unless the names are otherwise equal or one has a lower-case `train`.
-So `The Train.txt` beside `The Test.txt`, which 0.3.0 read, is now refused too, as the fix's tester showed. Naming the files, as an unquoted shell glob does, reads them.
+directory is ambiguous. Naming the files, as an unquoted shell glob does, reads them.
+The second fix also refused `The Train.txt` beside `The Test.txt`, and `Teacher Training/` beside `Teacher Evaluation/`, which 0.3.0 read, as its tester showed. Now a capitalized word after a space
+in the name of a directory or a `.txt` file is part of a title, unless `set`, `data` or `split` follows it. And only a name that starts with `train` makes all other capitalized words count.
+So `Wiki Train.txt` beside `Wiki Test.txt` is read, as in 0.3.0: no rule on names can tell it from the titles.
 
 **Tests.** `test_source_paths.py`, with hand-written table layouts. **Cost.** A few `stat` calls per directory.

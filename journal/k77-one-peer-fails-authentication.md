@@ -13,3 +13,4 @@ So that error is also permanent once most addresses of a role serve another run 
 
 That cost cannot be removed. Such a member sees exactly what one with valid credentials sees when two addresses were reassigned and its third gateway is restarting, and exiting then is the original bug.
 `test_the_unreachable_peer_decides_whether_the_credentials_are_wrong` shows both outcomes after the same three failures.
+So it is the intended behaviour, and the member guide describes it: a client exits only if every peer of a role fails authentication.
