@@ -11,22 +11,28 @@ If the trained weights are back at the next mark or at `submit`, as after evalua
 `client/change_sample.py` recognizes the state from which the delta was computed, so that this also holds for a checkpoint that was never loaded.
 If that state is the result of a step, an explicitly marked record needs one of the steps between its batch and its mark. A second mark overrides the refusal.
 
-A client remembers its last 16,384 states, so a checkpoint of an earlier task undoes all steps. A first step on weights that `load_state_dict` has changed since `load_weights` is refused too.
-A model testing the members' side had found both: 72 of 256 records were lost, and 16 trained twice.
+`client/checkpoint_detector.py` remembers a client's last 16,384 states, with the state that each was assigned to. A known state is a checkpoint unless it equals this task's initial weights,
+or the trainer has computed it again from the same state, as by editing the same version twice. An update that descends from a checkpoint is refused, whatever the marks say.
+That covers copied tensors, `assign=True`, an older version and an abandoned task, at any time in the task. Only the largest optimizer is judged, because a clamped scalar repeats its states.
+A checkpoint of another client has unknown values, so before the first step any `load_state_dict` that changes the weights counts as one (journal/k157-edit-through-load-state-dict.md).
+Models testing the members' side had found these variants: 72 of 256 records were lost, and 16 trained twice.
 
 **Attempts that failed.**
 
 - Refusing every zero delta: a hinge loss rightly gives one.
 - Hashing a sample to detect rollbacks: a loop that restores all but one embedding row looks like one.
 - Hashing only at steps: a model testing it restored its best checkpoint after the loop, and 54 of 132 records were done and untrained. Hashing again at `submit` still missed a delta from a copy.
+- A hook on `load_state_dict` alone missed copies, `assign=True` and retries. Taking a checkpoint for the initial weights let `mark_untrained` excuse it.
 - Refusing every rollback after explicit marks would refuse a loop that resets its model after each batch and sums the changes (`sum_deltas_of_batches`).
 
 **What remains.** A delta that is scaled, clipped or rounded matches no state, and is trusted. One program submits half of an early checkpoint's change.
 Another submits half of the last step's change after a sparsification that keeps the same values. They make the same calls with the same delta, and the second is correct, so no rule is right for both.
 `tests/integrations/test_known_gaps.py` has the first.
-A checkpoint of another process that is restored after the first step is also trusted: it is an unknown state, as clipped or averaged weights are.
+A checkpoint of another client, or one older than 16,384 states, is trusted if it is copied into the tensors or restored after the first step: it is an unknown state, as pruned, clipped or averaged weights are.
+Saving the digests in the state directory would cover a restart on the same machine; that was not tried.
+Without `load_weights`, a start from an earlier task's weights is trusted: a trainer may rightly keep its own weights and submit a function of their change. That file has both too.
 
 **Tests.** `test_retry_after_an_error_trains_the_whole_task`, `tests/integrations/test_step_account.py` and `tests/integrations/test_plain_loops.py`.
 
 **Cost.** Two more reads of the trainable weights per step, each of which waits for the device, now also with `auto_mark=False`. Each new state copies up to 65,536 values to the CPU.
-`load_weights` reads the weights once more, and leaves a hook on one module. A task's rows stay in memory beside their windows.
+A new optimizer and `load_weights` each read the weights once more. The latter also keeps a digest per tensor, and leaves a hook on one module. A task's rows stay in memory beside their windows.

@@ -17,7 +17,11 @@ import bodega
 from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from tests.integrations.known_gap import check_gap, expect_gap
-from tests.integrations.test_plain_loops import Learner, select_checkpoint_without_loading_it
+from tests.integrations.test_plain_loops import (
+    Learner,
+    select_checkpoint_without_loading_it,
+    train_each_batch,
+)
 from tests.integrations.test_step_account import (
     Loop,
     ModelWithoutHooks,
@@ -163,8 +167,19 @@ def test_dropped_rows_are_noticed_if_the_label_is_the_first_field(counting_run, 
     check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))
 
 
-def test_checkpoint_that_is_copied_before_the_first_step_is_refused(counting_run, client):
+@pytest.mark.parametrize("step_count", [0, 1])
+def test_copied_checkpoint_of_another_client_is_refused(counting_run, client, step_count):
     loop = Loop(client)
-    loop.model.counts.data += 1  # A checkpoint that has all records.
-    loop.train_steps(itertools.islice(loop.iter_steps(), 1))
+    checkpoint = loop.model.counts.detach() + 1  # It has all records.
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(), step_count))
+    loop.model.counts.data.copy_(checkpoint)
+    loop.train_steps(itertools.islice(steps, 1))
     check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))
+
+
+def test_start_from_a_checkpoint_is_refused_without_load_weights(counting_run, client):
+    train_each_batch(next(client.iter_tasks()), learner := Learner())
+    batch = next((task := next(client.iter_tasks())).iter_batches(4))
+    learner.train_rows(batch.rows)
+    batch.mark_trained()
+    check_done_count(counting_run, lambda: task.submit({"counts": learner.model.counts.detach().numpy()}))

@@ -457,3 +457,28 @@ torch.optim.SGD([torch.zeros(1)]).step()
 assert count_optimizer_steps() != initial_count
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_trainer_may_keep_its_own_weights_beside_a_reference_model(counting_run):
+    learner, reference_model = Learner(), CountingModel()
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(15):
+            load_weights(task, reference_model)
+            initial_counts = learner.model.counts.detach().clone()
+            train_each_batch(task, learner)
+            task.submit({"counts": (learner.model.counts.detach() - initial_counts).numpy() / 2})
+    assert counting_run.fetch_counts() == [0.5] * RECORD_COUNT
+
+
+def test_sum_of_the_changes_of_batches_may_be_loaded_and_submitted(counting_run):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        initial_counts = total_counts = model.counts.detach().clone()
+        for batch in task.iter_batches(4, auto_mark=False):
+            learner.train_rows(batch.rows)
+            batch.mark_trained()
+            total_counts = total_counts + model.counts.detach() - initial_counts
+            model.load_state_dict({"counts": initial_counts})
+        model.load_state_dict({"counts": total_counts})
+        submit_weights(task, model)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT

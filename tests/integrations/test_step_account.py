@@ -22,6 +22,7 @@ from torch.utils.data import default_collate
 import bodega
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from bodega.integrations.task_account import get_account
+from tests.cluster.commands import wait_until
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 from tests.integrations.test_pytorch import ONCE_EACH, compute_gradients, start_task, train_remaining_records
@@ -440,23 +441,101 @@ def test_restored_checkpoint_is_refused_until_the_task_is_trained_again(counting
     assert counting_run.fetch_counts() == ONCE_EACH
 
 
-@pytest.mark.parametrize("step_count", [0, 1])
-def test_checkpoint_of_an_earlier_task_is_refused(counting_run, loop, step_count):
-    loop.train_steps(itertools.islice(steps := loop.iter_steps(1), 1))
-    state = copy.deepcopy(loop.model.state_dict())
-    loop.train_steps(itertools.islice(steps, 1))
-    steps.close()
-    submit_weights(loop.task, loop.model)
-    loop = Loop(loop.client)
-    loop.train_steps(itertools.islice(steps := loop.iter_steps(1), step_count))
+def load_state(loop, state):
     loop.model.load_state_dict(state)
+
+
+def copy_state(loop, state):
+    loop.model.counts.data.copy_(state["counts"])
+
+
+def assign_state(loop, state):
+    loop.model.load_state_dict(copy.deepcopy(state), assign=True)
+    loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
+
+
+def save_checkpoints(loop):
+    """Train 20 records in two steps, and return the state before each step."""
+    states = []
+    for batches in itertools.islice(loop.iter_steps(2), 2):
+        states.append(copy.deepcopy(loop.model.state_dict()))
+        loop.train_steps([batches])
+    return states
+
+
+def start_next_version(counting_run, loop):
+    submit_weights(loop.task, loop.model)
+    counting_run.fetch_counts()  # Waits for the aggregation.
+    wait_until(lambda: Loop(loop.client).task.model_version > loop.task.model_version)
+    return Loop(loop.client)
+
+
+@pytest.mark.parametrize(("is_submitted", "state_index"), [(True, 0), (True, 1), (False, 1)])
+@pytest.mark.parametrize(
+    ("restore_state", "step_count"),
+    [(load_state, 0), (load_state, 1), (copy_state, 0), (assign_state, 0), (assign_state, None)],
+)
+def test_checkpoint_of_an_earlier_task_is_refused(
+    counting_run, loop, restore_state, step_count, is_submitted, state_index
+):
+    state = save_checkpoints(loop)[state_index]
+    loop = start_next_version(counting_run, loop) if is_submitted else Loop(loop.client)
+    if step_count == 0:
+        restore_state(loop, state)
+    loop.train_steps(itertools.islice(steps := loop.iter_steps(1), step_count))
+    if step_count != 0:
+        restore_state(loop, state)
     loop.train_steps(steps)
     with pytest.raises(bodega.InputError, match="checkpoint"):
         submit_weights(loop.task, loop.model)
     loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
     loop.train_steps(loop.iter_steps())
-    assert loop.submit_and_finish() == RECORD_COUNT - 10
+    assert loop.submit_and_finish() == RECORD_COUNT - 20 * is_submitted
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_mark_untrained_does_not_excuse_a_checkpoint_of_an_earlier_task(loop):
+    state = save_checkpoints(loop)[1]
+    submit_weights(loop.task, loop.model)
+    load_weights(task := next(loop.client.iter_tasks()), loop.model)
+    loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
+    for index, batch in enumerate(task.iter_batches(5)):
+        loop.train_steps([[[row["id"] for row in batch.rows]]])
+        if index == 0:
+            load_state(loop, state)
+            batch.mark_untrained()
+    with pytest.raises(bodega.InputError, match="checkpoint from outside the task"):
+        submit_weights(task, loop.model)
+
+
+@pytest.mark.parametrize("is_retry", [False, True])
+@pytest.mark.parametrize("restore_state", [load_state, assign_state])
+def test_unknown_checkpoint_is_refused_before_the_first_step(loop, restore_state, is_retry):
+    if is_retry:
+        save_checkpoints(loop)
+        loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+    restore_state(loop, {"counts": loop.model.counts.detach() + 1})
+    loop.train_steps(loop.iter_steps())
+    with pytest.raises(bodega.InputError, match="change the parameters in place"):
+        submit_weights(loop.task, loop.model)
+
+
+def test_new_model_cannot_repeat_the_task_from_its_checkpoint(loop):
+    state, loop.model = save_checkpoints(loop)[1], CountingModel()
+    loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+    copy_state(loop, state)
+    loop.train_steps(loop.iter_steps())
+    with pytest.raises(bodega.InputError, match="reset by load_weights"):
+        submit_weights(loop.task, loop.model)
+
+
+def test_each_task_may_edit_the_same_version_in_place(counting_run, loop):
+    for _ in range(2):
+        loop = Loop(loop.client)
+        loop.model.counts.data += 0.5
+        loop.train_steps(loop.iter_steps())
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == [1.5] * RECORD_COUNT
 
 
 def test_checkpoint_may_be_evaluated_before_the_first_step(counting_run, loop):

@@ -1,5 +1,6 @@
 """Reads the parameters of a PyTorch optimizer. This module never imports PyTorch."""
 
+import io
 import sys
 import weakref
 from collections.abc import Iterable
@@ -20,6 +21,11 @@ def get_local_values(tensor: Any) -> Any:
     return tensor._values() if tensor.is_sparse else tensor
 
 
+def combine_digests(tensor_digests: Iterable[bytes]) -> bytes:
+    """Ignore the order, in which an optimizer's groups differ from its model."""
+    return xxhash.xxh3_128_digest(b"".join(sorted(tensor_digests)))
+
+
 class ParameterSet:
     """It does not keep its parameters alive."""
 
@@ -35,18 +41,27 @@ class ParameterSet:
     def overlaps(self, other: "ParameterSet") -> bool:
         return not set(map(id, self.list_live())).isdisjoint(map(id, other.list_live()))
 
+    def intersect(self, other: "ParameterSet") -> "ParameterSet":
+        other_ids = set(map(id, other.list_live()))
+        return ParameterSet(parameter for parameter in self.list_live() if id(parameter) in other_ids)
+
     def compute_digest(self) -> bytes:
+        return combine_digests(self.compute_tensor_digests())
+
+    def compute_tensor_digests(self) -> list[bytes]:
         """Hash the sum of each row. That reads every weight once, and copies little from its device."""
         torch = sys.modules["torch"]
         sums_by_device: dict[Any, list[Any]] = {}
         for values in map(get_local_values, self.list_live()):
             if values.is_complex():
                 values = torch.view_as_real(values)
-            if values.ndim > 1 and values.dtype.itemsize == 2:  # A sum in 16 bits would round steps away.
-                values = values.view(torch.int16)
-            sums = values.flatten(1).sum(1, dtype=values.dtype) if values.ndim > 1 else values.flatten()
-            sums_by_device.setdefault(values.device, []).append(sums.contiguous().view(torch.uint8))
-        digest = xxhash.xxh3_128()
+            if values.ndim > 1:  # A sum of integers rounds no step away, and is equal on all devices.
+                dtype = getattr(torch, f"int{8 * values.dtype.itemsize}")
+                values = values.view(dtype).flatten(1).sum(1, dtype=dtype)
+            sums = values.flatten().contiguous().view(torch.uint8)
+            sums_by_device.setdefault(values.device, []).append(sums)
+        digests = []
         for device_sums in sums_by_device.values():
-            digest.update(torch.cat(device_sums).cpu().numpy().data)
-        return digest.digest()
+            data = io.BytesIO(torch.cat(device_sums).cpu().numpy().data)
+            digests += [xxhash.xxh3_128_digest(data.read(sums.numel())) for sums in device_sums]
+        return digests

@@ -1,15 +1,14 @@
 """Which optimizer steps have trained a task's records, and which of them the weights still contain."""
 
-import collections
-import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeAlias
 
 import numpy as np
 
 from bodega.client.change_sample import ChangeSample
+from bodega.client.checkpoint_detector import CheckpointDetector
 from bodega.client.optimizer_steps import add_step_listener, get_context_id
-from bodega.client.parameter_set import ParameterSet
+from bodega.client.parameter_set import ParameterSet, combine_digests
 from bodega.protocol.errors import InputError
 
 _StepChain: TypeAlias = "tuple[int, _StepChain] | None"  # A step's number, and the steps before it.
@@ -19,20 +18,22 @@ _MISSING_STEPS_CAUSE = (
     "with iter_batches, mark those batches and submit again"
 )
 _RESTART_REMEDY = "call load_weights or train_task to train the task again, or go on to the next task"
-_MAX_STATE_COUNT = 2**14
-
-_Predecessors: TypeAlias = collections.OrderedDict[
-    bytes, bytes
-]  # By the digest of a state, the one before it.
-_predecessors_by_client: weakref.WeakKeyDictionary[object, _Predecessors] = weakref.WeakKeyDictionary()
+_CHECKPOINT_CAUSE = (
+    "a checkpoint from outside the task replaced its weights, which would undo or repeat other records; "
+    "to edit the weights before the first step, change the parameters in place, not by load_state_dict"
+)
+_CHECKPOINT_STEP = -1  # In a chain, it stands for the steps of a checkpoint from outside the task.
 
 
 class _WeightHistory:
     """The states of one optimizer's parameters. Returning to a state undoes the steps since then."""
 
-    def __init__(self, parameters: list[Any], predecessors: _Predecessors) -> None:
+    def __init__(self, parameters: list[Any], checkpoints: CheckpointDetector) -> None:
         self.parameters = ParameterSet(parameters)
-        self._predecessors = predecessors
+        self.value_count: int = sum(parameter.numel() for parameter in parameters)
+        self.last_step_number = 0
+        self._checkpoints = checkpoints
+        self.is_delta_source = False  # The latest delta was computed from one of these states.
         self.is_stepped_by_reader = False  # In the thread or asyncio task that reads the records.
         self._digest = b""
         self._chains: dict[bytes, _StepChain] = {self._digest: None}
@@ -41,15 +42,27 @@ class _WeightHistory:
         self._changes: dict[bytes, frozenset[bytes]] = {}  # `hash_change` of each state.
         self._step_results: set[bytes] = set()  # The other states are the trainer's own assignments.
 
+    def observe_first_weights(self, other_histories: "list[_WeightHistory]") -> None:
+        """A checkpoint of this task keeps its steps when it is loaded into other parameters."""
+        self.observe_weights()
+        for history in other_histories:
+            if self.has_checkpoint() and history.has_task_state(self._digest):
+                self._chains[self._digest] = history._chains[self._digest]
+
     def observe_weights(self, step_number: int | None = None) -> bool:
         """Return whether the weights have changed. `step_number` is that of a step that has just run."""
-        previous_digest, self._digest = self._digest, self.parameters.compute_digest()
-        is_checkpoint = self._digest not in self._chains and self._record_origin(previous_digest)
+        tensor_digests = self.parameters.compute_tensor_digests()
+        previous_digest, self._digest = self._digest, combine_digests(tensor_digests)
         if step_number is None:
-            self._chains.setdefault(self._digest, None if is_checkpoint else self._chains[previous_digest])
+            if self._digest not in self._chains:
+                is_checkpoint = self._record_assignment(tensor_digests, previous_digest)
+                chain = (_CHECKPOINT_STEP, None) if is_checkpoint else self._chains[previous_digest]
+                self._chains[self._digest] = chain
         else:
             self._chains[self._digest] = (step_number, self._chains[previous_digest])
             self._step_results.add(self._digest)
+            self.last_step_number = step_number
+            self._checkpoints.record_state(tensor_digests, None)
         if (
             self._digest not in self._changes
             and len(live := self.parameters.list_live()) == self._parameter_count
@@ -66,13 +79,25 @@ class _WeightHistory:
         digests = [digest for digest, change in self._changes.items() if change and change <= delta_digests]
         if digests and self._digest not in digests:
             self._digest = digests[-1]
+        self.is_delta_source = bool(digests)
         return bool(digests) and self._digest in self._step_results
 
-    def _record_origin(self, previous_digest: bytes) -> bool:
-        """Return whether the state is an earlier task's, unless this task may have computed it again."""
-        if len(self._predecessors) >= _MAX_STATE_COUNT:
-            self._predecessors.popitem(last=False)
-        return self._predecessors.setdefault(self._digest, previous_digest) != previous_digest
+    def _record_assignment(self, tensor_digests: list[bytes], previous_digest: bytes) -> bool:
+        """Return whether a new state that is no step's result is a checkpoint."""
+        checkpoints = self._checkpoints
+        is_known = checkpoints.record_state(tensor_digests, previous_digest or checkpoints.initial_digest)
+        if previous_digest and (is_known or self._chains[previous_digest]):
+            return is_known
+        # Without `load_weights`, a trainer may continue from its own weights and submit their change.
+        is_checkpoint = is_known or checkpoints.is_loaded(self.parameters)
+        return is_checkpoint and checkpoints.overlaps_task_model(self.parameters)
+
+    def has_checkpoint(self) -> bool:
+        return _CHECKPOINT_STEP in self.iter_step_numbers()
+
+    def has_task_state(self, digest: bytes) -> bool:
+        """Return whether the parameters have had this state, and it derives from no checkpoint."""
+        return digest in self._chains and _CHECKPOINT_STEP not in self.iter_step_numbers(digest)
 
     def _has_initial_weights(self) -> bool:
         return self._chains.get(self.parameters.compute_digest(), ()) is None
@@ -83,8 +108,8 @@ class _WeightHistory:
         if self._changes.get(self._digest):  # The first step did not start from the task's initial weights.
             self._sample, self._changes = ChangeSample(self.parameters.list_live()), {}
 
-    def iter_step_numbers(self) -> Iterator[int]:
-        chain = self._chains[self._digest]
+    def iter_step_numbers(self, digest: bytes | None = None) -> Iterator[int]:
+        chain = self._chains[digest or self._digest]
         while chain:
             step_number, chain = chain
             yield step_number
@@ -97,8 +122,8 @@ class StepLog:
         self.context_id: int | None = None
         self.is_paused = False
         self.open_batch_count = 0
+        self.checkpoints = CheckpointDetector()
         self._update_id = update_id
-        self._predecessors: _Predecessors = collections.OrderedDict()
         self._histories: list[_WeightHistory] = []
         self._histories_by_ids: dict[tuple[int, ...], _WeightHistory] = {}
         self._step_count = 0
@@ -112,20 +137,6 @@ class StepLog:
         self._is_mark_pending = False
         self._has_unmarked_change = False  # Since `expect_mark`.
         self._has_interrupted_step = False
-        self._loaded_digests: dict[ParameterSet, bytes] = {}  # See `record_checkpoint`.
-        self._has_started_from_checkpoint = False
-
-    def share_states(self, client: object) -> None:
-        """Recognize the checkpoints of the other tasks of `client`."""
-        self._predecessors = _predecessors_by_client.setdefault(client, self._predecessors)
-
-    def record_checkpoint(self, parameters: ParameterSet, initial_digest: bytes) -> None:
-        """Call this after `load_state_dict`. The first step must start from the task's initial weights."""
-        if (
-            not (self.is_paused or self.has_trained(parameters))
-            and (digest := parameters.compute_digest()) != initial_digest
-        ):
-            self._loaded_digests[parameters] = digest
 
     def start(self) -> None:
         add_step_listener(self)
@@ -133,8 +144,6 @@ class StepLog:
     def start_step(self, parameters: list[Any]) -> None:
         self._step_count += 1
         history = self._get_history(parameters)
-        for loaded in list(filter(history.parameters.overlaps, self._loaded_digests)):
-            self._has_started_from_checkpoint |= loaded.compute_digest() == self._loaded_digests.pop(loaded)
         history.is_stepped_by_reader |= get_context_id() == self.context_id
         self._has_unmarked_change |= history.observe_weights()
 
@@ -209,6 +218,11 @@ class StepLog:
     def has_trained(self, parameters: ParameterSet) -> bool:
         return bool(self._list_histories(parameters))
 
+    def has_steps(self, parameters: ParameterSet) -> bool:
+        """Like `has_trained`, since `discard_steps`."""
+        histories = self._list_histories(parameters)
+        return any(history.last_step_number > self._discarded_step_count for history in histories)
+
     def has_changed_weights(self) -> bool:
         """Whether a step that is credited to a record has changed its optimizer's parameters."""
         return not all(map(self._changing_steps.isdisjoint, self._list_credited_steps()))
@@ -227,7 +241,7 @@ class StepLog:
             self._batch_steps, self._marked_steps, self._dataset_steps = saved_steps
             return True
 
-        is_invalid = self._is_mark_pending or self._has_interrupted_step or self._has_started_from_checkpoint
+        is_invalid = self._is_mark_pending or self._has_interrupted_step
         return restore_steps if present_steps and not is_invalid else None
 
     def discard_steps(self, reset_parameters: ParameterSet | None) -> None:
@@ -236,7 +250,7 @@ class StepLog:
             history.clear_steps()
         self._discarded_step_count = self._marked_step_count = self._step_count
         self._batch_steps, self._marked_steps, self._dataset_steps = {}, {}, []
-        self._is_mark_pending = self._has_interrupted_step = self._has_started_from_checkpoint = False
+        self._is_mark_pending = self._has_interrupted_step = False
 
     def check_steps(self, submitted_parameters: ParameterSet | None = None) -> None:
         """Raise InputError unless the weights, as last observed, contain exactly the credited steps."""
@@ -248,16 +262,28 @@ class StepLog:
         discarded_steps = range(self._discarded_step_count + 1)
         if self._has_interrupted_step or (self._is_mark_pending and self._has_unmarked_change):
             self._refuse("an exception interrupted an optimizer step that had begun to change the weights")
-        if self._has_started_from_checkpoint:
-            self._refuse(
-                "a checkpoint replaced the weights of load_weights, so its records would be trained twice"
-            )
+        if self._has_checkpoint(histories, submitted_parameters):
+            self._refuse(_CHECKPOINT_CAUSE)
         if own_histories and not (present_steps & self._changing_steps).isdisjoint(discarded_steps):
             self._refuse(
                 "the weights contain steps from before the task's records were reset by load_weights"
             )
         if any(map(present_steps.isdisjoint, self._list_credited_steps())):
             self._refuse(_MISSING_STEPS_CAUSE)
+
+    def _has_checkpoint(self, histories: list[_WeightHistory], parameters: ParameterSet | None) -> bool:
+        """Return whether the update comes from a checkpoint. `parameters` are the submitted model's."""
+        if parameters and not self.has_trained(parameters):
+            tensor_digests = parameters.compute_tensor_digests()
+            digest = combine_digests(tensor_digests)
+            is_task_state = any(history.has_task_state(digest) for history in self._histories)
+            if self.checkpoints.is_known(tensor_digests) and not is_task_state:
+                return True
+        # A few values with an optimizer of their own, such as a clamped multiplier, may repeat by chance.
+        history = max(reversed(histories), key=lambda history: history.value_count, default=None)
+        if history is None or not history.has_checkpoint():
+            return False
+        return history.is_delta_source or self.checkpoints.overlaps_task_model(history.parameters)
 
     def _lacks_marked_steps(self) -> bool:
         """A step without a mark, such as an outer optimizer's, may apply the result of all earlier steps."""
@@ -283,6 +309,7 @@ class StepLog:
     def _get_history(self, parameters: list[Any]) -> _WeightHistory:
         history = self._histories_by_ids.get(ids := tuple(map(id, parameters)))
         if history is None or not history.parameters.is_same(parameters):
-            self._histories_by_ids[ids] = history = _WeightHistory(parameters, self._predecessors)
+            self._histories_by_ids[ids] = history = _WeightHistory(parameters, self.checkpoints)
+            history.observe_first_weights(self._histories)
             self._histories.append(history)
         return history

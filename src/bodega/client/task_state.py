@@ -66,7 +66,7 @@ class TaskState:
         self._claims = TaskClaims(update_id, claimer, engine.manifest, self._resume_task)
         self._first_session = claimer.session
         self.records = self._claims.records
-        self.records.steps.share_states(engine)
+        self.records.steps.checkpoints.share_states(engine)
         self.manifest = engine.manifest
         self.model: Model | None = None
         self.is_stopped = False

@@ -54,6 +54,10 @@ def list_wrapped_tensors(model: torch.nn.Module, *, remove_duplicate: bool = Tru
     }
 
 
+def list_trainable_parameters(model: torch.nn.Module) -> list[torch.nn.Parameter]:
+    return [parameter for parameter in model.parameters() if parameter.requires_grad]
+
+
 def is_buffer(tensor: torch.Tensor) -> bool:
     return not isinstance(tensor, torch.nn.Parameter)
 

@@ -12,6 +12,7 @@ from bodega.client.step_log import StepLog
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_calls import HOOK_ID, ModelHook
+from bodega.integrations.model_tensors import list_trainable_parameters
 
 _READ_BATCH_SIZE = 256
 
@@ -76,13 +77,20 @@ _accounts: weakref.WeakKeyDictionary[object, TaskAccount] = weakref.WeakKeyDicti
 
 
 def _observe_checkpoints(model: torch.nn.Module, steps: StepLog) -> None:
-    parameters = ParameterSet(parameter for parameter in model.parameters() if parameter.requires_grad)
-    initial_digest, get_steps = parameters.compute_digest(), weakref.ref(steps)
+    get_model, get_steps = weakref.ref(model), weakref.ref(steps)
+    dtypes = {parameter.dtype for parameter in list_trainable_parameters(model)}
+
+    def get_parameters() -> ParameterSet:
+        """After a cast, the values cannot be compared with the task's initial weights."""
+        parameters = [] if (model := get_model()) is None else list_trainable_parameters(model)
+        is_comparable = all(parameter.dtype in dtypes and not parameter.is_meta for parameter in parameters)
+        return ParameterSet(parameters if is_comparable else ())
 
     def record_checkpoint(*_: object) -> None:
-        if live_steps := get_steps():
-            live_steps.record_checkpoint(parameters, initial_digest)
+        if (steps := get_steps()) and not (steps.is_paused or steps.has_steps(get_parameters())):
+            steps.checkpoints.record_loaded_weights(get_parameters())
 
+    steps.checkpoints.record_initial_weights(get_parameters)
     # The last owner is loaded last, whichever wrapper's `load_state_dict` is called.
     owners = [
         module

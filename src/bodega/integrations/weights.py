@@ -20,6 +20,7 @@ from bodega.integrations.model_tensors import (
     is_buffer,
     list_tensors,
     list_tensors_by_path,
+    list_trainable_parameters,
     list_wrapped_tensors,
     view_as_tensor,
 )
@@ -116,7 +117,7 @@ def _check_steps(task: Task, model: torch.nn.Module, has_changed: bool) -> None:
     if (records := get_records(task)).is_sealed:
         return
     records.steps.observe_weights()
-    records.steps.check_steps(ParameterSet(model.parameters()))
+    records.steps.check_steps(ParameterSet(list_trainable_parameters(model)))
     if not has_changed and records.steps.has_changed_weights():
         raise InputError(
             f"the model still has the initial weights of task {task.update_id}, although optimizer steps "
