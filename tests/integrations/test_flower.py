@@ -22,7 +22,10 @@ import bodega
 from bodega.client import update_encoding
 from bodega.cluster.model import fetch_model
 from bodega.integrations.flower import BodegaMod, BodegaStrategy, save_initial_arrays
-from tests.cluster.commands import wait_until
+from bodega.node.supervisor import terminate_node_processes
+from tests.cluster.commands import run_command, wait_until
+from tests.cluster.test_key_usage import add_key_node
+from tests.cluster.test_topology_changes import FAST_SETTINGS
 from tests.integrations.counting import RECORD_COUNT
 
 ONCE_EACH = [1] * RECORD_COUNT
@@ -246,3 +249,21 @@ def test_arrays_keep_their_order(tmp_path, start_new_cluster, monkeypatch):
     assert np.concatenate(result.arrays.to_numpy_ndarrays()).tolist() == list(range(1, 13))
     assert asyncio.run(fetch_model(cluster))["10"] == 11
     assert sorted(view_update.call_args.args[2]) == ["2", "3"]
+
+
+def test_strategy_follows_replaced_machines(start_new_cluster, tmp_path, monkeypatch):
+    def fetch_arrays():
+        strategy = BodegaStrategy(FedAvg(), credentials, model_timeout_seconds=30)
+        strategy.start(ThreadGrid(None), create_arrays([0]), num_rounds=0)
+
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    save_initial_arrays(create_arrays([0]), model_path := tmp_path / "initial.safetensors")
+    cluster = start_new_cluster(shard_count=1, settings=FAST_SETTINGS, model_path=model_path)
+    credentials = cluster.add_member("server", tmp_path / "server.toml")
+    run_command("node", "add", cluster.path, "--count", 3)
+    fetch_arrays()
+    add_key_node(cluster, "127.0.0.1")
+    run_command("node", "remove", cluster.path, "server-1", "server-2", "server-3")
+    run_command("node", "remove", cluster.path, "key-1", "key-2")
+    terminate_node_processes([cluster.get_node_directory("aggregator")])
+    fetch_arrays()

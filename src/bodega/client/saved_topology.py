@@ -48,10 +48,15 @@ async def save_topology_changes(router: Router, credentials: Credentials, direct
     router.schedule_topology_refresh()  # A short run gets no poll's reply, which would announce a change.
     while True:
         await router.topology_changed.wait_until(lambda: router.topology.version > version)  # noqa: B023
-        saved, version = _SavedTopology(credentials.manifest.run_id, router.topology), router.topology.version
-        try:
-            await run_blocking(
-                write_checked_file, router.runtime.disk, directory / _FILE_NAME, saved, _FORMAT_VERSION
-            )
-        except OSError as error:
-            logger.warning("cannot save the cluster's addresses, so run `bodega refresh`: %s", error)
+        version = router.topology.version
+        await save_topology(router, credentials, directory)
+
+
+async def save_topology(router: Router, credentials: Credentials, directory: Path) -> None:
+    saved = _SavedTopology(credentials.manifest.run_id, router.topology)
+    try:
+        await run_blocking(
+            write_checked_file, router.runtime.disk, directory / _FILE_NAME, saved, _FORMAT_VERSION
+        )
+    except OSError as error:
+        logger.warning("cannot save the cluster's addresses, so run `bodega refresh`: %s", error)

@@ -27,6 +27,8 @@ from bodega.client.model_copy import fetch_model
 from bodega.client.model_files import write_model_file
 from bodega.client.opening import PathArgument, load_credentials
 from bodega.client.pipeline.record_queue import decode_entries
+from bodega.client.saved_topology import add_saved_addresses, save_topology
+from bodega.client.state_directory import get_default_state_directory
 from bodega.client.task import Task
 from bodega.integrations.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
@@ -151,6 +153,8 @@ class BodegaStrategy(Strategy):
         self.completed_node_ids: set[int] = set()
         self._strategy = strategy
         self._credentials = load_credentials(credentials)
+        # It is no slot of a client, so it needs no lock.
+        self._state_directory = get_default_state_directory(self._credentials) / "flower-strategy"
         self._model_timeout_seconds = model_timeout_seconds
         self._array_names: list[str] = []
 
@@ -215,13 +219,20 @@ class BodegaStrategy(Strategy):
         return _create_array_record(asyncio.run(self._fetch_model(min_update_number)), self._array_names)
 
     async def _fetch_model(self, min_update_number: int) -> Tensors:
-        router = MemberRouter(create_runtime(bind_to_run(self._credentials)), self._credentials.topology)
+        credentials = add_saved_addresses(self._credentials, self._state_directory)
+        router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
         try:
             async with asyncio.timeout(self._model_timeout_seconds):
                 model = None
                 while model is None or model.last_update_number < min_update_number:
                     model = await fetch_model(router, None, min_update_number, model, is_exact=True)
-                return model.create_arrays()
+                await router.refresh_topology()
+            if router.topology.version > credentials.topology.version:
+                with contextlib.suppress(OSError):  # `save_topology` reports it.
+                    self._state_directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                    self._state_directory.mkdir(exist_ok=True)
+                await save_topology(router, credentials, self._state_directory)
+            return model.create_arrays()
         except TimeoutError:
             raise OutcomeUnknownError(
                 f"the cluster delivered no model version with update {min_update_number} within "
