@@ -70,6 +70,9 @@ CONFIGS = {
     "classifier": lambda: create_lora_config(task_type="SEQ_CLS"),
     "embedding": lambda: create_lora_config(target_modules=["embed_tokens"]),
     "embedding tied": lambda: create_lora_config(target_modules=["embed_tokens"], ensure_weight_tying=True),
+    "both embeddings resized": lambda: create_lora_config(
+        target_modules=["embed_tokens", "lm_head"], ensure_weight_tying=True
+    ),
     "tokens": lambda: create_lora_config(trainable_token_indices=[3, 5]),
     "tokens tied": lambda: create_lora_config(trainable_token_indices=[3, 5]),
     "tokens resized": lambda: create_lora_config(trainable_token_indices=[3, 25]),
@@ -77,6 +80,7 @@ CONFIGS = {
     "pissa": lambda: create_lora_config(init_lora_weights="pissa"),
     "olora": lambda: create_lora_config(init_lora_weights="olora"),
     "ia3": peft.IA3Config,
+    "ia3 attention": lambda: peft.IA3Config(target_modules=["v_proj"], feedforward_modules=[]),
     "adalora": lambda: peft.AdaLoraConfig(**TARGETS, total_step=5),
     "loha": lambda: peft.LoHaConfig(**TARGETS),
     "lokr": lambda: peft.LoKrConfig(**TARGETS),
@@ -156,6 +160,7 @@ def test_export_computes_the_logits_of_the_trained_model(load_base_model, tmp_pa
     ("config", "message"),
     [
         (create_lora_config(init_lora_weights="pissa_niter_2"), "changes the base weights"),
+        (peft.IA3Config(target_modules=["k_proj"]), "cannot load the configuration.*feedforward_modules"),
         (create_lora_config(inference_mode=True), "no parameter with requires_grad"),
         (
             peft.VBLoRAConfig(**TARGETS, vector_length=4, num_vectors=8, save_only_topk_weights=True),
@@ -167,6 +172,17 @@ def test_adapter_that_cannot_be_loaded_again_is_refused(load_base_model, tmp_pat
     with pytest.raises(bodega.InputError, match=message):
         save_initial_model(peft.get_peft_model(load_base_model(), config), tmp_path / "initial.safetensors")
     assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    ("target", "frozen_name"), [("embed_tokens", "lm_head"), ("lm_head", "embed_tokens")]
+)
+def test_resized_embedding_that_peft_does_not_save_is_refused(load_base_model, tmp_path, target, frozen_name):
+    model = peft.get_peft_model(load_base_model(["resized"]), create_lora_config(target_modules=[target]))
+    saved_names = peft.get_peft_model_state_dict(model, save_embedding_layers=True)
+    assert not any(frozen_name in name for name in saved_names)
+    with pytest.raises(bodega.InputError, match=f"{frozen_name}.weight' is random"):
+        save_initial_model(model, tmp_path / "initial.safetensors")
 
 
 def test_training_outside_the_adapter_is_refused(tmp_path):

@@ -5,6 +5,7 @@ sources. No rule of PEFT's naming is repeated here.
 """
 
 import contextlib
+import copy
 import importlib
 import json
 import sys
@@ -56,7 +57,9 @@ def read_adapter_config(model: Any) -> dict[str, Any]:
 def describe_adapter(model: Any) -> tuple[set[str], dict[str, str]]:
     """Return the names of the adapter's tensors, frozen ones too, and the metadata that exports them."""
     _check_initialization(read_adapter_config(model))
-    candidates = _find_candidates(list_tensors(model), _save_adapter(model)[0])
+    saved_tensors, config = _save_adapter(model)
+    _check_config_is_loadable(config)
+    candidates = _find_candidates(list_tensors(model), saved_tensors)
     with _randomize_tensors(candidates) as names_by_hash:
         saved_tensors, config = _save_adapter(model)
         source_names = {
@@ -83,11 +86,15 @@ def check_base_checkpoint(model: torch.nn.Module, frozen_tensors: NamedTensors) 
     """Raise InputError for a frozen tensor that Transformers has initialized at random."""
     base_class = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
     base: Any = next((module for module in model.modules() if isinstance(module, base_class)), None)
-    names = [  # Transformers flags the tensors that it has loaded, but a copy loses the flag.
+    is_resized = False
+    with contextlib.suppress(OSError):  # The configuration may have come from elsewhere.
+        is_resized = bool(frozen_tensors) and _has_resized_embeddings(base)
+    # Transformers flags the tensors that it has loaded. A copy loses the flag, and resizing keeps it.
+    names = [
         f".{name.replace('.base_layer.', '.')}"
         for name, tensor in frozen_tensors.items()
         if getattr(base, "name_or_path", None)
-        and not hasattr(tensor, "_is_hf_initialized")
+        and (is_resized or not hasattr(tensor, "_is_hf_initialized"))
         and (tensor != tensor.flatten()[:1]).any()
     ]
     if not names:
@@ -114,6 +121,17 @@ def _check_initialization(config: dict[str, Any]) -> None:
             f"init_lora_weights={method!r} changes the base weights in a way that loading the adapter cannot "
             "repeat; save the changed base model, and load the adapter onto it with init_lora_weights=True"
         )
+
+
+def _check_config_is_loadable(config: dict[str, Any]) -> None:
+    """PEFT fills in the base model's defaults after it has validated the settings."""
+    try:
+        importlib.import_module("peft").PeftConfig.from_peft_type(**copy.deepcopy(config))
+    except ValueError as error:
+        raise InputError(
+            f"PEFT cannot load the configuration that it saves for this adapter: {error}; "
+            "set these options explicitly"
+        ) from error
 
 
 def _check_export(tensors: NamedTensors, metadata: dict[str, str], saved_tensors: NamedTensors) -> None:
