@@ -10,6 +10,7 @@ An update that has a replaced row after all is rejected, so no text is trained t
 The Flower mod now also saves the rows that equal a declined one. A model testing it had needed 2 to 5 rounds for 200 of them.
 
 **What remains.** A `TaskDataset` reads its task before a `transform` or collator declines anything, so with those each distinct row still takes a task. `split_row` declines while the task is read.
+The dataset cannot grow afterwards, because samplers and learning rate schedules have its length. Calling `transform` while reading would run it twice and outside the workers. Neither was tried; only time is lost.
 
 **Tests.** `test_rows_of_a_declined_text_share_a_task`, `test_update_with_two_rows_of_one_text_is_rejected` and `test_rows_identical_to_a_declined_one_are_not_offered_again`.
 

@@ -6,6 +6,14 @@ A model testing the members' side found it with a `transform` that returns `None
 
 **Fix.** `None` is removed before any collator is called. On one rank, `iter_steps` omits a batch without data. The Trainer counts only batches that have labels.
 
-**Tests.** `test_transform_may_return_none` and `test_transform_may_leave_out_whole_batches_of_an_accumulated_step`.
+A model testing that fix found three more failures of `train_task`:
 
-**Cost.** A collator no longer gets `None`, so one that replaced it by a filler returns a smaller batch.
+| Setting | Cause | Fix |
+|---|---|---|
+| Sampling by length | The sampler read the input of an absent item. | The item has a placeholder of length 1 until it is collated. |
+| `dispatch_batches` | The rejected indexes were truncated. | See journal/k190-dispatcher-truncates-indexes.md. |
+| Several ranks | DDP needs a backward pass on each rank. | An empty batch takes the inputs of another one of its step, from any rank. Its gradient is set to 0 and its labels are not counted. If all are empty, all ranks skip them. |
+
+**Tests.** `test_transform_may_return_none`, `test_transform_may_leave_out_the_batches_of_a_rank` and `test_transform_may_leave_out_whole_batches_of_an_accumulated_step`.
+
+**Cost.** A collator no longer gets `None`, so one that replaced it by a filler returns a smaller batch. With several ranks, each step has one more small exchange, and BatchNorm counts a repeated batch twice.

@@ -28,7 +28,7 @@ Models testing the members' side had found these variants: 72 of 256 records wer
 **What remains.** A delta that is scaled, clipped or rounded matches no state, and is trusted. One program submits half of an early checkpoint's change.
 Another submits half of the last step's change after a sparsification that keeps the same values. They make the same calls with the same delta, and the second is correct, so no rule is right for both.
 `tests/integrations/test_known_gaps.py` has the first.
-A checkpoint of another client, or one older than 16,384 states, is trusted if it is copied into the tensors or restored after the first step: it is an unknown state, as pruned, clipped or averaged weights are.
+A checkpoint of another client, a part of one, or one older than 16,384 states is trusted if it is copied into the tensors or restored after the first step: it is an unknown state, as pruned, clipped or averaged weights are.
 Saving the digests in the state directory would cover a restart on the same machine; that was not tried.
 Without `load_weights`, a start from an earlier task's weights is trusted: a trainer may rightly keep its own weights and submit a function of their change. That file has both too.
 

@@ -8,12 +8,14 @@ A model testing the connectors showed it with a caught out-of-memory error, `zer
 `integrations/iteration.py` attributes backward passes to batches by autograd's node numbers. A plain loop's test for a zero delta leaves out buffers and integers.
 
 `integrations/model_calls.py` notes the inputs of the model's calls during an iteration. If the calls with a backward pass have too few rows, or the passes cannot be attributed, their rows are compared with the batches by value.
+The compared field is the one that has the rows of the model's first input, or of a later input if equal rows leave the result open.
 A missing batch goes to a later task, and a missing row is declined. A row is taken as missing only if every input comes from the batches and no node outside the calls uses a parameter.
 
 **Attempts that failed.**
 
 - PyTorch's `_current_graph_task_execution_order` fails an internal assertion in a parameter's hook, so the graph is walked from its roots.
 - Counting passes alone took one pass over a copied list for a pass over all of it: a model testing it lost 22 of 132 records. It also refused a pass per concatenated slice, and a separate pass for a regularizer.
+- Comparing only a batch's first field lost 9 of 45 records when that field had the labels.
 - Ordinary forward hooks broke `torch.jit.script` of the model and of its copies, so they are hidden from both.
 - Counting the nodes outside the graph finds a discarded forward pass, but refused a model that `torch.compile` had just traced. That test is now skipped in an iteration that compiles.
 

@@ -65,8 +65,8 @@ def read_thread_name(path):
         return ""
 
 
-def main(framework, credentials_path, records_path, directory):
-    args = TrainingArguments(
+def create_arguments(directory):
+    return TrainingArguments(
         directory,
         num_train_epochs=1,
         per_device_train_batch_size=2,
@@ -79,7 +79,10 @@ def main(framework, credentials_path, records_path, directory):
         eval_strategy="epoch",
         use_cpu=True,
     )
-    model = LabelledModel()
+
+
+def main(framework, credentials_path, records_path, directory):
+    args, model = create_arguments(directory), LabelledModel()
     parallel_model = torch.nn.parallel.DistributedDataParallel(model) if framework == "pytorch" else None
     initial_threads = set(Path("/proc/self/task").glob("*/comm"))
     with DistributedClient(credentials_path, [records_path], directory) as client:

@@ -41,3 +41,11 @@ def test_each_window_is_trained_once(counting_cluster, counting_run, tmp_path, f
     assert output.count("the ranks have different weights") == 2
     assert f"sessions: 1, tokens: {2 * RECORD_COUNT}." in output  # A window has one token.
     assert counting_run.fetch_counts() == [1 + index % 3 for index in range(RECORD_COUNT)]
+
+
+def test_transform_may_leave_out_the_batches_of_a_rank(counting_cluster, counting_run, tmp_path):
+    records_path = tmp_path / "records.jsonl"
+    rows = [{"text": f"filtered {index}", "id": index} for index in range(RECORD_COUNT)]
+    records_path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    run_ranks("filtering_member", get_credentials_path(counting_cluster), records_path, tmp_path)
+    assert counting_run.fetch_counts() == [index % 4 == 0 for index in range(RECORD_COUNT)]

@@ -15,7 +15,7 @@ import bodega
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from tests.integrations.counting import RECORD_COUNT, open_counting_cluster
-from tests.integrations.counting_model import CountingModel
+from tests.integrations.counting_model import CountingModel, NormalizingModel
 
 ONCE_EACH = [1] * RECORD_COUNT
 
@@ -343,12 +343,51 @@ def test_records_that_the_collator_drops_are_declined(counting_run, create_argum
     assert counting_run.fetch_counts() == [index % 5 == 0 for index in range(RECORD_COUNT)]
 
 
-def test_transform_may_leave_out_whole_batches_of_an_accumulated_step(counting_run, create_arguments):
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"train_sampling_strategy": "group_by_length"},
+        {"train_sampling_strategy": "batch_rebalance"},
+        {"accelerator_config": {"dispatch_batches": True}},
+    ],
+    ids=str,
+)
+def test_transform_may_leave_out_whole_batches_of_an_accumulated_step(
+    counting_run, create_arguments, options
+):
     def encode_row(row):
         return dict.fromkeys(["input_ids", "labels"], torch.tensor([row["id"]])) if row["id"] % 3 else None
 
-    args = create_arguments(per_device_train_batch_size=1, gradient_accumulation_steps=4)
+    args = create_arguments(per_device_train_batch_size=1, gradient_accumulation_steps=4, **options)
     with counting_run.create_client() as client:
         assert train_task(next(client.iter_tasks()), LabelledModel(), args, encode_row).record_count == 30
         assert next(client.iter_tasks(), None) is None
     assert counting_run.fetch_counts() == [index % 3 > 0 for index in range(RECORD_COUNT)]
+
+
+def test_dispatched_batch_may_have_fewer_rows_than_items(counting_run, create_arguments):
+    def flatten_items(items):
+        return {name: tensor.view(1, -1) for name, tensor in default_data_collator(items).items()}
+
+    args = create_arguments(accelerator_config={"dispatch_batches": True})
+    with counting_run.create_client() as client:
+        train_remaining_records(client, args, data_collator=flatten_items)
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_statistics_have_only_the_batches_of_applied_steps(counting_run, create_arguments):
+    class SkippingCallback(TrainerCallback):
+        def on_pre_optimizer_step(self, args, state, control, **_):
+            if state.global_step == 1:
+                model.zero_grad()
+
+        def on_substep_end(self, args, state, control, **_):
+            control.should_training_stop = state.global_step == 3
+
+    model, args = NormalizingModel(), create_arguments(gradient_accumulation_steps=2)
+    with counting_run.create_client() as client:
+        result = train_task(
+            next(client.iter_tasks()), model, args, encode_row, callbacks=[SkippingCallback()]
+        )
+    assert (result.record_count, model.normalization.num_batches_tracked) == (16, 4)

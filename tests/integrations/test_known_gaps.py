@@ -16,12 +16,14 @@ import torch
 import bodega
 from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
+from tests.integrations.counting_model import NormalizingModel
 from tests.integrations.known_gap import check_gap, expect_gap
 from tests.integrations.test_plain_loops import (
     Learner,
     select_checkpoint_without_loading_it,
     train_each_batch,
 )
+from tests.integrations.test_pytorch import start_task
 from tests.integrations.test_step_account import (
     Loop,
     ModelWithoutHooks,
@@ -138,14 +140,52 @@ def test_scaled_delta_of_an_earlier_checkpoint_covers_only_its_records(counting_
     check_done_count(counting_run, lambda: task.submit({"counts": delta.detach().numpy()}))
 
 
-def test_statistics_do_not_keep_the_batches_of_a_skipped_step(client):
-    loop = Loop(client)
-    loop.model.normalization = normalization = torch.nn.BatchNorm1d(1, affine=False)
-    for (ids,) in loop.iter_steps(1):
-        normalization(ids[:, None].float())
-    assert loop.task.record_count == 0
-    batch_count = int(normalization.num_batches_tracked)
-    check_gap(batch_count == 0, f"the statistics have {batch_count} untrained batches")
+def skip_one_batch_of_a_step(task, model):
+    dataset, optimizer = start_task(task, model)
+    for batches in iter_steps(dataset, optimizer, batch_size=5, accumulation_steps=3):
+        sum([model(ids)["loss"] for ids in batches][1:]).backward()
+        optimizer.step()
+
+
+def skip_batches_of_a_plain_loop(task, model):
+    load_weights(task, model)
+    for batch in task.iter_batches(5):
+        model(torch.tensor([row["id"] for row in batch.rows]))
+        batch.mark_untrained()
+
+
+@pytest.mark.parametrize("train_task", [skip_one_batch_of_a_step, skip_batches_of_a_plain_loop])
+def test_statistics_do_not_keep_skipped_batches(client, train_task):
+    train_task(task := next(client.iter_tasks()), model := NormalizingModel())
+    untrained_count = 5 * int(model.normalization.num_batches_tracked) - task.record_count
+    check_gap(untrained_count == 0, f"the statistics have {untrained_count} untrained records")
+
+
+def test_collator_may_crop_by_a_generator_that_it_creates_in_each_call():
+    seeds = itertools.count()
+
+    def collate_items(items):
+        generator = random.Random(next(seeds))
+        return torch.cat([item[: generator.randint(1, 20)] for item in items])
+
+    with expect_no_refusal("creates no random generator"):
+        assert collate_batch(collate_items, list(torch.arange(90).view(3, 30)), [0, 1, 2]).indexes == [
+            0,
+            1,
+            2,
+        ]
+
+
+def test_packer_may_keep_a_part_of_its_last_item_for_the_next_call():
+    tokens = []
+
+    def collate_texts(texts):
+        tokens.extend("".join(texts).encode())
+        return torch.tensor([tokens.pop(0) for _ in range(len(tokens) // 3 * 3)]).view(-1, 3)
+
+    with expect_no_refusal("keeps no tokens"):
+        for _ in range(3):
+            assert collate_batch(collate_texts, ["aaaa", "bbbb"], [0, 1]).indexes == [0, 1]
 
 
 def test_rows_of_a_text_that_the_transform_declines_share_a_task(counting_run, tmp_path):
@@ -157,14 +197,6 @@ def test_rows_of_a_text_that_the_transform_declines_share_a_task(counting_run, t
             dataset, optimizer = TaskDataset(task, lambda _: None), torch.optim.SGD(model.parameters())
             assert not list(iter_steps(dataset, optimizer, batch_size=1))
     check_gap(task_count <= 2, f"{len(rows)} rows took {task_count} tasks")
-
-
-def test_dropped_rows_are_noticed_if_the_label_is_the_first_field(counting_run, client):
-    load_weights((loop := Loop(client)).task, loop.model)
-    dataset = TaskDataset(loop.task, lambda row: (-1, row["id"]))
-    for ((_, ids),) in iter_steps(dataset, loop.optimizer, batch_size=5):
-        loop.train_steps([[ids[1:]]])
-    check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))
 
 
 @pytest.mark.parametrize("step_count", [0, 1])

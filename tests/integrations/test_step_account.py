@@ -24,7 +24,7 @@ from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, s
 from bodega.integrations.task_account import get_account
 from tests.cluster.commands import wait_until
 from tests.integrations.counting import RECORD_COUNT
-from tests.integrations.counting_model import CountingModel
+from tests.integrations.counting_model import CountingModel, NormalizingModel
 from tests.integrations.test_pytorch import ONCE_EACH, compute_gradients, start_task, train_remaining_records
 
 
@@ -283,6 +283,68 @@ def test_dropped_rows_are_declined_with_shifted_labels_and_two_calls(counting_ru
     assert loop.submit_and_finish() == sum(counting_run.fetch_counts()) == 36
 
 
+@pytest.mark.parametrize("first_input", ["labels", "ids"])
+def test_dropped_rows_are_declined_if_the_label_is_the_first_field(counting_run, loop, first_input):
+    load_weights(loop.task, loop.model)
+    loop.model.forward = lambda ids, labels: CountingModel.forward(loop.model, ids)
+    dataset = TaskDataset(loop.task, lambda row: {"labels": -1 - row["id"] % 2, "ids": row["id"]})
+    for (batch,) in iter_steps(dataset, loop.optimizer, batch_size=5):
+        loop.model(**{name: batch[name][1:] for name in (first_input, *batch)})["loss"].backward()
+        loop.optimizer.step()
+    assert loop.submit_and_finish() == sum(counting_run.fetch_counts()) == 36
+
+
+def test_dropped_row_of_an_unknown_item_is_refused_if_the_label_is_the_first_field(loop):
+    def collate_ids(ids):
+        return torch.ones(len(ids)), torch.tensor(sorted(ids))[:, None]
+
+    ((_, ids),) = next(
+        steps := iter_steps(loop.dataset, loop.optimizer, batch_size=5, collate_fn=collate_ids)
+    )
+    with contextlib.closing(steps), pytest.raises(bodega.InputError, match="1 of the 5 rows"):
+        loop.train_steps([[ids[1:]]])
+
+
+def test_late_prefetcher_is_refused_if_the_label_is_the_first_field(loop):
+    load_weights(loop.task, loop.model)
+    loop.dataset = TaskDataset(loop.task, lambda row: (-1, row["id"]))
+    steps = ([ids for _, ids in batches] for batches in loop.iter_steps(1))
+    loop.train_steps(itertools.islice(steps, 1))
+    with pytest.raises(bodega.InputError, match="read ahead"):
+        loop.train_steps(prefetch_steps(steps, list))
+
+
+def test_batch_sampler_chooses_the_batches(counting_run, loop):
+    loop.train_steps(iter_steps(loop.dataset, loop.optimizer, batch_size=5, batch_sampler=[[3], [0, 7]]))
+    assert loop.submit_and_finish() == 3
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("loop", [NormalizingModel], indirect=True)
+def test_statistics_have_only_the_batches_of_applied_steps(loop):
+    scaler, trained_ids = torch.amp.GradScaler("cpu"), []
+    for index, (ids,) in enumerate(loop.iter_steps(1)):
+        loss = loop.compute_loss(ids)
+        if index == 1:
+            continue
+        if index == 5:
+            break
+        scaler.scale(loss * (torch.inf if index == 3 else 1)).backward()
+        scaler.step(loop.optimizer)
+        scaler.update()
+        trained_ids += [] if index == 3 else ids.tolist()
+    assert (loop.task.record_count, loop.model.normalization.num_batches_tracked) == (15, 3)
+    assert loop.model.normalization.running_mean.item() == pytest.approx(sum(trained_ids) / 15)
+
+
+@pytest.mark.parametrize("loop", [NormalizingModel], indirect=True)
+def test_loop_that_is_closed_after_load_weights_leaves_the_statistics(loop):
+    loop.compute_loss(next(steps := loop.iter_steps())[0])
+    load_weights(next(loop.client.iter_tasks()), loop.model)
+    steps.close()
+    assert loop.model.normalization.num_batches_tracked == 1
+
+
 class ScriptableModel(CountingModel):
     def forward(self, input_ids):
         return self.counts[input_ids]
@@ -492,6 +554,19 @@ def test_checkpoint_of_an_earlier_task_is_refused(
     loop.train_steps(loop.iter_steps())
     assert loop.submit_and_finish() == RECORD_COUNT - 20 * is_submitted
     assert counting_run.fetch_counts() == ONCE_EACH
+
+
+def test_checkpoint_is_recognized_beside_a_local_parameter(loop):
+    parameters = [local_parameter := torch.nn.Parameter(torch.zeros(1)), loop.model.counts]
+    loop.optimizer = torch.optim.SGD(parameters, lr=1)
+    state, loop.task = save_checkpoints(loop)[1], next(loop.client.iter_tasks())
+    loop.dataset, _ = start_task(loop.task, loop.model)
+    loop.optimizer = torch.optim.SGD(parameters, lr=1)
+    local_parameter.data += 1
+    copy_state(loop, state)
+    loop.train_steps(loop.iter_steps())
+    with pytest.raises(bodega.InputError, match="checkpoint from outside the task"):
+        submit_weights(loop.task, loop.model)
 
 
 def test_mark_untrained_does_not_excuse_a_checkpoint_of_an_earlier_task(loop):

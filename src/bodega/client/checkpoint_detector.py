@@ -3,7 +3,7 @@
 import collections
 import weakref
 from collections.abc import Callable
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from bodega.client.parameter_set import ParameterSet, combine_digests
 
@@ -49,18 +49,13 @@ class CheckpointDetector:
     def is_known(self, tensor_digests: list[bytes]) -> bool:
         return combine_digests(tensor_digests) in self._predecessors and not self._is_initial(tensor_digests)
 
-    def is_loaded(self, parameters: ParameterSet) -> bool:
-        """Return whether those of `parameters` that are in a model have the values of `load_state_dict`."""
-        getters = self._parameter_getters if self._loaded_tensor_digests else []
-        states = (
-            get_parameters().intersect(parameters).compute_tensor_digests() for get_parameters in getters
-        )
-        return any(
-            self._loaded_tensor_digests.issuperset(state) and not self._is_initial(state) for state in states
-        )
+    def is_loaded(self, tensor_digests: list[bytes]) -> bool:
+        return self._loaded_tensor_digests.issuperset(tensor_digests) and not self._is_initial(tensor_digests)
 
-    def overlaps_task_model(self, parameters: ParameterSet) -> bool:
-        return any(parameters.overlaps(get_parameters()) for get_parameters in self._parameter_getters)
+    def compute_model_mask(self, parameters: list[Any]) -> list[bool]:
+        """Return for each of `parameters` whether it is in a model of `load_weights`."""
+        ids = {id(parameter) for getter in self._parameter_getters for parameter in getter().list_live()}
+        return [id(parameter) in ids for parameter in parameters]
 
     def _is_initial(self, tensor_digests: list[bytes]) -> bool:
         return self._initial_tensor_digests.issuperset(tensor_digests)

@@ -41,27 +41,22 @@ class ParameterSet:
     def overlaps(self, other: "ParameterSet") -> bool:
         return not set(map(id, self.list_live())).isdisjoint(map(id, other.list_live()))
 
-    def intersect(self, other: "ParameterSet") -> "ParameterSet":
-        other_ids = set(map(id, other.list_live()))
-        return ParameterSet(parameter for parameter in self.list_live() if id(parameter) in other_ids)
-
     def compute_digest(self) -> bytes:
         return combine_digests(self.compute_tensor_digests())
 
     def compute_tensor_digests(self) -> list[bytes]:
         """Hash the sum of each row. That reads every weight once, and copies little from its device."""
         torch = sys.modules["torch"]
-        sums_by_device: dict[Any, list[Any]] = {}
+        all_sums = []
         for values in map(get_local_values, self.list_live()):
             if values.is_complex():
                 values = torch.view_as_real(values)
             if values.ndim > 1:  # A sum of integers rounds no step away, and is equal on all devices.
                 dtype = getattr(torch, f"int{8 * values.dtype.itemsize}")
                 values = values.view(dtype).flatten(1).sum(1, dtype=dtype)
-            sums = values.flatten().contiguous().view(torch.uint8)
-            sums_by_device.setdefault(values.device, []).append(sums)
-        digests = []
-        for device_sums in sums_by_device.values():
-            data = io.BytesIO(torch.cat(device_sums).cpu().numpy().data)
-            digests += [xxhash.xxh3_128_digest(data.read(sums.numel())) for sums in device_sums]
-        return digests
+            all_sums.append(values.flatten().contiguous().view(torch.uint8))
+        streams = {}
+        for device in {sums.device for sums in all_sums}:
+            device_sums = torch.cat([sums for sums in all_sums if sums.device == device])
+            streams[device] = io.BytesIO(device_sums.cpu().numpy().data)
+        return [xxhash.xxh3_128_digest(streams[sums.device].read(sums.numel())) for sums in all_sums]

@@ -1,5 +1,6 @@
 """Which optimizer steps have trained a task's records, and which of them the weights still contain."""
 
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn, TypeAlias
 
@@ -33,6 +34,8 @@ class _WeightHistory:
         self.value_count: int = sum(parameter.numel() for parameter in parameters)
         self.last_step_number = 0
         self._checkpoints = checkpoints
+        self._model_mask = checkpoints.compute_model_mask(parameters)
+        self.overlaps_task_model = any(self._model_mask)
         self.is_delta_source = False  # The latest delta was computed from one of these states.
         self.is_stepped_by_reader = False  # In the thread or asyncio task that reads the records.
         self._digest = b""
@@ -53,6 +56,8 @@ class _WeightHistory:
         """Return whether the weights have changed. `step_number` is that of a step that has just run."""
         tensor_digests = self.parameters.compute_tensor_digests()
         previous_digest, self._digest = self._digest, combine_digests(tensor_digests)
+        if self.overlaps_task_model:  # A checkpoint may lack the optimizer's other parameters.
+            tensor_digests = list(itertools.compress(tensor_digests, self._model_mask))
         if step_number is None:
             if self._digest not in self._chains:
                 is_checkpoint = self._record_assignment(tensor_digests, previous_digest)
@@ -89,8 +94,8 @@ class _WeightHistory:
         if previous_digest and (is_known or self._chains[previous_digest]):
             return is_known
         # Without `load_weights`, a trainer may continue from its own weights and submit their change.
-        is_checkpoint = is_known or checkpoints.is_loaded(self.parameters)
-        return is_checkpoint and checkpoints.overlaps_task_model(self.parameters)
+        is_checkpoint = is_known or checkpoints.is_loaded(tensor_digests)
+        return is_checkpoint and self.overlaps_task_model
 
     def has_checkpoint(self) -> bool:
         return _CHECKPOINT_STEP in self.iter_step_numbers()
@@ -283,7 +288,7 @@ class StepLog:
         history = max(reversed(histories), key=lambda history: history.value_count, default=None)
         if history is None or not history.has_checkpoint():
             return False
-        return history.is_delta_source or self.checkpoints.overlaps_task_model(history.parameters)
+        return history.is_delta_source or history.overlaps_task_model
 
     def _lacks_marked_steps(self) -> bool:
         """A step without a mark, such as an outer optimizer's, may apply the result of all earlier steps."""

@@ -1,5 +1,6 @@
 """Hugging Face: trains one task with transformers.Trainer. With LoRA, only the adapter is exchanged."""
 
+import itertools
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Literal, TypeAlias, overload
@@ -14,8 +15,9 @@ from bodega.client.parameter_set import list_parameters
 from bodega.client.task_state import SubmitResult
 from bodega.integrations.collation import collate_batch
 from bodega.integrations.distributed import AnyTask, as_distributed_task
+from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.step_tracker import check_learning_rate, mark_batches
-from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset
+from bodega.integrations.task_dataset import MAX_PASS_ATTEMPTS, RowSplitter, TaskDataset, zero_new_gradients
 from bodega.integrations.token_counts import TokenCounter, count_batch_tokens
 from bodega.integrations.trainer_isolation import copy_arguments, copy_optimizer_options, isolate_model
 from bodega.integrations.weights import Submission, load_weights, submit_weights
@@ -26,6 +28,7 @@ Transform: TypeAlias = Callable[[Any], Mapping[str, Any]]
 _INDEX_KEY = "bodega_index"
 _UNUSED_INDEX_KEY = "bodega_unused_index"
 _REJECTED_INDEX_KEY = "bodega_rejected_index"
+_INDEX_KEYS = (_INDEX_KEY, _UNUSED_INDEX_KEY, _REJECTED_INDEX_KEY)
 _REFUSED_TRAINER_OPTIONS = {
     "train_dataset": "the task is the dataset",
     "model_init": "it would replace the task's weights",
@@ -117,7 +120,7 @@ class _TaskTrainer(Trainer):
         self.data_collator = _IndexedCollator(self.data_collator)
         self._dataset = dataset
         self._count_tokens = count_tokens
-        self._step_callback = _StepCallback(dataset, self._get_loss_scale)
+        self._step_callback = _StepCallback(dataset, self._get_loss_scale, RunningStatistics(self.model))
         # No callback of the member runs between these two and the optimizer's step.
         self.add_callback(self._step_callback)
         self.callback_handler.callbacks.insert(0, _MarkingCallback(self._step_callback.mark_step))
@@ -146,13 +149,14 @@ class _TaskTrainer(Trainer):
         raise InputError(f"the gradients are not finite even at a loss scale of {self._get_loss_scale():g}")
 
     def _train_indexes(self, indexes: Sequence[int]) -> None:
-        self.train_dataset = _IndexedDataset(self._dataset, indexes)
+        input_names = getattr(self.processing_class, "model_input_names", None) or ["input_ids"]
+        self.train_dataset = _IndexedDataset(self._dataset, indexes, input_names[0])
         self._step_callback.clear_batches()
         try:
             with self._dataset.ignore_padding(len(indexes), self.model.parameters()):
                 self.train()
         finally:
-            self._step_callback.close_monitor()
+            self._step_callback.finish_training()
             # Trainer leaves this hook on the model after an exception.
             if noise_hook := getattr(self, "neftune_hook_handle", None):
                 noise_hook.remove()
@@ -170,6 +174,8 @@ class _TaskTrainer(Trainer):
         elif args.train_sampling_strategy == "batch_rebalance":
             batches = self._plan_rebalanced_batches()
         else:
+            # One rank has nothing to dispatch, and the dispatcher truncates the indexes to the row count.
+            self.accelerator.dataloader_config.dispatch_batches = False
             return super().get_train_dataloader()
         return DataLoader(
             self.train_dataset,
@@ -203,21 +209,40 @@ class _TaskTrainer(Trainer):
                 scheduler.step()
         return scheduler
 
+    def get_batch_samples(self, epoch_iterator: Any, num_batches: int, device: torch.device) -> Any:
+        """DDP needs a backward pass on every rank, so an empty batch gets the inputs of another one."""
+        batches = list(itertools.islice(epoch_iterator, num_batches))
+        full_batches = [batch for batch in batches if len(batch[_INDEX_KEY])]
+        ranks, filler = self._dataset.ranks, dict[str, Any]()
+        if ranks.count > 1 and any(ranks.gather_values(len(full_batches) < len(batches))):
+            filler = next(itertools.chain(*ranks.gather_values(full_batches[:1])), filler)
+        batches = [
+            batch if len(batch[_INDEX_KEY]) else filler | {key: batch[key] for key in _INDEX_KEYS}
+            for batch in batches
+        ]
+        return super().get_batch_samples(iter(batches), num_batches, device)
+
     def training_step(self, model: torch.nn.Module, inputs: dict[str, Any], *args: Any, **kwargs: Any) -> Any:
         indexes, rejected_indexes = inputs.pop(_INDEX_KEY).tolist(), inputs.pop(_REJECTED_INDEX_KEY).tolist()
         self._dataset.defer_items(inputs.pop(_UNUSED_INDEX_KEY).tolist())
         self._step_callback.add_batch(
             indexes, rejected_indexes, self._count_tokens(inputs) if indexes else None
         )
-        if not indexes and self.args.world_size == 1:  # Under DDP the other ranks wait for a backward pass.
+        if not inputs:
             return torch.zeros((), device=self.args.device)
-        return super().training_step(model, inputs, *args, **kwargs)
+        if indexes:
+            return super().training_step(model, inputs, *args, **kwargs)
+        with zero_new_gradients(model.parameters()):
+            return torch.zeros_like(super().training_step(model, inputs, *args, **kwargs))
 
     def _get_num_items_in_batch(self, batch_samples: list[Any], device: torch.device) -> Any:
-        """An empty batch has no labels to count."""
-        return super()._get_num_items_in_batch(
-            [batch for batch in batch_samples if "labels" in batch], device
-        )
+        """An empty batch has no labels to count, but with a filler its rank takes part in the sum."""
+        batches = [
+            batch if len(batch.get(_INDEX_KEY, [0])) else {"labels": batch["labels"][:0]}
+            for batch in batch_samples
+            if "labels" in batch
+        ]
+        return super()._get_num_items_in_batch(batches, device)
 
     def _get_loss_scale(self) -> float:
         return self.accelerator.scaler.get_scale() if self.accelerator.scaler else 1.0
@@ -229,7 +254,10 @@ class _TaskTrainer(Trainer):
 
 
 class _StepCallback(TrainerCallback):
-    def __init__(self, dataset: TaskDataset, get_loss_scale: Callable[[], float]) -> None:
+    def __init__(
+        self, dataset: TaskDataset, get_loss_scale: Callable[[], float], statistics: RunningStatistics
+    ) -> None:
+        self._statistics = statistics
         self._dataset = dataset
         self._get_loss_scale = get_loss_scale
         self._loss_scale = get_loss_scale()
@@ -237,8 +265,10 @@ class _StepCallback(TrainerCallback):
         self.clear_batches()
         self.can_start_step: Callable[[], bool] = lambda: dataset.can_start_step
 
-    def close_monitor(self) -> None:
+    def finish_training(self) -> None:
         self._monitor.close()
+        if self._batches:
+            self._statistics.restore_snapshot()
 
     def clear_batches(self) -> None:
         self._batches: list[tuple[list[int], int | None]] = []
@@ -247,6 +277,8 @@ class _StepCallback(TrainerCallback):
         self._monitor.reset()
 
     def add_batch(self, indexes: list[int], rejected_indexes: list[int], token_count: int | None) -> None:
+        if not self._batches:
+            self._statistics.save_snapshot()
         self._batches.append((indexes, token_count))
         self._rejected_indexes += rejected_indexes
         self._dataset.check_untrained(indexes)
@@ -255,6 +287,8 @@ class _StepCallback(TrainerCallback):
         # A skipped step lowers the scale. Accelerate's optimizer_step_was_skipped misses fused optimizers.
         previous_scale, self._loss_scale = self._loss_scale, self._get_loss_scale()
         positions = sorted(self._covered_positions) if self._loss_scale >= previous_scale else []
+        if self._batches and not positions:
+            self._statistics.restore_snapshot()
         mark_batches(self._dataset, [self._batches[position] for position in positions])
         self._dataset.reject_items(self._rejected_indexes)
         self.clear_batches()
@@ -306,9 +340,10 @@ class _MarkingCallback(TrainerCallback):
 
 
 class _IndexedDataset(Dataset[dict[str, Any]]):
-    def __init__(self, dataset: TaskDataset, indexes: Sequence[int]) -> None:
+    def __init__(self, dataset: TaskDataset, indexes: Sequence[int], input_name: str = "input_ids") -> None:
         self._dataset = dataset
         self._indexes = indexes
+        self._input_name = input_name
 
     def __len__(self) -> int:
         return len(self._indexes)
@@ -316,7 +351,9 @@ class _IndexedDataset(Dataset[dict[str, Any]]):
     def __getitem__(self, position: int) -> dict[str, Any]:
         index = self._indexes[position]
         item = self._dataset[index]
-        return {**({_REJECTED_INDEX_KEY: index} if item is None else item), _INDEX_KEY: index}
+        if item is None:  # A sampler may read the length of each item's input.
+            item = {_REJECTED_INDEX_KEY: index, self._input_name: [0]}
+        return {**item, _INDEX_KEY: index}
 
 
 class _IndexedCollator:

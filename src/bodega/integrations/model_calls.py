@@ -26,6 +26,9 @@ class _Rows(NamedTuple):
     checksum_type: tuple[torch.dtype, int] | None  # The type and the size of a row with a checksum.
 
 
+_Column: TypeAlias = list[_Rows | None]  # One field of each batch.
+
+
 class _Call(NamedTuple):
     node_numbers: range
     inputs: list[_Rows | None]
@@ -106,10 +109,29 @@ class ModelCalls:
 
     def find_missing_rows(self) -> set[Row] | None:
         """Return the rows that the gradients do not contain, or None if those are unknown."""
-        if not (inputs := [rows for call in self._covered_calls for rows in call.inputs]):
+        if not self._covered_calls:
             return None
-        first_fields = _encode_first_fields(self.batches)
-        matches = [match for rows in inputs for match in _match_rows(rows, first_fields)]
+        input_fields = self._iter_input_fields(self.batches)
+        column = next(input_fields, None)
+        missing = self._find_missing_rows_in(column or next(_iter_columns(self.batches)))
+        if missing is not None:
+            return missing
+        # The first input may have equal rows, as labels do.
+        return next(filter(None, map(self._find_missing_rows_in, input_fields)), None)
+
+    def _iter_input_fields(self, batches: list[Any]) -> Iterator[_Column]:
+        """Yield for each input of the calls the field that has its rows, up to the first unknown input."""
+        for inputs in zip(*(call.inputs for call in self._covered_calls), strict=False):
+            for column in _iter_columns(batches):
+                if all(all(_match_rows(rows, column)) for rows in inputs):
+                    yield column
+                    break
+            else:
+                return
+
+    def _find_missing_rows_in(self, column: _Column) -> set[Row] | None:
+        inputs = [rows for call in self._covered_calls for rows in call.inputs]
+        matches = [match for rows in inputs for match in _match_rows(rows, column)]
         missing = {
             (position, index) for position, count in enumerate(self._row_counts) for index in range(count)
         }
@@ -127,8 +149,7 @@ class ModelCalls:
 
     def has_only_rows_of(self, batches: list[Any]) -> bool:
         """Return whether there is a call, and the first input of each has only rows of `batches`."""
-        fields = _encode_first_fields(batches) if self._covered_calls else []
-        return bool(fields) and all(all(_match_rows(call.inputs[0], fields)) for call in self._covered_calls)
+        return any(self._iter_input_fields(batches))
 
     def has_empty_call(self) -> bool:
         return any(not _count_rows([call]) for call in self._covered_calls)
@@ -168,8 +189,16 @@ def _count_rows(calls: list[_Call]) -> int:
     return sum(len(rows.keys) for call in calls if (rows := call.inputs[0]) is not None)
 
 
-def _encode_first_fields(batches: list[Any]) -> list[_Rows | None]:
-    return [next(map(_encode_rows, list_row_tensors(data)), None) for data in batches]
+def _iter_columns(batches: list[Any]) -> Iterator[_Column]:
+    """Yield the first field of each batch, then the second, with None for one that has another row count."""
+    tensor_lists = list(map(list_row_tensors, batches))
+    for index in range(max([1, *map(len, tensor_lists)])):
+        yield [
+            _encode_rows(tensors[index])
+            if index < len(tensors) and len(tensors[index]) == len(tensors[0])
+            else None
+            for tensors in tensor_lists
+        ]
 
 
 def _encode_rows(tensor: torch.Tensor) -> _Rows | None:

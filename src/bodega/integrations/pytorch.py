@@ -47,7 +47,8 @@ def iter_steps(
     once. That call marks their records as trained; all other records go to a later task. `optimizer` must
     be new, because momentum would carry one task's records into the next update. `loader_options` are
     passed to DataLoader. `drop_last` is ignored if it would drop every record. The last steps have the
-    remaining windows of partly trained records, even after the task is stopped.
+    remaining windows of partly trained records, even after the task is stopped. With a `batch_sampler`,
+    `batch_size` applies only to those steps, and `drop_last` is ignored.
 
     `count_tokens` returns the number of tokens in a batch, or None. A `mean` run weights the update by them.
     """
@@ -85,7 +86,7 @@ def iter_steps(
     all_indexes, shuffle = range(len(dataset)), bool(sampling.get("shuffle"))
     if dataset.ranks.count > 1:
         sampling = plan_batches(all_indexes, drop_last)
-    else:
+    elif sampling.get("batch_sampler") is None:
         sampling |= {"batch_size": batch_size, "drop_last": drop_last and len(dataset) >= batch_size}
     yield from iter_pass(all_indexes, sampling, lambda: dataset.can_start_step)
     for indexes in dataset.iter_completion_passes():

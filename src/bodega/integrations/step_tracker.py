@@ -16,6 +16,7 @@ from bodega.integrations.distributed import AnyTask
 from bodega.integrations.iteration import BatchList, Iteration
 from bodega.integrations.model_calls import ModelCalls, Row, list_row_tensors
 from bodega.integrations.prefetch_detector import PrefetchDetector
+from bodega.integrations.running_statistics import RunningStatistics
 from bodega.integrations.task_account import get_account
 from bodega.integrations.task_dataset import TaskDataset
 from bodega.integrations.token_counts import TokenCounter, sum_token_counts
@@ -113,7 +114,9 @@ class _Step:
         skipped_positions, self._dropped_indexes = set(), set()
         is_attributable = True
         for position in {position for position, _ in missing_rows}:
-            batch, shape = self._batches[position], self.calls.batches[position][0].shape
+            batch, fields = self._batches[position], self.calls.batches[position]
+            matrices = (field for field in fields if field.ndim > 1 and len(field) == len(fields[0]))
+            shape = next(matrices, fields[0]).shape  # The first field may have the labels.
             rows = [row for row in range(shape[0]) if (position, row) in missing_rows]
             has_row_per_item = shape[0] == len(batch.indexes)
             if len(rows) == shape[0] and not self.calls.has_empty_call():
@@ -160,6 +163,7 @@ class StepTracker:
             optimizer = wrapped
         self._get_optimizer: Any = weakref.ref(optimizer)  # Its hooks refer to this tracker.
         self._model = get_account(task).find_model(ParameterSet(list_parameters(optimizer)))
+        self._statistics = RunningStatistics(self._model)
         self._prefetch_detector = PrefetchDetector()
         self._step: _Step | None = None
         optimizer.register_step_pre_hook(self._check_step)
@@ -175,7 +179,9 @@ class StepTracker:
         optimizer.zero_grad()
         self._step = step = _Step(dataset, batches, count_tokens, list_parameters(optimizer))
         number = self._prefetch_detector.start_iteration(step.calls.batches)
+        self._statistics.save_snapshot()
         with contextlib.ExitStack() as cleanup:
+            cleanup.callback(self._restore_statistics, dataset, dataset.trained_item_count)
             cleanup.callback(step.monitor.close)
             cleanup.callback(setattr, self, "_step", None)
             if self._model is not None:
@@ -187,6 +193,10 @@ class StepTracker:
                 cleanup.callback(self._accelerate_state._remove_dataloader, step.iteration)
             record_read = functools.partial(self._prefetch_detector.record_read, number)
             yield BatchList([batch.data for batch in batches], step.iteration, record_read)
+
+    def _restore_statistics(self, dataset: TaskDataset, initial_item_count: int) -> None:
+        if dataset.trained_item_count == initial_item_count:
+            self._statistics.restore_snapshot()
 
     def _check_step(
         self, optimizer: torch.optim.Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]

@@ -230,15 +230,21 @@ class TaskDataset(Dataset[Any]):
         groups = (indexes[start : start + group_size] for start in range(0, len(indexes), group_size))
         return [group[ranks.index :: ranks.count] for group in groups if len(group) >= min_size]
 
-    @contextlib.contextmanager
-    def ignore_padding(self, index_count: int, parameters: Iterable[torch.Tensor]) -> Iterator[None]:
+    def ignore_padding(
+        self, index_count: int, parameters: Iterable[torch.Tensor]
+    ) -> contextlib.AbstractContextManager[None]:
         """Zero this rank's gradients before DDP averages them, if it has no item of its own in the pass."""
-        with contextlib.ExitStack() as hooks:
-            if self.ranks.index >= index_count:
-                for parameter in parameters:
-                    if parameter.requires_grad:
-                        hooks.enter_context(parameter.register_hook(torch.zeros_like))
-            yield
+        return zero_new_gradients(parameters if self.ranks.index >= index_count else ())
+
+
+@contextlib.contextmanager
+def zero_new_gradients(parameters: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Backward passes in this context add 0 to the gradients of `parameters`."""
+    with contextlib.ExitStack() as hooks:
+        for parameter in parameters:
+            if parameter.requires_grad:
+                hooks.enter_context(parameter.register_hook(torch.zeros_like))
+        yield
 
 
 def _read_windows(

@@ -1,0 +1,19 @@
+# K177: BatchNorm's statistics kept the batches of a skipped step
+
+A model comparing the guide with the promises found it. A skipped step's records were trained again later, so the statistics had them twice, and an overflow in a forward pass stayed in them.
+
+**Cause.** The forward pass updates the statistics, before anyone knows whether a step follows.
+
+**Fix.** `iter_steps` and `train_task` copy BatchNorm's buffers before each step's batches, and restore them if the step trains nothing (`integrations/running_statistics.py`).
+That happens when the iteration ends, not at the submission, which would undo a recalibration after the loop. `load_weights` invalidates the copies, because a generator may be closed late.
+
+**What remains** (`tests/integrations/test_known_gaps.py`).
+
+- A step that applies only some of its batches keeps the statistics of all. Restoring them would stop all updates in a loop that skips a batch in every step.
+- A loop over `iter_batches` may mark a batch as untrained after later forward passes, and need not show its model to the client.
+
+Other buffers are left alone: a loop may decide by a counter or a mean loss whether to skip, and would then skip for ever.
+
+**Tests.** `test_statistics_have_only_the_batches_of_applied_steps`, for both connectors.
+
+**Cost.** Three small copies per BatchNorm layer and step.
