@@ -8,6 +8,7 @@
 
 **Fix.** An aggregator whose last list of updates took over half of `takeover_seconds` per page no longer reports itself as active. It goes on, and the ledger accepts the version that arrives first.
 In the same run, the longest gap is 2.8 s and the standby publishes 121 versions.
+On real processes with 25% packet loss, the longest gap of 14 faults fell from 8.1 to 4.7 s, but their median stayed at about 3 s. The gap of 14 s did not recur, with or without the fix.
 
 **Test.** `test_aggregator_on_a_slow_link_lets_a_standby_compete` in `tests/aggregation/test_aggregator.py`.
 
