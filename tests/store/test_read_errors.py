@@ -173,3 +173,21 @@ def test_operator_reads_a_recent_blob_from_the_disk(tmp_path):
             await cluster.create_router(OPERATOR).call_process(store, ReadChunk(*key, 0))
 
     run_scenario(tmp_path, scenario, collection_interval_seconds=5.0)
+
+
+def test_added_store_has_not_caught_up_until_it_has_its_copies(tmp_path):
+    async def scenario(cluster):
+        cluster.change_topology(retiring_stores=["store-0"])
+        _, key = await cluster.submit_update("a")
+        await wait_until(lambda: cluster.get_metric("store-0", "has_caught_up"))
+        for store in cluster.stores[1:]:
+            cluster.running[store].clear()
+        cluster.change_topology(retiring_stores=["store-2"])
+        await cluster.wait_for_collection()
+        assert not cluster.get_metric("store-0", "has_caught_up")
+        for store in cluster.stores[1:]:
+            cluster.running[store].set()
+        await wait_until(lambda: cluster.get_metric("store-0", "has_caught_up"))
+        assert "store-0" in await cluster.find_stores(key)
+
+    run_scenario(tmp_path, scenario)

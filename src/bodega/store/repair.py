@@ -49,7 +49,7 @@ class Repairer:
         self._storage = storage
         self._collector = collector
         self._is_missing = collector.is_missing
-        self._repaired_incarnation = b""
+        self._repaired_state = (b"", 0)  # The incarnation and the topology's digest.
         self._deferred_blob_count = 0  # Of retained versions, for lack of space.
         self._settings = settings
         self._limits = limits
@@ -64,8 +64,8 @@ class Repairer:
 
     @property
     def has_caught_up(self) -> bool:
-        """Whether it has every needed blob that it lacked at its start, or whose copy it has lost since."""
-        return self._repaired_incarnation == self._collector.incarnation
+        """Whether it has each blob that it lacked at its start, has lost or has been assigned since."""
+        return self._repaired_state == (self._collector.incarnation, self._router.topology.digest)
 
     async def run(self) -> None:
         """Repair after each pass of the collector."""
@@ -75,6 +75,7 @@ class Repairer:
             locations = self._find_missing_blobs(is_first_pass=not pass_count)
             pass_count = collector.pass_count
             incarnation = collector.incarnation if collector.is_incarnation_reported else b""
+            state = incarnation, self._router.topology.digest
             due_count = len(locations) + _MAX_RETAINED_BLOBS_PER_PASS
             locations += self._iter_missing_retained_blobs()
             self.missing_blob_count = len(locations) + self._deferred_blob_count
@@ -82,7 +83,7 @@ class Repairer:
             self.missing_blob_count = sum(self._is_missing(location.key) for location in locations)
             self.missing_blob_count += self._deferred_blob_count
             if not self.missing_blob_count:
-                self._repaired_incarnation = incarnation
+                self._repaired_state = state
 
     def _find_missing_blobs(self, is_first_pass: bool) -> list[BlobLocation]:
         """A copy with a receipt is due at once. The third waits, as most blobs are needed only briefly."""
