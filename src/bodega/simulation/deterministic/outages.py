@@ -4,12 +4,13 @@ It judges by the faults, not by whether the groups have leaders, which would exe
 """
 
 import asyncio
+import itertools
 
+from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.cluster import SimulatedCluster
 from bodega.simulation.deterministic.processes import SimulatedServer
 
 _POLL_SECONDS = 0.1
-_MAX_TOLERATED_FRAME_FAULT_PROBABILITY = 0.05
 
 
 async def record_outages(cluster: SimulatedCluster) -> None:
@@ -24,23 +25,22 @@ async def record_outages(cluster: SimulatedCluster) -> None:
 
 
 def _is_in_outage(cluster: SimulatedCluster) -> bool:
-    """One server node may fail in any way, and any client may be cut off from all of them."""
-    conditions = cluster.network.conditions
-    if (
-        max(conditions.loss_probability, conditions.reorder_probability)
-        > _MAX_TOLERATED_FRAME_FAULT_PROBABILITY
-    ):
-        return True
-    failed_nodes = {node for node in cluster.nodes if any(map(_has_failed, cluster.get_node_servers(node)))}
-    links = cluster.network.blocked_links
-    disconnected_names = {
-        client.name
-        for client in cluster.clients
-        if all((node, client.name) in links for node in cluster.nodes)
-    }
-    other_links = [link for link in links if disconnected_names.isdisjoint(link)]
+    """The faults are tolerable while a working gateway reaches a connected majority of every group."""
+    topologies = (s.server.context.router.topology for s in cluster.servers.values() if s.server)
+    topology = max(topologies, key=lambda topology: topology.version, default=cluster.router.topology)
+
+    def list_working_nodes(names: list[str]) -> list[str]:
+        return [cluster.servers[name].peer.name for name in names if not _has_failed(cluster.servers[name])]
+
+    def reaches_majority(gateway_node: str, voters: list[str]) -> bool:
+        return any(
+            cluster.network.blocked_links.isdisjoint(itertools.permutations({gateway_node, *nodes}, 2))
+            for nodes in itertools.combinations(list_working_nodes(voters), len(voters) // 2 + 1)
+        )
+
     return not any(
-        failed_nodes <= {node} and all(node in link for link in other_links) for node in cluster.nodes
+        all(reaches_majority(node, voters) for voters in topology.replicas.values())
+        for node in list_working_nodes(topology.get_process_names(ProcessRole.GATEWAY))
     )
 
 
