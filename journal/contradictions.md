@@ -25,3 +25,5 @@ A model that listed the project's promises found 23 places where two texts disag
 | D21 | Unbounded waits | Attempts are bounded; retrying an unavailable service is not. After `stop()` the client waits only to save finished work (K112). |
 | D22 | The exit code of `status` | 0 while the cluster serves, also with a lost old version. |
 | D23 | Docstrings of `Task` | Corrected to the guide. |
+
+Two bounds grew with fixes. A cut-off store refuses uploads within 4 s instead of 2 (K81), and a chunk on a slow link waits up to 9 s longer for a silent gateway (K111).

@@ -12,7 +12,7 @@ But the original case has four members with 1,000 sessions each, and still lost 
 
 A model testing that version stopped the clock for good: twelve members past their progress timeout repeated renewals that were refused. Now a renewal counts only if it has extended its lease by over a half.
 
-**Tests.** The last four of tests/simulation/test_lease_scenarios.py.
+**Tests.** The last six of tests/simulation/test_lease_scenarios.py. Two of them are expected to fail, for the limits below.
 
 **Cost.** A dead member's lease expires later during such a storm, by the storm's length and up to a fifth of a lease. Two members with many sessions that always renew late can slow every expiry.
 Below ten overdue renewals per second the clock only slows down, so servers that complete fewer handshakes can still lose leases.

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport.member_router import MemberRouter
@@ -117,3 +119,38 @@ def test_refused_renewals_do_not_stop_the_clock():
         assert await count_lost_leases(cluster) == len(members)
 
     check_scenario(run_faults, lease_seconds=30.0, progress_timeout_seconds=30.0)
+
+
+def count_leases_lost_beside_late_renewals(renewal_times, end_time):
+    """One more member never renews. The times are seconds after the opening of 30 s leases."""
+
+    async def run_faults(cluster):
+        _, *members = await asyncio.gather(
+            *(ScriptedMember(cluster).open_session() for _ in [0, *renewal_times])
+        )
+
+        async def renew_after(member, delay_seconds):
+            await asyncio.sleep(delay_seconds)
+            await member.renew_session()
+
+        await asyncio.gather(
+            *map(renew_after, members, renewal_times), asyncio.sleep(end_time), return_exceptions=True
+        )
+        counts.append(await count_lost_leases(cluster))
+
+    counts = []
+    try:
+        check_scenario(run_faults, lease_seconds=30.0)
+    except AssertionError as error:
+        pytest.fail(str(error))  # Not the expected failure.
+    return max(counts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: the pauses are shorter than the queue")
+def test_members_that_reconnect_at_one_per_second_keep_their_leases():
+    assert count_leases_lost_beside_late_renewals(range(22, 40), 41) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: late renewals look like a queue")
+def test_members_that_choose_to_renew_late_do_not_delay_an_expiry():
+    assert count_leases_lost_beside_late_renewals([16] * 40, 31) == 1

@@ -63,6 +63,26 @@ def test_receipts_count_from_stores_that_the_leader_cannot_call():
     check_scenario(scenario, SHAPE)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K219: such stores refuse every blob")
+def test_stores_that_reach_the_leader_only_through_a_follower_complete_a_quorum():
+    async def scenario(cluster, member):
+        leader = cluster.find_leader(LEDGER_GROUP).peer.name
+        full_node, _, *distant_nodes = (node for node in cluster.nodes if node != leader)
+        cluster.servers[f"{full_node}-store"].disk.is_full = True
+        cut_links(cluster, [leader, full_node], distant_nodes)
+        await asyncio.sleep(8)
+        member = await ScriptedMember(cluster).open_session()
+        try:
+            await asyncio.wait_for(member.train_texts(["text"]), 20)
+        except TimeoutError as error:
+            errors.append(error)
+
+    errors = []
+    check_scenario(scenario, replace(SHAPE, node_count=5))
+    if errors:
+        raise errors[0]
+
+
 def kill_nodes(cluster, stores):
     for store in stores:
         for server in cluster.get_node_servers(cluster.router.topology.processes[store].node):
