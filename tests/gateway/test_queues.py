@@ -55,3 +55,16 @@ def test_group_is_unreachable_without_a_timeout_if_the_gateway_is_cut_off():
         assert table.is_unreachable("ledger")
 
     run_in_virtual_time(check_leaders())
+
+
+def test_leader_with_a_restored_term_replaces_a_failed_leader_with_a_higher_term():
+    async def check_leaders():
+        table = LeaderTable(lambda group: ["a", "b", "c"])
+        table.record_events("a", GroupEvents({"ledger": 9}, {}))
+        table.set_failed_processes({"a"})
+        table.record_events("b", GroupEvents({"ledger": 3}, {}))
+        assert table.get_leader("ledger") == "b"
+        table.set_failed_processes(set())
+        assert table.get_leader("ledger") == "a"
+
+    run_in_virtual_time(check_leaders())

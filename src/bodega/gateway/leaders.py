@@ -77,10 +77,11 @@ class LeaderTable:
             self._update_leaders(previous_terms | terms)
 
     def _update_leaders(self, groups: Iterable[str]) -> None:
-        """Of several processes that claim a group, the highest term wins."""
+        """The highest term wins. A failed process is left out, since a restore lowers the others' terms."""
+        terms = {name: led for name, led in self._terms.items() if name not in self._failed_processes}
         for group in groups:
-            claims = [(led[group], name) for name, led in self._terms.items() if group in led]
-            leader = max(claims)[1] if claims and max(claims)[1] not in self._failed_processes else None
+            claims = [(led[group], name) for name, led in terms.items() if group in led]
+            leader = max(claims)[1] if claims else None
             if leader == self._leaders.get(group):
                 continue
             if leader is None:
