@@ -1,6 +1,7 @@
 """Revocation. The operator's directory records it first, so that no outage can lose it."""
 
 import contextlib
+import shlex
 from pathlib import Path
 
 import msgspec
@@ -70,7 +71,8 @@ def _defer_revocation(cluster: ClusterDirectory, name: str, error: RetryableErro
     if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
         raise OutcomeUnknownError(
             f"the revocation of {name!r} is recorded but not yet in effect ({error}); "
-            "repeat this command when the cluster serves again"
+            f"run `bodega member revoke {shlex.quote(str(cluster.path))} --resend` "
+            "when the cluster serves again"
         ) from error
 
 
