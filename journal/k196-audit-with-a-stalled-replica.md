@@ -6,6 +6,6 @@
 
 **Cause.** A replica on a full disk stays a follower but applies nothing. The audit gave up on a group unless all followers reached one index.
 
-**Fix.** After its last attempt, it compares the largest set of replicas at one index. Each other replica is a finding with its name and index. The same run now compares 9.
+**Fix.** It compares the largest set of replicas that any attempt found at one index. At first only the last attempt counted, whose index a busy group may not reach in time, so a current replica was left out. Each other replica is a finding with its name and index. The same run now compares 9.
 
 **Test.** `tests/cluster/test_audit_replicas.py`. **Cost.** None.

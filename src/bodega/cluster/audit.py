@@ -5,7 +5,6 @@ A server repairs damage as soon as it reads it, so the audit also reports what w
 
 import asyncio
 import contextlib
-import statistics
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable
 
@@ -150,19 +149,21 @@ class _Audit:
                 else:
                     cause = poll.errors.get(name, "it is not caught up")
                     self._report.findings.append(f"{group} on {name} was not checked: {cause}")
+            attempts = []
             for attempt in range(_DIGEST_ATTEMPT_COUNT):
                 digests = await self._fetch_digests(group, names, await self._choose_index(group, attempt))
                 names = list(digests)
-                if len({digest.applied_index for digest in digests.values()}) <= 1:
+                if len(index_counts := Counter(digest.applied_index for digest in digests.values())) <= 1:
                     break
+                attempts += [(count, index, digests) for index, count in index_counts.items()]
             else:
-                index = max(statistics.multimode(digest.applied_index for digest in digests.values()))
+                _, index, digests = max(attempts, key=lambda attempt: attempt[:2])
                 self._report.findings += [
                     f"{group} on {name} was not compared: it is at index {digest.applied_index}, not {index}"
                     for name, digest in digests.items()
                     if digest.applied_index != index
                 ]
-                names = [name for name in names if digests[name].applied_index == index]
+                names = [name for name in digests if digests[name].applied_index == index]
                 digests = {name: digests[name] for name in names}
         self._report.replica_count += len(digests)
         counts = Counter(digest.digest for digest in digests.values())
