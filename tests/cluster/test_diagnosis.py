@@ -108,3 +108,15 @@ def test_a_lagging_replica_is_named(describe_problems, monkeypatch):
     lagging_replica = ("shard-0", "server-3-registry-1")
     monkeypatch.setattr(StatusPoll, "is_lagging", lambda _, *replica: replica == lagging_replica)
     assert describe_problems() == ["Catching up: shard-0 on server-3-registry-1."]
+
+
+def test_a_voter_that_was_restored_after_an_empty_start_is_not_listed_as_empty(create_cluster):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    topology, poll = cluster.read_topology(), StatusPoll()
+    restored_name, *empty_names = voters = topology.replicas["ledger"]
+    for name in voters:
+        waiting_for = empty_names if name == restored_name else voters
+        replica = {"role": "recovering", "is_unrepairable": True, "waiting_for": waiting_for}
+        poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, {}, {"ledger": GroupStatus(replica, {})}))
+    problem, *_ = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
+    assert f"ledger: {', '.join(sorted(empty_names))} started empty" in problem.description

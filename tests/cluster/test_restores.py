@@ -109,11 +109,13 @@ def test_majority_that_starts_empty_needs_the_override(start_new_cluster):
     check_model(cluster, TEXTS)
 
 
-@pytest.mark.parametrize("removed_nodes", [[], ["server-4"]])
-def test_up_on_several_machines_only_finishes_a_restore(create_cluster, monkeypatch, removed_nodes):
+@pytest.mark.parametrize(("removed_nodes", "is_lost"), [([], False), (["server-4"], False), ([], True)])
+def test_up_on_several_machines_only_finishes_a_restore(create_cluster, monkeypatch, removed_nodes, is_lost):
+    observe_cluster = mock.AsyncMock(return_value=mock.Mock(is_topology_lost=is_lost))
+    monkeypatch.setattr("bodega.cli.lifecycle.observe_cluster", observe_cluster)
     cluster = create_cluster(tag_scheme="shared-key")
     shutil.rmtree(cluster.nodes_path)
     cluster.save_topology(replace(cluster.read_topology(), version=9, removed_nodes=removed_nodes))
     monkeypatch.setattr("bodega.cluster.launcher.wait_until_serving", wait_until_serving := mock.AsyncMock())
-    run_command("up", cluster.path, expected_exit_code=0 if removed_nodes else 2)
-    assert wait_until_serving.called == bool(removed_nodes)
+    run_command("up", cluster.path, expected_exit_code=0 if removed_nodes or is_lost else 2)
+    assert wait_until_serving.called == bool(removed_nodes or is_lost)

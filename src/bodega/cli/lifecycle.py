@@ -10,6 +10,7 @@ from bodega.cli.options import PATH, enable_progress_log, print_progress
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initial_version import check_initial_copies
+from bodega.cluster.status import observe_cluster
 from bodega.cluster.upgrade import add_gateways
 from bodega.node.supervisor import Supervisor
 from bodega.protocol.errors import InputError
@@ -33,7 +34,11 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
     Without --detach, stay in the foreground and restart processes that exit.
     """
     if not cluster.list_local_processes():
-        if cluster.read_topology().removed_nodes:  # The wait admits those that a restore has brought back.
+        topology = cluster.read_topology()
+        # The wait admits the servers that a restore has brought back, and replaces a lost topology.
+        if topology.removed_nodes or (
+            topology.version > 1 and asyncio.run(observe_cluster(cluster)).is_topology_lost
+        ):
             print_progress("Waiting for `bodega serve` on the machines...")
             asyncio.run(launcher.wait_until_serving(cluster, timeout_seconds, process_names=()))
             print_progress("The cluster serves.")

@@ -143,7 +143,7 @@ class Diagnosis:
             yield Problem(
                 f"The ledger was restored from a copy that lacks topology version {self._topology.version}.",
                 "Start the servers that were added since the copy, with data/ empty to keep the restore, "
-                f"and run `bodega up {self._path} --detach`. If they are gone, run "
+                f"and run `bodega up {self._path} --detach`. If they are gone and this remains after `up`, run "
                 f"`bodega node force-recovery {self._path}`.",
             )
 
@@ -235,8 +235,11 @@ class Diagnosis:
                     )
 
     def _list_unrepairable_voters(self, group: str) -> list[str]:
-        statuses = [replica.status for replica in self._poll.get_replicas(group)]
-        return sorted({name for status in statuses if status.is_unrepairable for name in status.waiting_for})
+        """Peers remember that a voter was empty after it is restored, so its own report takes precedence."""
+        replicas = self._poll.get_replicas(group)
+        reports = {name: status.waiting_for for name, status, _ in replicas if status.is_unrepairable}
+        names = sorted(set[str]().union(*reports.values()))
+        return [name for name in names if name in reports.get(name, names)] or names
 
     def _is_quorum_missing(self, group: str) -> bool:
         voters = self._topology.replicas[group]

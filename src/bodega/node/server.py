@@ -101,10 +101,13 @@ class ServerProcess:
         return f"{listen_host}:{address.rpartition(':')[2]}" if listen_host else address
 
     def get_status(self) -> ProcessStatus:
+        directory = self.context.data_directory
+        if self.info.role in (ProcessRole.GATEWAY, ProcessRole.AGGREGATOR):  # They work without `directory`.
+            directory = next(filter(Path.exists, [directory, *directory.parents]))
         return ProcessStatus(
             pid=os.getpid(),
             cpu_seconds=time.process_time(),
-            free_disk_bytes=self.context.runtime.disk.get_free_bytes(self.context.data_directory),
+            free_disk_bytes=self.context.runtime.disk.get_free_bytes(directory),
             topology_version=self.context.router.topology.version,
             topology_digest=self.context.router.topology.digest,
             metrics={
