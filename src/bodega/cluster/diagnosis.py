@@ -143,7 +143,7 @@ class Diagnosis:
             yield Problem(
                 f"The ledger was restored from a copy that lacks topology version {self._topology.version}.",
                 "Start the servers that were added since the copy, with data/ empty to keep the restore, "
-                f"and run `bodega up {self._path} --detach`. If they are gone and this remains after `up`, run "
+                f"and run `bodega up {self._path} --detach`. If they are gone and this remains, run "
                 f"`bodega node force-recovery {self._path}`.",
             )
 
