@@ -482,3 +482,18 @@ def test_sum_of_the_changes_of_batches_may_be_loaded_and_submitted(counting_run)
         model.load_state_dict({"counts": total_counts})
         submit_weights(task, model)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+@pytest.mark.parametrize("optimizer_count", [2, 12])
+def test_optimizers_with_local_parameters_may_share_the_model(counting_run, optimizer_count):
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := (learner := Learner()).model)
+        optimizers = itertools.cycle(
+            torch.optim.SGD([model.counts, torch.nn.Parameter(torch.full([1], float(index)))], lr=1)
+            for index in range(optimizer_count)
+        )
+        for batch in task.iter_batches(4):
+            learner.optimizer = next(optimizers)
+            learner.train_rows(batch.rows)
+        submit_weights(task, model)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT

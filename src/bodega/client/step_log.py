@@ -26,14 +26,24 @@ _CHECKPOINT_CAUSE = (
 _CHECKPOINT_STEP = -1  # In a chain, it stands for the steps of a checkpoint from outside the task.
 
 
+def _iter_step_numbers(chain: _StepChain) -> Iterator[int]:
+    while chain:
+        step_number, chain = chain
+        yield step_number
+
+
 class _WeightHistory:
     """The states of one optimizer's parameters. Returning to a state undoes the steps since then."""
 
-    def __init__(self, parameters: list[Any], checkpoints: CheckpointDetector) -> None:
+    def __init__(
+        self, parameters: list[Any], checkpoints: CheckpointDetector, task_chains: dict[bytes, _StepChain]
+    ) -> None:
         self.parameters = ParameterSet(parameters)
         self.value_count: int = sum(parameter.numel() for parameter in parameters)
         self.last_step_number = 0
         self._checkpoints = checkpoints
+        self._task_chains = task_chains
+        self._model_digest = b""  # Of the parameters in `_model_mask`, if there are any.
         self._model_mask = checkpoints.compute_model_mask(parameters)
         self.overlaps_task_model = any(self._model_mask)
         self.is_delta_source = False  # The latest delta was computed from one of these states.
@@ -45,29 +55,22 @@ class _WeightHistory:
         self._changes: dict[bytes, frozenset[bytes]] = {}  # `hash_change` of each state.
         self._step_results: set[bytes] = set()  # The other states are the trainer's own assignments.
 
-    def observe_first_weights(self, other_histories: "list[_WeightHistory]") -> None:
-        """A checkpoint of this task keeps its steps when it is loaded into other parameters."""
-        self.observe_weights()
-        for history in other_histories:
-            if self.has_checkpoint() and history.has_task_state(self._digest):
-                self._chains[self._digest] = history._chains[self._digest]
-
     def observe_weights(self, step_number: int | None = None) -> bool:
         """Return whether the weights have changed. `step_number` is that of a step that has just run."""
         tensor_digests = self.parameters.compute_tensor_digests()
         previous_digest, self._digest = self._digest, combine_digests(tensor_digests)
         if self.overlaps_task_model:  # A checkpoint may lack the optimizer's other parameters.
             tensor_digests = list(itertools.compress(tensor_digests, self._model_mask))
+        self._model_digest = combine_digests(tensor_digests)
         if step_number is None:
             if self._digest not in self._chains:
-                is_checkpoint = self._record_assignment(tensor_digests, previous_digest)
-                chain = (_CHECKPOINT_STEP, None) if is_checkpoint else self._chains[previous_digest]
-                self._chains[self._digest] = chain
+                self._chains[self._digest] = self._record_assignment(tensor_digests, previous_digest)
         else:
             self._chains[self._digest] = (step_number, self._chains[previous_digest])
             self._step_results.add(self._digest)
             self.last_step_number = step_number
             self._checkpoints.record_state(tensor_digests, None)
+        self._task_chains.setdefault(self._model_digest, self._chains[self._digest])
         if (
             self._digest not in self._changes
             and len(live := self.parameters.list_live()) == self._parameter_count
@@ -87,37 +90,32 @@ class _WeightHistory:
         self.is_delta_source = bool(digests)
         return bool(digests) and self._digest in self._step_results
 
-    def _record_assignment(self, tensor_digests: list[bytes], previous_digest: bytes) -> bool:
-        """Return whether a new state that is no step's result is a checkpoint."""
-        checkpoints = self._checkpoints
-        is_known = checkpoints.record_state(tensor_digests, previous_digest or checkpoints.initial_digest)
-        if previous_digest and (is_known or self._chains[previous_digest]):
-            return is_known
-        # Without `load_weights`, a trainer may continue from its own weights and submit their change.
-        is_checkpoint = is_known or checkpoints.is_loaded(tensor_digests)
-        return is_checkpoint and self.overlaps_task_model
-
-    def has_checkpoint(self) -> bool:
-        return _CHECKPOINT_STEP in self.iter_step_numbers()
-
-    def has_task_state(self, digest: bytes) -> bool:
-        """Return whether the parameters have had this state, and it derives from no checkpoint."""
-        return digest in self._chains and _CHECKPOINT_STEP not in self.iter_step_numbers(digest)
+    def _record_assignment(self, tensor_digests: list[bytes], previous_digest: bytes) -> _StepChain:
+        """Return the steps of a new state that is no result of this optimizer's step."""
+        checkpoints, chain = self._checkpoints, self._chains[previous_digest]
+        if self._model_digest in self._task_chains:  # Another optimizer of this task has had it.
+            is_start = self.overlaps_task_model and not chain
+            return self._task_chains[self._model_digest] if is_start else chain
+        is_checkpoint = checkpoints.record_state(
+            tensor_digests, previous_digest or checkpoints.initial_digest
+        )
+        if self.overlaps_task_model:
+            is_checkpoint |= not chain and checkpoints.is_loaded(tensor_digests)
+        elif not previous_digest:  # A trainer may continue from its own weights and submit their change.
+            return None
+        return (_CHECKPOINT_STEP, None) if is_checkpoint else chain
 
     def _has_initial_weights(self) -> bool:
         return self._chains.get(self.parameters.compute_digest(), ()) is None
 
     def clear_steps(self) -> None:
         self.observe_weights()
-        self._chains[self._digest] = None
+        self._chains[self._digest] = self._task_chains[self._model_digest] = None
         if self._changes.get(self._digest):  # The first step did not start from the task's initial weights.
             self._sample, self._changes = ChangeSample(self.parameters.list_live()), {}
 
-    def iter_step_numbers(self, digest: bytes | None = None) -> Iterator[int]:
-        chain = self._chains[digest or self._digest]
-        while chain:
-            step_number, chain = chain
-            yield step_number
+    def iter_step_numbers(self) -> Iterator[int]:
+        return _iter_step_numbers(self._chains[self._digest])
 
 
 class StepLog:
@@ -130,6 +128,7 @@ class StepLog:
         self.checkpoints = CheckpointDetector()
         self._update_id = update_id
         self._histories: list[_WeightHistory] = []
+        self._task_chains: dict[bytes, _StepChain] = {}  # The first chain of each state, in any history.
         self._histories_by_ids: dict[tuple[int, ...], _WeightHistory] = {}
         self._step_count = 0
         self._discarded_step_count = 0
@@ -280,13 +279,12 @@ class StepLog:
         """Return whether the update comes from a checkpoint. `parameters` are the submitted model's."""
         if parameters and not self.has_trained(parameters):
             tensor_digests = parameters.compute_tensor_digests()
-            digest = combine_digests(tensor_digests)
-            is_task_state = any(history.has_task_state(digest) for history in self._histories)
-            if self.checkpoints.is_known(tensor_digests) and not is_task_state:
+            chain = self._task_chains.get(combine_digests(tensor_digests), (_CHECKPOINT_STEP, None))
+            if self.checkpoints.is_known(tensor_digests) and _CHECKPOINT_STEP in _iter_step_numbers(chain):
                 return True
         # A few values with an optimizer of their own, such as a clamped multiplier, may repeat by chance.
         history = max(reversed(histories), key=lambda history: history.value_count, default=None)
-        if history is None or not history.has_checkpoint():
+        if history is None or _CHECKPOINT_STEP not in history.iter_step_numbers():
             return False
         return history.is_delta_source or history.overlaps_task_model
 
@@ -314,7 +312,8 @@ class StepLog:
     def _get_history(self, parameters: list[Any]) -> _WeightHistory:
         history = self._histories_by_ids.get(ids := tuple(map(id, parameters)))
         if history is None or not history.parameters.is_same(parameters):
-            self._histories_by_ids[ids] = history = _WeightHistory(parameters, self.checkpoints)
-            history.observe_first_weights(self._histories)
+            self._histories_by_ids[ids] = history = _WeightHistory(
+                parameters, self.checkpoints, self._task_chains
+            )
             self._histories.append(history)
         return history
