@@ -5,10 +5,11 @@ import contextlib
 
 import pytest
 
-from bodega.client.pipeline import backlog
+from bodega.client.pipeline import backlog, watcher
 from bodega.client.pipeline import freed_tags as overflow_lookups
 from bodega.client.pipeline.backlog import Backlog
-from bodega.protocol.shard_messages import LookUpTags, ReadOverflowFilter, TagState
+from bodega.client.session import Session
+from bodega.protocol.shard_messages import ClaimTags, LookUpTags, ReadOverflowFilter, TagState
 from bodega.shard import freed_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
@@ -170,3 +171,31 @@ async def test_record_with_the_fingerprint_of_a_freed_one_does_not_count_as_take
             await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count >= 300, 30)
             await asyncio.sleep(5)
     assert survivor.get_statistics().taken_over_record_count == 300
+
+
+@simulate(shard_count=1)
+async def test_takeover_does_not_wait_for_the_recheck_of_all_contested_records(harness, monkeypatch):
+    claim_tags = Session.claim
+
+    async def claim_slowly(*arguments, **options):
+        await asyncio.sleep(0.9)  # As for a member that loses in a race for hot tags.
+        return await claim_tags(*arguments, **options)
+
+    monkeypatch.setattr(watcher, "_MIN_RECHECK_RECORD_COUNT", 10)
+    held_texts, freed_texts = create_texts(600, "held"), create_texts(10, "freed")
+    settings = {"claim_tag_count": 10, "max_claims_in_flight": 1}
+    async with (
+        harness.create_client(held_texts, **settings) as holder,
+        harness.create_client(freed_texts) as leaver,
+    ):
+        await harness.train_task(await anext(holder.iter_tasks(600)))
+        await harness.train_task(await anext(leaver.iter_tasks(10)))
+        async with harness.create_client(held_texts + freed_texts, **settings) as survivor:
+            waiting = asyncio.ensure_future(anext(survivor.iter_tasks(10)))
+            await harness.wait_until(lambda: survivor.get_statistics().contested_record_count == 610, 30)
+            monkeypatch.setattr(Session, "claim", claim_slowly)
+            harness.requests.clear()
+            await harness.wait_until(lambda: harness.list_requests(survivor, ClaimTags), 30)
+            await leaver.close()
+            await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 10, 30)
+            await waiting

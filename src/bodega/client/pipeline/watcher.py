@@ -31,6 +31,9 @@ _MIN_HINTED_FRACTION = 0.02
 _SEARCH_DELAY_SECONDS_PER_RECORD = 1e-7
 # While the source is loading, the lookup after an overflow is repeated for a shard's default retention time.
 _OVERFLOW_REPEAT_SECONDS, _OVERFLOW_RETENTION_SECONDS = 10.0, 120.0
+# An idle client claims its contested records again in batches, so that a takeover queues behind only few.
+_MIN_RECHECK_RECORD_COUNT = 16_384
+_RECHECK_BATCH_COUNT = 16  # Each batch reads all of its shard's contested records.
 
 
 @dataclasses.dataclass
@@ -61,6 +64,7 @@ class ClaimWatcher:
         self._search_lock = asyncio.Lock()
         self._polls: list[asyncio.Task[None]] = []
         self._is_client_idle = False
+        self._is_recheck_due = False
         self._is_poll_stale = False  # The newest poll lacks some claims, or wake_on_done.
         self._incomplete_count = 0  # Of consecutive replies. Each is followed by a poll of another gateway.
 
@@ -86,6 +90,7 @@ class ClaimWatcher:
             tasks.create_task(self._clear_fingerprints_after_loading())
             tasks.create_task(self._run_overflow_lookups(tasks))
             tasks.create_task(self._run_searches())
+            tasks.create_task(self._run_rechecks())
             while True:
                 await changed.wait_until(
                     lambda: (
@@ -148,13 +153,40 @@ class ClaimWatcher:
         for shard, claim_ids in notices.ended_claim_ids.items():
             self._free_entries(shard, claim_ids)
         has_timed_out = loop.time() >= deadline or notices.is_incomplete
-        is_truncated = sum(map(len, watched_ids.values())) == MAX_WATCHED_CLAIMS
-        for shard, contested in list(self._contested.items()):
-            if has_timed_out and self._is_client_idle and request.wake_on_done:
-                self._free_entries(shard, list(contested.distinct_claim_ids))
-            elif is_truncated:
+        if has_timed_out and self._is_client_idle and request.wake_on_done:
+            self._is_recheck_due = True
+            self._backlog.changed.notify_waiters()
+        if sum(map(len, watched_ids.values())) == MAX_WATCHED_CLAIMS:
+            for shard, contested in list(self._contested.items()):
                 self._free_entries(shard, list(contested.distinct_claim_ids - watched_ids.get(shard, set())))
         await self._search_backlog(notices)
+
+    async def _run_rechecks(self) -> None:
+        while True:
+            await self._backlog.changed.wait_until(lambda: self._is_recheck_due)
+            await self._recheck_entries(
+                max(_MIN_RECHECK_RECORD_COUNT, self.record_count // _RECHECK_BATCH_COUNT)
+            )
+            self._is_recheck_due = False
+
+    async def _recheck_entries(self, batch_size: int) -> None:
+        """Queue all contested records as freed. Their claims stay watched until their batch's turn."""
+        backlog = self._backlog
+        batches: list[tuple[int, list[int]]] = []  # A shard, and claim ids.
+        for shard, contested in self._contested.items():
+            claim_ids, counts = np.unique(np.frombuffer(contested.claim_ids, "<u8"), return_counts=True)
+            numbers = counts.cumsum() // batch_size
+            batches.extend((shard, claim_ids[numbers == number].tolist()) for number in np.unique(numbers))
+        while batches:
+            # The timeout passes over an unreachable shard, whose records stay queued.
+            has_capacity = await backlog.changed.wait_until(
+                lambda: backlog.total_counts[Stage.FREED] < batch_size, _MIN_POLL_SECONDS
+            )
+            for batch in batches:
+                if has_capacity or not backlog.counts[Stage.FREED, batch[0]]:
+                    batches.remove(batch)
+                    self._free_entries(*batch)
+                    break
 
     def _free_entries(self, shard: int, ended_ids: list[int]) -> None:
         contested = self._contested.get(shard)
