@@ -137,3 +137,46 @@ def test_log_files_keep_the_run_id_and_the_committed_membership_index(tmp_path):
     with open_store("second") as store:
         assert store.load_log()[0].committed_membership_index == 6
         assert (store.metadata.run_id, store.metadata.is_adopted) == ("first", True)
+
+
+def restore_without_c(later_voters):
+    """a and b go back to images from before a move to `later_voters`, and serve by the override."""
+    group = start_led_group(spares="de")
+    images = dict(group.disks)
+    for core in group.cores.values():
+        core.desired_voters = tuple(later_voters)
+    group.run_rounds("abcde", 200)
+    for _ in range(5):
+        group["c"].has_seen_restart = True
+        group.elect_leader("c", later_voters)
+        group.run_rounds(later_voters, 2)
+    for name in "ab":
+        core = group.start_replica(name, images[name], is_reboot=True)
+        core.recovery.ignored_peers, core.is_recovery_forced = ("c",), True
+    group.run_rounds("ab", 3)
+    group.elect_leader("a", "ab")
+    group.propose_command("a", b"restored")
+    group.run_rounds("ab", 2)
+    group.start_replica("c", is_reboot=True)
+    return group
+
+
+def test_history_that_the_operator_abandoned_does_not_replace_the_forced_one():
+    group = restore_without_c("cde")
+    group["c"].desired_voters = tuple("abc")
+    group.run_rounds("abc", 50)
+    index = group.propose_command("a")
+    group.run_rounds("abc", 2)
+    assert group["a"].commit_index == index
+    assert have_conflicting_commits(group["a"].branch, group["c"].branch)
+
+
+def test_empty_replica_between_two_histories_waits_until_one_is_removed():
+    group = restore_without_c("cab")
+    group["a"].become_follower()
+    group.start_replica("b", DiskImage(), is_reboot=True)
+    group.run_rounds("abc", 50)
+    assert group["b"].log.last_index == 0
+    group["b"].recovery.ignored_peers = ("c",)
+    group.run_rounds("ab", 100)
+    assert b"restored" in [entry.command for entry in group.disks["b"].entries]

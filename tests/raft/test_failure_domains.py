@@ -39,3 +39,10 @@ def test_growing_group_skips_a_size_with_half_of_the_voters_in_one_zone(zones, e
     group = start_led_group(spares="de")
     assert move_voters(group, domains, "abcde", "abcd") == set(expected_voters)
     assert move_voters(group, domains, "abcde", "abcde") == set("abcde")
+
+
+def test_growing_group_counts_the_zone_of_a_voter_that_is_still_to_be_replaced():
+    domains = {name: (name, zone) for name, zone in zip("abcdef", "yxzxxy", strict=True)}
+    group = start_led_group(spares="def")
+    assert move_voters(group, domains, "acdef", "abcde") == set("abc")
+    assert move_voters(group, domains, "acdef", "abcdef") == set("acdef")

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.topology import LEDGER_GROUP, Topology
-from bodega.raft.consensus.branches import have_conflicting_commits, is_superseded
+from bodega.raft.consensus.branches import have_conflicting_commits, is_forced_branch, is_superseded
 
 
 def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, str]]:
@@ -20,10 +20,16 @@ def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, 
         for first, second in itertools.permutations(poll.get_replicas(group), 2):
             branches = first.status.branch, second.status.branch
             if have_conflicting_commits(*branches) or is_superseded(*branches):
+                chosen_names = [
+                    name
+                    for name, status, _ in poll.get_replicas(group)
+                    if any(is_forced_branch(status.branch, branch) for branch in branches)
+                ]
                 yield (
                     f"{group} has two histories: on {first.process_name} with the voters "
                     f"{', '.join(first.status.voters)}, and on {second.process_name} with the voters "
-                    f"{', '.join(second.status.voters)}. One continues a restored disk.",
+                    f"{', '.join(second.status.voters)}. One continues a restored disk."
+                    + (f" `force-recovery` chose that of {', '.join(chosen_names)}." if chosen_names else ""),
                     "Let their nodes reach each other. If it lasts, stop the processes with the wrong "
                     f"history, move their data/PROCESS/groups/{group} away, and start them.",
                 )

@@ -56,7 +56,7 @@ async def plan_forced_recovery(
 async def force_recovery(cluster: ClusterDirectory, requests: list[tuple[str, ForceRecovery]]) -> None:
     async with cluster.connect_as_operator() as router:
         for process_name, request in requests:
-            await router.call_process(process_name, request)
+            await router.call_process(process_name, replace(request, accepts_data_loss=True))
         if peers := [name for _, r in requests if r.group == LEDGER_GROUP for name in r.ignored_peers]:
             # `status` names whatever the ledger still waits for.
             with contextlib.suppress(ConflictError, RetryableError, TimeoutError):

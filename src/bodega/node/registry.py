@@ -245,4 +245,4 @@ class RegistryService:
         return digest
 
     async def _force_recovery(self, peer: Peer, request: ForceRecovery) -> None:
-        self.host.force_recovery(request.group, request.ignored_peers)
+        self.host.force_recovery(request.group, request.ignored_peers, request.accepts_data_loss)

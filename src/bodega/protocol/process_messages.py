@@ -80,3 +80,4 @@ class ForceRecovery(Request[None]):
     roles = OPERATORS
     group: str
     ignored_peers: list[str]
+    accepts_data_loss: bool = False  # Then no history that comes back replaces this one.

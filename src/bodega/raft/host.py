@@ -289,11 +289,14 @@ class ReplicaHost:
         if (replica := self._get_replica(group)) is not None:
             replica.stop(error)
 
-    def force_recovery(self, group: str, ignored_peers: Sequence[str]) -> None:
+    def force_recovery(
+        self, group: str, ignored_peers: Sequence[str], accepts_data_loss: bool = False
+    ) -> None:
         """Recover without `ignored_peers`. If this disk is old, entries that only they hold are lost."""
         replica = self._get_replica(group)
         if replica is None:
             raise NotFoundError(f"{self._name} runs no replica of {group=}")
+        replica.core.is_recovery_forced |= accepts_data_loss
         if replica.core.recovery is not None:
             logger.warning("group %s: recovering without %s by operator override", group, list(ignored_peers))
             replica.core.recovery.ignored_peers += tuple(ignored_peers)

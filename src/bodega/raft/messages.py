@@ -17,6 +17,7 @@ class BranchMarker(msgspec.Struct, frozen=True, array_like=True):
     index: int
     random_id: int
     changes_voters: bool
+    is_forced: bool = False  # The operator gave up whatever this log lacked.
 
 
 class Membership(msgspec.Struct, frozen=True, array_like=True):

@@ -35,12 +35,17 @@ def have_conflicting_commits(first: Branch, second: Branch) -> bool:
     return any(marker.index <= committed_index for marker in markers)
 
 
+def is_forced_branch(branch: Branch, other: Branch) -> bool:
+    return any(marker.is_forced for marker in _list_exclusive_markers(branch, other))
+
+
 def is_superseded(branch: Branch, reference: Branch) -> bool:
     """Tell whether `branch` diverged under voters that `reference` has since reduced to a minority.
 
     If they are still a majority there, or have changed on both branches, either one may be a restore.
+    A branch that the operator has forced is one.
     """
-    if not has_diverged(branch, reference):
+    if not has_diverged(branch, reference) or is_forced_branch(branch, reference):
         return False
     shared_voters = set(branch.membership.voters) & set(reference.membership.voters)
     return (

@@ -87,7 +87,7 @@ class Leader:
         self._commit_index_history = deque([0], maxlen=_MAX_LAG_TICKS)
         self._update_followers()
         self._append_internal_entry(state.log.membership if state.has_seen_restart else None)
-        state.has_seen_restart = False
+        state.has_seen_restart = state.is_recovery_forced = False
 
     def append_command(self, command: bytes) -> None:
         self._log.append_entries((Entry(self.term, command),))
@@ -418,7 +418,9 @@ class Leader:
         state, voters, learners = self._state, self._log.membership.voters, self._log.membership.learners
         ready_learners = [learner for learner in learners if self._is_caught_up(self.followers[learner])]
         new_voters = (*voters, *ready_learners)
-        is_partial_growth = len(new_voters) < len(state.desired_voters)
+        is_partial_growth = len(new_voters) <= len(state.desired_voters) and len(ready_learners) < len(
+            learners
+        )
         if is_partial_growth and loses_fault_tolerance(state.failure_domains, voters, new_voters):
             return None
         return next(iter(ready_learners), None)
@@ -450,7 +452,8 @@ class Leader:
         if membership is not None:
             index, changes_voters = log.last_index + 1, membership.voters != log.membership.voters
             if changes_voters or index == self.first_index:
-                markers += (BranchMarker(index, self._state.incarnation ^ self.term, changes_voters),)
+                random_id = self._state.incarnation ^ self.term
+                markers += (BranchMarker(index, random_id, changes_voters, self._state.is_recovery_forced),)
             is_upgraded = membership.is_upgraded or log.membership.is_upgraded
             membership = Membership(membership.voters, membership.learners, markers, is_upgraded)
         log.append_entries((Entry(self.term, None, membership),))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from bodega.raft.consensus.branches import (
     has_diverged,
+    have_conflicting_commits,
     is_superseded,
     lacks_committed_marker,
     lacks_voter_change,
@@ -111,6 +112,8 @@ class Recovery:
         voters = membership.voters
         if superseding_peers := self._list_superseding_peers():
             return RecoveryStatus(Phase.POLLING, superseding_peers)
+        if forked_peers := self._list_forked_peers():
+            return RecoveryStatus(Phase.POLLING, forked_peers)
         if self._is_lineage_confirmed(membership):
             # The confirming peers may have missed their own removal, which a silent voter would know.
             has_silent_voter = not {self._name, *self._answers}.issuperset(voters)
@@ -174,6 +177,20 @@ class Recovery:
             peer
             for peer, branch in self.peer_branches.items()
             if peer not in self.ignored_peers and is_superseded(self._state.get_branch(), branch)
+        )
+
+    def _list_forked_peers(self) -> tuple[str, ...]:
+        """Return the peers that continue this log in conflicting ways. Their terms do not rank them."""
+        own_branch = self._state.get_branch()
+        branches = {
+            peer: branch
+            for peer, branch in self.peer_branches.items()
+            if peer in self._answers and not has_diverged(branch, own_branch)
+        }
+        return tuple(
+            peer
+            for peer, branch in branches.items()
+            if any(have_conflicting_commits(branch, other) for other in branches.values())
         )
 
     def _list_missing_witnesses(self) -> tuple[str, ...]:

@@ -37,6 +37,7 @@ class ReplicaState:
         # Processes outside the group that may still report other desired voters.
         self.awaited_witnesses: tuple[str, ...] = ()
         self.has_polled_witnesses = True  # Each has answered or failed once.
+        self.is_recovery_forced = False  # By the operator, and no leader has recorded that yet.
         self.is_log_adopted = False  # A release that stored no run id created the log.
         self.is_state_machine_open = False
         self.is_retiring = False
