@@ -6,6 +6,8 @@
 
 **Fix.** Dates, decimals and arrays get the identity that they have in Parquet. The `arrow` and `polars` formats are refused with a remedy. No record that was valid changes its tag.
 
+A model testing the fix found that timestamps were skipped as invalid too, and that NumPy's nanoseconds were tagged as integers, so 20 records were trained twice. Both are now refused.
+
 **Tests.** `tests/sources/test_sequences.py`.
 
-**Cost.** A sequence with a decimal such as 3.80 in a selected field is now refused like the file, even with `skip_invalid`.
+**Cost.** A sequence with a timestamp, or a decimal such as 3.80, in a selected field is now refused like the file, even with `skip_invalid`.

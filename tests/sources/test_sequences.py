@@ -74,13 +74,30 @@ def test_rows_have_the_identities_of_their_parquet_file(tmp_path, text_field):
     row = {"text": "a", "date": datetime.date(1901, 2, 3), "price": Decimal("3.85"), "turns": turns}
     pyarrow.parquet.write_table(pyarrow.Table.from_pylist([row]), path := tmp_path / "rows.parquet")
     (expected,) = read_identities(open_fields(path, text_field))
-    assert read_identities(open_fields([row | {"turns": np.array(turns)}], text_field)) == [expected]
+    assert (
+        read_identities(
+            open_fields(
+                [row | {"turns": np.array(turns)}, row | {"date": np.datetime64("1901-02-03")}], text_field
+            )
+        )
+        == [expected] * 2
+    )
 
 
-@pytest.mark.parametrize("price", [Decimal("3.80"), Decimal("NaN"), [Decimal("3.85")]])
-def test_decimal_with_another_spelling_in_json_is_refused(price):
+@pytest.mark.parametrize(
+    "value",
+    [
+        Decimal("3.80"),
+        Decimal("NaN"),
+        [Decimal("3.85")],
+        datetime.time(1),
+        np.datetime64(1, "ns"),
+        np.array([1], "timedelta64[ns]"),
+    ],
+)
+def test_value_with_another_spelling_in_json_is_refused(value):
     with pytest.raises(InputError, match="store the original string"):
-        read_identities(open_fields([{"text": "a", "price": price}], ["text", "price"]))
+        read_identities(open_fields([{"text": "a", "value": value}], ["text", "value"]))
 
 
 def test_dataset_in_the_arrow_format_is_refused():

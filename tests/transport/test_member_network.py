@@ -67,7 +67,7 @@ async def serve_relay(target_address, negotiate):
         yield server.sockets[0].getsockname()[1]
 
 
-@pytest.mark.parametrize("status", [200, 407])
+@pytest.mark.parametrize("status", [200, 401, 407])
 def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
     requests = []
 
@@ -82,7 +82,7 @@ def test_proxy_resolves_the_name_and_gets_the_password(monkeypatch, status):
             if status == 200:
                 assert await fetch_identity(published) == MEMBER
             else:
-                with pytest.raises(AccessDeniedError, match=r"HTTPS_PROXY.*407") as refusal:
+                with pytest.raises(AccessDeniedError, match=f"HTTPS_PROXY.*{status}") as refusal:
                     await fetch_identity(published)
                 assert "secret" not in str(refusal.value)
             assert requests[0].startswith("CONNECT registry.test:443 ")

@@ -191,6 +191,7 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
         return normalize_text(value.decode(), normalization)
     if hasattr(value, "tolist"):  # NumPy and PyTorch.
         _check_float_spellings(value)
+        _check_time_spellings(value)
         return _canonicalize_value(value.tolist(), normalization, depth + 1)
     if type(value) is datetime.date:  # Like a decimal, it arrives from Parquet as a string.
         return str(value)
@@ -198,7 +199,7 @@ def _canonicalize_value(value: Any, normalization: Normalization, depth: int) ->
         return _canonicalize_value(
             LOST_SPELLING if depth else convert_decimal_field(value), normalization, depth
         )
-    if value is LOST_SPELLING:
+    if value is LOST_SPELLING or isinstance(value, (datetime.datetime, datetime.time, datetime.timedelta)):
         raise LostSpellingError
     raise InvalidRecordError(f"the selected field contains a {type(value).__name__}, which JSON cannot hold")
 
@@ -209,6 +210,13 @@ def _check_float_spellings(array: Any) -> None:
         values = np.array(array.tolist())
         if not np.array_equal(values.astype(float_type).astype(str).astype(float), values, equal_nan=True):
             raise LostSpellingError
+
+
+def _check_time_spellings(array: Any) -> None:
+    """`tolist` turns nanoseconds into an integer."""
+    dtype = getattr(array, "dtype", None)
+    if getattr(dtype, "kind", None) in ("M", "m") and dtype != "datetime64[D]" and not np.isnat(array).all():
+        raise LostSpellingError
 
 
 @functools.cache
