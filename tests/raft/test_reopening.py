@@ -1,6 +1,8 @@
 """A majority that has moved intact data aside gets it back."""
 
 import asyncio
+import errno
+import random
 import sqlite3
 import threading
 
@@ -11,7 +13,9 @@ from bodega.index.manifest import IndexKind, IndexSettings
 from bodega.ledger.database_errors import translate_errors
 from bodega.protocol.errors import CorruptionError
 from bodega.runtime.disk import Disk
-from tests.raft.host_cluster import GROUP, HostCluster
+from bodega.runtime.read_errors import UnreadableDataError
+from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from tests.raft.host_cluster import GROUP, HostCluster, ListStateMachine
 from tests.raft.test_host import run_async
 from tests.waiting import wait_until
 
@@ -30,6 +34,71 @@ async def test_group_reopens_its_data_after_sqlite_failed_a_read_on_every_replic
             host.report_corruption(GROUP, raised.value)
         await wait_until(lambda: all(cluster.get_status(name).damage_count for name in "abc"))
         await cluster.check_convergence()
+
+
+def run_in_virtual_time(coroutine, seed):
+    scheduler = Scheduler(random.Random(seed))
+    scheduler.run_until_done(task := ProcessLoop(scheduler, "hosts").create_task(coroutine))
+    return task.result()
+
+
+def inject_read_errors(cluster, monkeypatch, names):
+    """Stop the replicas. Their current state fails to open until the returned set is cleared."""
+    failing_names, open_state = set(names), ListStateMachine.__init__
+
+    def open_unless_unreadable(self, disk, directory, checkpoint_bytes):
+        if any((directory / name).exists() for name in failing_names):
+            raise UnreadableDataError("injected read error")
+        open_state(self, disk, directory, checkpoint_bytes)
+
+    monkeypatch.setattr(ListStateMachine, "__init__", open_unless_unreadable)
+    for name in names:
+        (cluster.hosts[name].get_state_machine(GROUP).directory / name).touch()
+        cluster.hosts[name].report_corruption(GROUP, OSError(errno.EIO, "injected read error"))
+    return failing_names
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("error_seconds", [2, 5, 9])
+def test_outage_after_read_errors_on_a_majority_is_at_most_twice_as_long_as_the_errors(
+    tmp_path, monkeypatch, error_seconds, seed
+):
+    async def measure_outage():
+        async with HostCluster(tmp_path, retry_seconds=1.0) as cluster:
+            await cluster.check_convergence()
+            start_time = asyncio.get_running_loop().time()
+            failing_names = inject_read_errors(cluster, monkeypatch, "abc")
+            await asyncio.sleep(error_seconds)
+            failing_names.clear()
+            await cluster.check_convergence()
+            return asyncio.get_running_loop().time() - start_time
+
+    assert run_in_virtual_time(measure_outage(), seed) < 2 * error_seconds + 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forced(
+    tmp_path, monkeypatch, seed
+):
+    async def check_recovery():
+        async with HostCluster(tmp_path, retry_seconds=1.0, tick_seconds=0.1) as cluster:
+            await cluster.check_convergence()
+            cluster.isolated = {"c"}
+            await cluster.commit_command(b"only on the majority")
+            inject_read_errors(cluster, monkeypatch, "ab")
+            cluster.isolated = set()
+            samples = []
+            for _ in range(100):
+                await asyncio.sleep(1)
+                samples.append(all(cluster.get_status(name).is_unrepairable for name in "ab"))
+            assert sum(samples) >= 90
+            for name in "ab":
+                cluster.hosts[name].force_recovery(GROUP, cluster.get_status(name).waiting_for)
+            cluster.acknowledged.pop()
+            await cluster.check_convergence()
+            assert all((tmp_path / name / GROUP / "damaged" / "state" / name).exists() for name in "ab")
+
+    run_in_virtual_time(check_recovery(), seed)
 
 
 @run_async

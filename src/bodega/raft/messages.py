@@ -176,6 +176,8 @@ class PollResponse(TermMessage, tag=7):
 class FetchRequest(Message, tag=8):
     nonce: int
     previous_index: int
+    # If not 0, the response has no entries. It shows that the earlier request with this number was lost.
+    probed_number: int = 0
 
 
 class FetchResponse(LogSlice, tag=9):
@@ -183,6 +185,7 @@ class FetchResponse(LogSlice, tag=9):
     requested_index: int
     position: LogPosition
     branch: Branch
+    probed_number: int = 0
 
 
 class BranchNotice(Message, tag=15):

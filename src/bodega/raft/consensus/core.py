@@ -276,7 +276,7 @@ class RaftCore(ReplicaState):
                 self._answer_poll(peer, message.nonce, is_confirmed=False)
             case PollResponse() if message.nonce == self.incarnation:
                 self._handle_poll_response(peer, message)
-            case FetchRequest():
+            case FetchRequest() if not (message.probed_number and peer in self._fetch_requests):
                 self._fetch_requests[peer] = message
             case FetchResponse() if message.nonce == self.incarnation:
                 self._handle_fetch_response(peer, message)

@@ -65,9 +65,10 @@ class Recovery:
         self._answers: dict[str, PollResponse] = {}
         self._silent_ticks: dict[str, int] = {}  # Since each peer's latest answer.
         self._empty_replicas = set() if state.log.last_index else {state.name}
-        # The outstanding fetch: its previous_index and the ticks until it is repeated.
+        # The outstanding fetch: its previous_index, its number and the ticks until it is probed.
         self._fetch_index: int | None = None
-        self._fetch_timeout_ticks = 0
+        self._fetch_number = self._fetch_timeout_ticks = 0
+        self._is_fetch_pending = False
 
     def handle_tick(self) -> None:
         self._fetch_timeout_ticks -= 1
@@ -152,10 +153,18 @@ class Recovery:
             if self._fetch_index is None:
                 self._fetch_index = log.last_index
             self._fetch_timeout_ticks = _FETCH_TIMEOUT_TICKS
-            state.send_message(donor, FetchRequest(state.incarnation, self._fetch_index))
+            # The entries may still be in transit on a slow link, so a timeout only sends a probe.
+            probed_number = self._fetch_number if self._is_fetch_pending else 0
+            if not self._is_fetch_pending:
+                self._fetch_number, self._is_fetch_pending = self._fetch_number + 1, True
+            state.send_message(donor, FetchRequest(state.incarnation, self._fetch_index, probed_number))
 
     def handle_fetch_response(self, peer: str, response: FetchResponse) -> None:
         if response.requested_index != self._fetch_index:
+            return
+        if response.probed_number:
+            if response.probed_number == self._fetch_number:
+                self._finish_fetch()
             return
         if response.position <= self._log.position:  # Only a more up-to-date log may replace entries.
             return
@@ -166,10 +175,14 @@ class Recovery:
             self._fetch_index = min(match_index, response.previous_index - 1)
         else:
             return  # The driver fetches a snapshot.
-        self._fetch_timeout_ticks = 0
+        self._finish_fetch()
 
     def restart_fetch(self) -> None:
-        self._fetch_index, self._fetch_timeout_ticks = None, 0
+        self._fetch_index = None
+        self._finish_fetch()
+
+    def _finish_fetch(self) -> None:
+        self._is_fetch_pending, self._fetch_timeout_ticks = False, 0
 
     def _list_superseding_peers(self) -> tuple[str, ...]:
         """Return the recovering peers whose history replaces this log if they recover it."""
@@ -265,7 +278,7 @@ def build_fetch_response(state: ReplicaState, request: FetchRequest, branch: Bra
     index = max(log.base.index, min(request.previous_index, log.last_index))
     entries: list[Entry] = []
     # A requester that is behind the base needs a snapshot, and repeats its request during that transfer.
-    if log.base.index <= request.previous_index < log.last_index:
+    if log.base.index <= request.previous_index < log.last_index and not request.probed_number:
         entries = log.get_entries(index + 1, log.last_index, state.settings.max_append_bytes)
         if not entries:
             return None
@@ -279,4 +292,5 @@ def build_fetch_response(state: ReplicaState, request: FetchRequest, branch: Bra
         request.previous_index,
         log.position,
         branch,
+        request.probed_number,
     )

@@ -66,15 +66,18 @@ class Replica:
     def _is_active(self) -> bool:
         return not self._is_installing and not self._failure.done()
 
-    async def run(self) -> None:
-        """Run until cancelled, or raise the error that stopped the replica."""
+    async def run(self, reopen_time: float) -> None:
+        """Run until cancelled, or raise the error that stopped the replica.
+
+        RepairImpossibleError is not raised before `reopen_time`.
+        """
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_entries())
                 tasks.create_task(self._run_state_machines())
                 if (recovery := self.core.recovery) is not None and recovery.damage is not None:
                     self._is_repairing = True
-                    tasks.create_task(self._finish_repair(recovery))
+                    tasks.create_task(self._finish_repair(recovery, reopen_time))
                 self.core.start_recovery()
                 self._context.request_flush()
                 try:
@@ -231,7 +234,7 @@ class Replica:
             self._is_installing = False
         self._context.request_flush()
 
-    async def _finish_repair(self, recovery: Recovery) -> None:
+    async def _finish_repair(self, recovery: Recovery, reopen_time: float) -> None:
         group, directory = self._context.group, self._context.directory
 
         def has_recovered() -> bool:
@@ -251,6 +254,10 @@ class Replica:
 
         is_io_error = recovery.damage is not None and recovery.damage.is_io_error
         may_be_intact = is_io_error and await run_blocking(directory.has_quarantined_data)
+        if (delay_seconds := reopen_time - asyncio.get_running_loop().time()) > 0:
+            await self._recovery_progress.wait_until(
+                lambda: has_recovered() or is_blocked_by_damaged_data(), delay_seconds
+            )
         await self._recovery_progress.wait_until(
             lambda: has_recovered() or is_blocked_by_damaged_data() or needs_own_data()
         )

@@ -43,21 +43,29 @@ class ReplicaSupervisor:
         self._last_damage: str | None = None
 
     async def run(self) -> None:
-        """Run until cancelled. Only FormatVersionError escapes."""
+        """Run until cancelled. Only FormatVersionError escapes.
+
+        If reopened data fails again, the replica spends the backoff in recovery. There it answers its peers
+        and the operator.
+        """
         loop, retry_seconds = asyncio.get_running_loop(), self._context.settings.retry_seconds
-        retry_factor = 0
+        retry_factor, retry_time, is_reopening = 0, loop.time(), False
         while True:
-            start_time = loop.time()
+            start_time, was_reopened, is_reopening = loop.time(), is_reopening, False
             try:
-                await run_subtask(self._run_replica())
+                await run_subtask(self._run_replica(retry_time))
             except Exception as error:
-                await self._handle_errors(list_leaf_errors(error))
+                is_reopening = await self._handle_errors(list_leaf_errors(error))
+            if is_reopening:
+                continue
             if loop.time() - start_time > retry_seconds * _MAX_RETRY_FACTOR:
                 retry_factor = 0
-            await asyncio.sleep(retry_seconds * retry_factor)
+            retry_time = loop.time() + retry_seconds * retry_factor
+            if not was_reopened:
+                await asyncio.sleep(retry_seconds * retry_factor)
             retry_factor = min(2 * retry_factor or 1, _MAX_RETRY_FACTOR)
 
-    async def _run_replica(self) -> None:
+    async def _run_replica(self, reopen_time: float) -> None:
         context, directory = self._context, self._context.directory
         self._log = None
         store = await run_blocking(directory.open_store, context.settings)
@@ -76,7 +84,7 @@ class ReplicaSupervisor:
         if damage is None:
             self._error = None
         try:
-            await self.replica.run()
+            await self.replica.run(reopen_time)
         except* SupersededLogError:
             marks.save_mark(HighWaterMark())  # Its position is on the other branch.
             path = await run_blocking(directory.archive_diverged_data)
@@ -98,7 +106,8 @@ class ReplicaSupervisor:
             self._damage_count += 1
             self._last_damage = f"{type(error).__name__}: {error}"
 
-    async def _handle_errors(self, errors: list[BaseException]) -> None:
+    async def _handle_errors(self, errors: list[BaseException]) -> bool:
+        """Return whether the quarantined data was moved back."""
         for error in errors:
             if isinstance(error, FormatVersionError):
                 self._error = str(error)
@@ -108,9 +117,7 @@ class ReplicaSupervisor:
         self._error = f"{type(error).__name__}: {error}"
         logger.error("group %s: replica stopped: %s", self._context.group, self._error, exc_info=error)
         if not damage_errors:
-            if isinstance(error, RepairImpossibleError):
-                await self._restore_quarantined_data()
-            return
+            return isinstance(error, RepairImpossibleError) and await self._restore_quarantined_data()
         self._has_io_error = any(isinstance(error, OSError) for error in damage_errors)
         self._damage_count += 1
         self._last_damage = self._error
@@ -118,7 +125,7 @@ class ReplicaSupervisor:
         voters = log.membership.voters if log is not None and log.membership.voters else self.desired_voters
         if voters == (self._context.name,):
             self._error += "; no other voter has a copy, so the data stays in place"
-            return
+            return False
         is_io_error = all(
             isinstance(error, OSError | UnreadableDataError | SnapshotSpaceError) for error in damage_errors
         )
@@ -127,13 +134,16 @@ class ReplicaSupervisor:
             await run_blocking(self._context.directory.quarantine_data, damage)
         except OSError as quarantine_error:
             self._error += f"; moving the data aside failed: {quarantine_error}"
+        return False
 
-    async def _restore_quarantined_data(self) -> None:
+    async def _restore_quarantined_data(self) -> bool:
+        self._has_io_error = True
         try:
             await run_blocking(self._context.directory.restore_quarantined_data)
         except OSError as error:
             self._error = f"{self._error}; moving the data back failed: {error}"
-        self._has_io_error = True
+            return False
+        return True
 
     def get_status(self) -> ReplicaStatus:
         return replace(
