@@ -30,9 +30,9 @@ async def request_verdict(
             progress = await upload.run()
             if progress.verdict is not None:
                 return progress.verdict
-            receipts = progress.receipts
+            receipts, is_query = progress.receipts, not progress.receipts
         except SessionExpiredError:  # Only the ledger knows whether an earlier attempt was accepted.
-            receipts = []
+            receipts, is_query = [], False
         # A gateway holds this call through an election, whereas a store would hold a chunk's memory.
         try:
             return await router.call_leader(
@@ -41,5 +41,6 @@ async def request_verdict(
         except OutcomeUnknownError:
             upload.unknown_verdict_count += 1
         except ConflictError:
-            await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
-            await router.refresh_topology()
+            if not is_query:  # A query's conflict only means that no earlier attempt was accepted.
+                await asyncio.sleep(_CONFLICT_DELAY_SECONDS)
+                await router.refresh_topology()

@@ -64,13 +64,14 @@ class PendingCall(Protocol):
 
 
 class FutureCall:
-    __slots__ = ("future", "progress_time", "request_type", "shard")
+    __slots__ = ("future", "is_awaiting_credit", "progress_time", "request_type", "shard")
 
     def __init__(self, loop: asyncio.AbstractEventLoop, request: Request[Any]) -> None:
         self.future: asyncio.Future[Any] = loop.create_future()
         self.request_type = type(request)
         self.shard: int | None = getattr(request, "shard", None)
         self.progress_time = loop.time()
+        self.is_awaiting_credit = False
 
     def receive_reply(self, kind: int, body: memoryview) -> None:
         if kind != FrameKind.RESPONSE:
@@ -79,6 +80,8 @@ class FutureCall:
             self.future.set_result(_get_response_decoder(self.request_type)(body))
 
     def fail(self, error: BodegaError) -> None:
+        if self.is_awaiting_credit and type(error) is OutcomeUnknownError:  # The request was not sent.
+            error = RequestRefusedError(str(error), retry_after_seconds=error.retry_after_seconds)
         if not self.future.done():
             self.future.set_exception(error)
 
@@ -91,6 +94,7 @@ class _CreditCall:
     def __init__(self, call: FutureCall, send_request: Callable[[], None]) -> None:
         self.call = call
         self.send_request = send_request
+        call.is_awaiting_credit = True
 
     @property
     def progress_time(self) -> float:
@@ -105,6 +109,7 @@ class _CreditCall:
             self.call.receive_reply(kind, body)
         elif not self.call.future.done():
             self.call.progress_time = self.call.future.get_loop().time()
+            self.call.is_awaiting_credit = False
             self.send_request()
 
     def fail(self, error: BodegaError) -> None:

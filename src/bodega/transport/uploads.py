@@ -187,12 +187,13 @@ class Upload:
                 self._reported_offset, self._may_restart = progress.next_offset, False
             self._on_progress(progress.next_offset)
 
-        offset = choose_first_offset(len(self._data), self._is_retry)
+        may_be_accepted = self._checked_verdict_count < self.unknown_verdict_count
+        offset = choose_first_offset(len(self._data), self._is_retry or may_be_accepted)
         self._is_retry = True
         progress = await self._start_call(store, offset)
         if not progress.next_offset:
             if self._checked_verdict_count < self.unknown_verdict_count:
-                self._checked_verdict_count = self.unknown_verdict_count
+                self._checked_verdict_count, self._is_retry = self.unknown_verdict_count, False
                 return progress
             if not self._may_restart:
                 self._may_restart = True  # The stores may have failed only because this side was offline.
