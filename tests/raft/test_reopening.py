@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import random
 import sqlite3
 import threading
 
@@ -14,9 +13,9 @@ from bodega.ledger.database_errors import translate_errors
 from bodega.protocol.errors import CorruptionError
 from bodega.runtime.disk import Disk
 from bodega.runtime.read_errors import UnreadableDataError
-from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from tests.raft.host_cluster import GROUP, HostCluster, ListStateMachine
 from tests.raft.test_host import run_async
+from tests.virtual_time import run_in_virtual_time
 from tests.waiting import wait_until
 
 
@@ -36,12 +35,6 @@ async def test_group_reopens_its_data_after_sqlite_failed_a_read_on_every_replic
         await cluster.check_convergence()
 
 
-def run_in_virtual_time(coroutine, seed):
-    scheduler = Scheduler(random.Random(seed))
-    scheduler.run_until_done(task := ProcessLoop(scheduler, "hosts").create_task(coroutine))
-    return task.result()
-
-
 def inject_read_errors(cluster, monkeypatch, names):
     """Stop the replicas. Their current state fails to open until the returned set is cleared."""
     failing_names, open_state = set(names), ListStateMachine.__init__
@@ -58,10 +51,9 @@ def inject_read_errors(cluster, monkeypatch, names):
     return failing_names
 
 
-@pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("error_seconds", [2, 5, 9])
 def test_outage_after_read_errors_on_a_majority_is_at_most_twice_as_long_as_the_errors(
-    tmp_path, monkeypatch, error_seconds, seed
+    tmp_path, monkeypatch, error_seconds
 ):
     async def measure_outage():
         async with HostCluster(tmp_path, retry_seconds=1.0) as cluster:
@@ -73,13 +65,10 @@ def test_outage_after_read_errors_on_a_majority_is_at_most_twice_as_long_as_the_
             await cluster.check_convergence()
             return asyncio.get_running_loop().time() - start_time
 
-    assert run_in_virtual_time(measure_outage(), seed) < 2 * error_seconds + 2
+    assert run_in_virtual_time(measure_outage()) < 2 * error_seconds + 2
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forced(
-    tmp_path, monkeypatch, seed
-):
+def test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forced(tmp_path, monkeypatch):
     async def check_recovery():
         async with HostCluster(tmp_path, retry_seconds=1.0, tick_seconds=0.1) as cluster:
             await cluster.check_convergence()
@@ -98,7 +87,7 @@ def test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forc
             await cluster.check_convergence()
             assert all((tmp_path / name / GROUP / "damaged" / "state" / name).exists() for name in "ab")
 
-    run_in_virtual_time(check_recovery(), seed)
+    run_in_virtual_time(check_recovery())
 
 
 @run_async

@@ -1,0 +1,13 @@
+# K202: A majority with malformed databases could hardly be recovered by force
+
+**Found by** a model reading its fix of [K12](k12-failed-sync-on-a-majority.md). In a test, the two damaged replicas reported that they were unrepairable in none of 100 samples.
+`status` and `force-recovery` both depend on that report.
+
+**Cause.** A replica moved its data back as soon as it knew that no peer had all of it, failed again, and spent its backoff stopped.
+
+**Fix.** If reopened data fails again, the replica starts its recovery at once and spends the backoff there.
+It still reopens the data, in the end every 32 s, because SQLite reports a failed read and a malformed page with the same code.
+
+**Test.** `test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forced` in `tests/raft/test_reopening.py`.
+
+**Cost.** None known. A `force-recovery` that arrives during a reopening must be repeated.
