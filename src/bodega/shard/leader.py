@@ -111,10 +111,7 @@ class ShardLeader:
     async def run(self) -> None:
         try:
             start_time = asyncio.get_running_loop().time()
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._storage.done.enable_lookups(includes_memtable=False))
-                tasks.create_task(self._storage.registrants.enable_lookups())
-                await self.claim_table.restore_claims()  # Nothing is applied: only this leader proposes.
+            await self._load_tags()
             logger.info(
                 "shard %d serves after loading %d claimed or recent tags in %.2f s",
                 *(self._shard, self.claim_table.row_count, asyncio.get_running_loop().time() - start_time),
@@ -135,6 +132,20 @@ class ShardLeader:
             self._progress_signal.notify_waiters()
             self._storage.done.disable_lookups()
             self._storage.registrants.disable_lookups()
+
+    async def _load_tags(self) -> None:
+        """Large shards queue: their loads together would delay heartbeats beyond the election timeout."""
+        done, registrants = self._storage.done, self._storage.registrants
+        tag_count = self._state.open_tag_count + done.unflushed_tag_count + registrants.unflushed_tag_count
+        self._context.leader_loads.add_item(admitted := asyncio.Event(), None, tag_count)
+        try:
+            await admitted.wait()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(done.enable_lookups(includes_memtable=False))
+                tasks.create_task(registrants.enable_lookups())
+                await self.claim_table.restore_claims()  # Nothing is applied: only this leader proposes.
+        finally:
+            self._context.leader_loads.remove_item(admitted)
 
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)

@@ -1,5 +1,6 @@
 """What a server process gives to the service that it runs, and expects from it."""
 
+import asyncio
 import dataclasses
 import math
 from pathlib import Path
@@ -9,6 +10,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
 from bodega.runtime.environment import Runtime
+from bodega.runtime.fair_queue import FairQueue
 from bodega.runtime.scheduler import Scheduler
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.credits import CreditPool
@@ -16,6 +18,7 @@ from bodega.transport.router import Router
 from bodega.transport.server import Handlers
 
 INITIAL_MODEL_FILE_NAME = "initial-model.safetensors"  # In the directory of each node with an aggregator.
+_MAX_LOADING_TAG_COUNT = 2**21
 
 
 @dataclasses.dataclass
@@ -34,6 +37,10 @@ class ServiceContext:
     # Notified when a group's service starts or stops leading, and when a shard's leader applies an expiry.
     groups_changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
     credits: CreditPool = dataclasses.field(default_factory=CreditPool)
+    # The shards that load their tags to lead. The costs are tag counts.
+    leader_loads: FairQueue[asyncio.Event] = dataclasses.field(
+        default_factory=lambda: FairQueue(_MAX_LOADING_TAG_COUNT, asyncio.Event.set)
+    )
     gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
 
     @property
