@@ -185,7 +185,7 @@ class GatewayLinks:
         if not is_bulk or (True in link.channels and link.channels[True].transport is not None):
             return link.get_channel(is_bulk)
         now = asyncio.get_running_loop().time()
-        if is_queued := self._are_handshakes_queued(now):
+        if is_queued := self._is_member_busy() or self._are_handshakes_queued(now):
             self._sharing_end_time = max(self._sharing_end_time, now)
         if self._is_link_slow(now) or (is_large and not is_queued and now >= self._sharing_end_time):
             channel = link.get_channel(is_bulk=True)
@@ -210,13 +210,17 @@ class GatewayLinks:
         """Look for another gateway if `channel` has owed an answer since `due_time` and none has come."""
         if (link := next((link for link in self.links if channel in link.channels.values()), None)) is None:
             return
+        now -= self._health.local_delay_seconds
         if channel.transport is None:
             # TCP needs one round trip, and a TLS handshake the gateway's CPU, for which it may queue.
-            max_seconds = _SILENCE_SECONDS if self._has_connected else CHECK_INTERVAL_SECONDS
+            has_connected = self._has_connected or self.current.is_connected
+            max_seconds = _SILENCE_SECONDS if has_connected else CHECK_INTERVAL_SECONDS
             if link.is_connected:  # The main connection has measured that round trip, with any proxy's delay.
                 main = link.channels[False]
                 max_seconds += min(2 * (main.accept_time - main.open_time), MAX_SILENCE_SECONDS)
-            is_silent = now - channel.open_time >= max_seconds
+            # A search lets the handshake go on, whereas an abandoned call starts one more.
+            is_accepted = link is not self.current and channel.accept_time < math.inf
+            is_silent = now - (channel.accept_time if is_accepted else channel.open_time) >= max_seconds
         else:
             is_overdue = now - max(due_time, channel.receive_time) >= _SILENCE_SECONDS
             is_silent = is_overdue and not _has_transfer(channel, now)
@@ -413,7 +417,7 @@ class GatewayLinks:
             if candidates and (candidates[0].is_connected or may_connect):
                 if (link := candidates.pop(0)) in self.links:
                     pings[self._ping_link(link)] = link
-                end_time = loop.time() + _SILENCE_SECONDS
+                end_time = loop.time() + _SILENCE_SECONDS + self._health.local_delay_seconds
             if not pings:
                 await asyncio.sleep(stagger_seconds)
                 continue
@@ -427,6 +431,10 @@ class GatewayLinks:
 
     def _may_open_connection(self, now: float) -> bool:
         """When thousands reconnect their handshakes queue for seconds, and more would only delay all."""
+        now -= self._health.local_delay_seconds
+        channels = (channel for link in self.links for channel in link.channels.values())
+        if any(c.open_time > now and c.transport is None and not c.is_closed for c in channels):
+            return False
         open_times = [link.channels[False].open_time for link in self.links if link.is_in_handshake]
         # A paused gateway also accepts connections, and a session must open within 2 s.
         timeout_seconds = (
@@ -434,6 +442,10 @@ class GatewayLinks:
         )
         recent_count = sum(now - open_time < timeout_seconds for open_time in open_times)
         return recent_count < (1 if self.current.is_in_handshake else _MAX_HANDSHAKE_COUNT)
+
+    def _is_member_busy(self) -> bool:
+        """Handshakes also need the member's CPU, so optional ones wait while its event loop lags."""
+        return self._health.local_delay_seconds >= _SILENCE_SECONDS
 
     def _are_handshakes_queued(self, now: float) -> bool:
         if (channel := self.current.channels.get(False)) is None or channel.is_closed:
@@ -465,7 +477,7 @@ class GatewayLinks:
         """Repeats until the first choice is in use and the standbys are connected. Then no ping is sent."""
         now, self._maintenance_timer = asyncio.get_running_loop().time(), None
         self._has_connected |= self.current.is_connected
-        if self._are_handshakes_queued(now):
+        if self._are_handshakes_queued(now) or (self._is_member_busy() and not self.current.report.defects):
             self._schedule_maintenance()
             return
         for link in self.links[1:]:

@@ -19,12 +19,16 @@ from bodega.runtime.waiting import ChangeSignal
 CHECK_INTERVAL_SECONDS = 0.25  # Of every periodic check of calls and peers.
 FAILURE_MEMORY_SECONDS = 10.0
 _PING_TIMEOUT_RANGE_SECONDS = (0.5, 4.0)
+_ITERATIONS_PER_CONNECTION = 8  # Of the event loop, until it has seen a TCP connection accepted.
+_MAX_LOCAL_DELAY_SECONDS = 3.0
 
 
 class HealthTable:
     def __init__(self, get_process: Callable[[str], ProcessInfo | None]) -> None:
         self.changed = ChangeSignal()  # Notified when `is_suspect` or `own_report` may have changed.
         self.own_report = HealthReport()
+        self.local_delay_seconds = 0.0  # How much of a peer's silence the event loop's lag explains.
+        self._loop_lag_seconds = 0.0
         self._get_process = get_process
         self._failures: dict[str, asyncio.TimerHandle] = {}  # Each timer forgets its peer's last failure.
         self._late_replies: dict[str, tuple[float, float]] = {}  # The raised ping timeout, and its expiry.
@@ -33,6 +37,13 @@ class HealthTable:
         self.adopts_gateway_suspects = True
         self._suspects_by_gateway: dict[str, tuple[str, ...]] = {}
         self._gateway_suspects: frozenset[str] = frozenset()
+
+    def record_loop_lag(self, lag_seconds: float) -> None:
+        """Take how late a periodic timer is. A single pause of the process does not count."""
+        sustained_seconds, self._loop_lag_seconds = min(lag_seconds, self._loop_lag_seconds), lag_seconds
+        self.local_delay_seconds = min(
+            _ITERATIONS_PER_CONNECTION * max(0.0, sustained_seconds), _MAX_LOCAL_DELAY_SECONDS
+        )
 
     def record_reply(self, name: str, latency_seconds: float) -> None:
         min_seconds, max_seconds = _PING_TIMEOUT_RANGE_SECONDS

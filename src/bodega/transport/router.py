@@ -388,6 +388,8 @@ class Router:
         """One timer serves all calls."""
         loop = asyncio.get_running_loop()
         now = loop.time()
+        if self._check_timer is not None:
+            self.health.record_loop_lag(now - self._check_timer.when())
         self._check_timer = None
         link_time = self._get_link_transfer_time()
         for call, attempt in list(self._attempts.items()):
