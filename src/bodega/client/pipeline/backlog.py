@@ -16,6 +16,8 @@ from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32
 _MAX_RETAINED_FINGERPRINT_COUNT = 2**22
+_MIN_PAUSED_RECORD_COUNT = 2**20  # One step of a search, which blocks the event loop for about 0.2 s.
+_SEARCH_PAUSE_SECONDS = 0.02
 
 
 class Stage(enum.IntEnum):
@@ -159,7 +161,7 @@ class Backlog:
                 if len(entries):
                     self._add_count(stage, shard, -len(entries))
                     self.append_entries(Stage.FREED, shard, entries)
-                await asyncio.sleep(0)
+                await self.pause_search(shard)
         self.search_counts[shard] += 1
 
     def iter_unasked_entries(self, shard: int) -> Iterator[Entries]:
@@ -182,7 +184,12 @@ class Backlog:
                 self._add_count(Stage.UNIQUE, shard, -len(entries))
                 self.append_entries(Stage.SHARED, shard, entries)
                 self.set_states(entries, RecordState.SHARED)
-            await asyncio.sleep(0)
+            await self.pause_search(shard)
+
+    async def pause_search(self, shard: int) -> None:
+        """A poll or claim takes many iterations of the event loop, and must not wait for a step in each."""
+        is_long = self.counts[_UNASKED_STAGES, shard].sum() > _MIN_PAUSED_RECORD_COUNT
+        await asyncio.sleep(_SEARCH_PAUSE_SECONDS if is_long else 0)
 
     def record_saved_position(self, shard: int, ledger_position: int) -> None:
         self.saved_positions[shard] = max(self.saved_positions[shard], ledger_position)

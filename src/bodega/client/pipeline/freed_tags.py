@@ -59,7 +59,7 @@ async def fetch_overflowed_fingerprints(router: MemberRouter, backlog: Backlog, 
         while len(pending_entries) >= MAX_CLAIM_TAGS:
             parts.append(await look_up_entries(pending_entries[:MAX_CLAIM_TAGS]))
             pending_entries = pending_entries[MAX_CLAIM_TAGS:]
-        await asyncio.sleep(0)
+        await backlog.pause_search(shard)
     if len(pending_entries):
         parts.append(await look_up_entries(pending_entries))
     return b"".join(parts)
