@@ -12,8 +12,7 @@ are now splits in any spelling, and so is a capitalized word beside a lower-case
 
 **Titles.** `The-Great-Train-Robbery.jsonl` beside `The-Turing-Test.jsonl` is refused, and that stays. The same two files could be a training and a test split, so the
 directory is ambiguous. Naming the files, as an unquoted shell glob does, reads them.
-The second fix also refused `The Train.txt` beside `The Test.txt`, and `Teacher Training/` beside `Teacher Evaluation/`, which 0.3.0 read, as its tester showed. Now a capitalized word after a space
-in the name of a directory or a `.txt` file is part of a title, unless `set`, `data` or `split` follows it. And only a name that starts with `train` makes all other capitalized words count.
-So `Wiki Train.txt` beside `Wiki Test.txt` is read, as in 0.3.0: no rule on names can tell it from the titles.
+The second fix also refused `The Train.txt` beside `The Test.txt`, which 0.3.0 read, as its tester showed. A `.txt` name of an article and one capitalized word is now a title.
+Taking every capitalized word after a space for a title failed: another tester then trained `IMDB Test/` beside `IMDB Train/`. No rule on names can tell those from `Teacher Training/` and `Teacher Evaluation/`, so both pairs are refused.
 
 **Tests.** `test_source_paths.py`, with hand-written table layouts. **Cost.** A few `stat` calls per directory.

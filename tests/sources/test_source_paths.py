@@ -40,6 +40,10 @@ def test_the_parent_of_a_link_is_that_of_its_target(source):
         ("News Train Set/a.txt", "News Test Set/b.txt"),
         ("news train.txt", "news test.txt"),
         ("wiki_train.txt", "wiki_Test.txt"),
+        ("01 Train/a.txt", "02 Test/b.txt"),
+        ("News Train/a.txt", "News Test/b.txt"),
+        ("News Train.txt", "News Test.txt"),
+        ("wiki_train.txt", "Test_data/b.txt"),
         ("trainset.txt", "testset.txt"),
         ("Train/a.txt", "Test/a.txt"),
         ("train/dev-docs.txt", "test/dev-docs.txt"),
@@ -57,9 +61,6 @@ def test_splits_are_found_in_any_case_and_above_other_words(names):
     [
         ["The_Acid_Test.txt", "The_Train/1.txt", "Train_Robbery.txt"],
         ["The Test.txt", "The Train.txt"],
-        ["Staff Evaluation 2021.txt", "Staff Training 2019.txt"],
-        ["Teacher Evaluation/b.txt", "Teacher Training/a.txt"],
-        ["essays/The-Turing-Test.txt", "poems/night-train.txt"],
     ],
 )
 def test_capitalized_titles_are_not_splits(names):

@@ -30,13 +30,11 @@ _DECLARED_SPLIT = re.compile(r"^[ -]*split: *[\"']?([\w.]+)", re.MULTILINE)
 _SPLIT_WORDS = "training|train|validation|valid|val|dev|testing|test|evaluation|eval"
 _SPLIT_IN_PATH = re.compile(rf"(?<![^-._/\d])({_SPLIT_WORDS})(?=[-._/\d])")
 _SPLIT_IN_NAME = re.compile(rf"(?i:{_SPLIT_WORDS})(?=[^a-z]|set|data)")
-_TRAINING_NAME = re.compile(r"/train(ing)?[-._/\d]")
 _NAME_END = re.compile(r"[./]")
 _NON_LETTERS = re.compile(r"[-_ \d]")
 # A name of one word, or that of a file other than .txt. Elsewhere a capitalized word is part of a title.
 _CASELESS_NAME = re.compile(r"/[A-Za-z]+\d*(?=[./])|/(?![^/]*\.txt)[^/]*$")
-# A capitalized word after a space is part of a title in the name of a directory or a .txt file.
-_TITLE_WORD = re.compile(r"(?<= )[A-Z][a-z]++(?!(?i:[-_ ]?(set|data|split)))(?=[^/]*(/|\.txt))")
+_TITLE_PREFIX = re.compile(r"(The|An?) ")  # Before a capitalized word that ends the name of a .txt file.
 _GLOB_REMEDY = "name the files to train, or pass one glob for each split to train"
 
 
@@ -55,7 +53,7 @@ class _DatasetMetadata(msgspec.Struct):
 def check_split_names(directory: str, relative_paths: Sequence[str]) -> None:
     """Refuse a directory that has both training and held-out files."""
     paths = [_CASELESS_NAME.sub(lambda match: match[0].lower(), path) for path in relative_paths]
-    if any(map(_TRAINING_NAME.search, relative_paths)):
+    if any(split.startswith("train") for split in _find_splits(_SPLIT_IN_PATH, relative_paths)):
         paths = list(map(str.lower, paths))  # Beside a conventional training split, no word is a title.
     # Directories are also checked alone, since a word in a file's name would hide theirs.
     directories = {os.path.dirname(path) + os.sep for path in paths}
@@ -73,9 +71,9 @@ def _group_sibling_splits(paths: Iterable[str]) -> Iterable[list[str]]:
     groups: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
     for path in paths:
         for match in _SPLIT_IN_NAME.finditer(path):
-            if (title_word := _TITLE_WORD.match(path, match.start())) and title_word[0] == match[0]:
-                continue
             directory, prefix = os.path.split(path[: match.start()])
+            if _TITLE_PREFIX.fullmatch(prefix) and path.startswith(f"{match[0].title()}.txt", match.start()):
+                continue
             suffix = _NAME_END.split(path[match.end() :])[0]
             groups[directory, _NON_LETTERS.sub("", prefix + suffix).lower()].add(match[0].lower())
     return map(sorted, groups.values())
