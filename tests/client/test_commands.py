@@ -281,7 +281,10 @@ POOL_TRAINER_SOURCE = """
 import multiprocessing, os, signal, time
 import numpy as np
 
-def run_step(command_pid):
+def run_step(command_pid, ignores_sigterm=False):
+    if ignores_sigterm:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    time.sleep(1)
     os.{signal_function}(command_pid, signal.SIGTERM)
     time.sleep(7)
 
@@ -299,6 +302,7 @@ def train(weights, batches):
     ("signal_function", "step", "is_submitted"),
     [
         ("killpg", "pool.map(run_step, [os.getpid()])", False),
+        ("killpg", "pool.apply(run_step, [os.getpid(), True])", True),
         ("kill", "pool.map(run_step, [os.getpid()])", True),
         ("killpg", "multiprocessing.pool.ThreadPool(1).map(run_step, [os.getpid()])", True),
     ],

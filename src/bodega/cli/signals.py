@@ -1,8 +1,10 @@
 """Signal handling for commands that start other processes."""
 
 import asyncio
+import collections
 import contextlib
 import logging
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -13,6 +15,7 @@ import traceback
 from collections.abc import Callable, Coroutine, Iterator
 from multiprocessing import resource_tracker
 from multiprocessing.pool import ThreadPool
+from multiprocessing.process import BaseProcess
 from types import FrameType
 from typing import Any, TypeVar
 
@@ -24,6 +27,7 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _WORKER_WAIT_TIMEOUT_SECONDS = 5.0
+_WORKER_SAMPLE_COUNT, _WORKER_SAMPLE_SECONDS = 10, 0.02
 
 
 def run_until_signalled(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
@@ -107,12 +111,20 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
     """
 
     def watch_calls() -> None:
-        if sentinel.wait() != -signal.SIGTERM:
+        # `Pool` may forget a dead worker before the sentinel has died, hence several samples.
+        samples: collections.deque[list[BaseProcess]] = collections.deque(maxlen=_WORKER_SAMPLE_COUNT)
+        while sentinel.poll() is None:
+            # `active_children` would reap processes, which races with the trainer's `join`.
+            samples.append(list(multiprocessing.process._children))  # type: ignore[attr-defined]
+            time.sleep(_WORKER_SAMPLE_SECONDS)
+        if sentinel.returncode != -signal.SIGTERM:
             return
         previous_frames: set[FrameType] = set()
         while not ((frames := _list_multiprocessing_frames()) & previous_frames and is_stopping()):
             previous_frames = frames
             time.sleep(_WORKER_WAIT_TIMEOUT_SECONDS)
+        if not any(_has_failed(worker) for sample in samples for worker in sample):
+            return
         logger.error(
             "SIGTERM also ended the trainer's workers, for which multiprocessing still waits; exiting. "
             "To let the trainer finish, signal the command alone (KillMode=mixed under systemd)"
@@ -131,6 +143,13 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
             sentinel.kill()  # A forked worker may hold its pipe open.
 
 
+def _has_failed(worker: BaseProcess) -> bool:
+    try:
+        return bool(worker.exitcode)
+    except ValueError:  # The trainer has closed it.
+        return False
+
+
 def _list_multiprocessing_frames() -> set[FrameType]:
     """Return each thread's innermost one. Daemon threads are left out, since those of a pool always wait."""
     current_frames, frames = sys._current_frames(), set()
@@ -140,7 +159,8 @@ def _list_multiprocessing_frames() -> set[FrameType]:
         for frame, _ in traceback.walk_stack(current_frames[thread.ident]):
             if frame.f_globals.get("__package__") == "multiprocessing":
                 # A result that a ThreadPool owes depends on no process.
-                if not isinstance(getattr(frame.f_locals.get("self"), "_pool", None), ThreadPool):
+                owner = frame.f_locals.get("self")
+                if ThreadPool not in (type(owner), type(getattr(owner, "_pool", None))):
                     frames.add(frame)
                 break
     return frames
