@@ -22,7 +22,8 @@ That is tested by collating again with the same random numbers, from the global 
 - Replacing only `input_ids` took an item whose prompt was truncated for a dropped one: 9 of 45 records were trained two or three times. Refusing such items covered only strings and nested tokens.
   Completions held as bytes, a `uint16` array or an object were still trained twice.
 - Calling the collator again overwrote a batch in a preallocated tensor, so that 11 of 45 records were trained twice and 11 never. The batch is now copied first.
-- A packer that keeps its remainder passed if its batch was empty or had a row per item. Its row count must now repeat in eight calls.
+- A packer that keeps its remainder passed if its batch was empty or had a row per item. Others passed when one further call repeated the batch or its shape by chance.
+  The batch must now repeat twice in a row, or its size in eight calls. Of 4,000 random packers with blocks of 2 to 24 tokens, 184 had been accepted with wrong tokens; now none is.
 - Restoring only the global generators refused collators that mask or crop with their own, and lost records with a packer that shuffles with its own.
 - Declining an empty batch unless its pass had trained something declined a packer's valid first batch. With `batch_size=1` it offered filtered records again: 92 and 105 tasks instead of about 32.
 
@@ -39,4 +40,5 @@ That is tested by collating again with the same random numbers, from the global 
 **Tests.** `tests/integrations/test_collation.py`, and `test_records_that_the_collator_drops_are_declined`.
 
 **Cost.** None for the default collator. Otherwise a copy of the batch, a search for generators and for each item's tokens, a call and a hash per item of an untokenized batch other than images, and two to six calls per doubtful item.
+A batch with a doubtful item takes one more call, or up to 16 if it is not repeatable, which the following figures do not include.
 For batches of 16 on a shared machine, a collator that pads took 2.1 ms instead of 0.9 ms, one that tokenizes and pads 22 ms instead of 6.9 ms, one that tokenizes and flattens 78 ms instead of 3.7 ms, and an empty batch of texts 84 ms instead of 4.3 ms.

@@ -422,6 +422,61 @@ def test_packer_that_keeps_its_remainder_is_refused(block_size):
         list(batches)
 
 
+def filter_short_items(collate_items, items):
+    return collate_items([item for item in items if len(item["input_ids"]) > 2])
+
+
+@pytest.mark.parametrize(
+    ("collate_items", "short_ids"),
+    [
+        (truncate_items, [16, 17]),
+        (pack_items, [11, 12]),
+        (pad_items, [0]),
+        (pack_items, [0]),
+        (lambda items: pad_items(list(map(dict, items * 2))), [11, 12]),
+    ],
+)
+def test_filtered_item_is_left_out_although_its_tokens_occur_in_the_batch(collate_items, short_ids):
+    items = [{"input_ids": ids} for ids in ([5, 6, 7], short_ids, list(range(10, 18)))]
+    batch = collate_batch(functools.partial(filter_short_items, collate_items), items, [0, 1, 2])
+    assert (batch.indexes, batch.rejected_indexes) == ([0, 2], [1])
+
+
+@pytest.mark.parametrize(
+    "collate_items", [pad_items, truncate_items, transpose_items, DataCollatorWithFlattening()]
+)
+def test_filter_is_exact_for_items_with_few_distinct_tokens(collate_items):
+    generator = random.Random(0)
+    for _ in range(300):
+        lengths = [generator.randint(1, 7) for _ in range(generator.randint(1, 5))] + [4]
+        items = [{"input_ids": generator.choices(range(4), k=length)} for length in lengths]
+        indexes = list(range(len(items)))
+        batch = collate_batch(functools.partial(filter_short_items, collate_items), items, indexes)
+        assert batch.indexes == [index for index in indexes if lengths[index] > 2], items
+
+
+def test_collator_that_is_not_repeatable_may_pad_whole_items():
+    padding_counts = itertools.count()
+
+    def collate_items(items):
+        return torch.tensor([*itertools.chain(*items), *[0] * next(padding_counts)])
+
+    assert collate_batch(collate_items, [[5, 6, 7], [6]], [0, 1]).indexes == [0, 1]
+
+
+@pytest.mark.parametrize(("item_size", "block_size"), [(4, 3), (4, 6), (4, 7), (6, 5)])
+def test_packer_of_tokens_is_refused_at_its_first_remainder(item_size, block_size):
+    tokens = []
+
+    def collate_items(items):
+        tokens.extend(itertools.chain(*items))
+        blocks = [tokens.pop(0) for _ in range(len(tokens) - len(tokens) % block_size)]
+        return torch.tensor(blocks).view(-1, block_size)
+
+    with pytest.raises(bodega.InputError, match="keeps no tokens"):
+        collate_batch(collate_items, [[10 * index] * item_size for index in range(4)], [0, 1, 2, 3])
+
+
 def test_one_of_two_equal_items_may_be_left_out():
     assert collate_batch(pack_items, [{"input_ids": [1] * 4} for _ in range(3)], [0, 1, 2]).indexes == [0, 1]
 

@@ -176,6 +176,16 @@ def test_collator_may_crop_by_a_generator_that_it_creates_in_each_call():
         ]
 
 
+def test_quoted_item_is_left_out_by_a_filter_that_is_not_repeatable():
+    padding_counts = itertools.count(1)
+
+    def collate_items(items):
+        return torch.tensor([item + [0] * next(padding_counts) for item in items if len(item) > 1])
+
+    batch = collate_batch(collate_items, [[5, 6, 7], [0]], [0, 1])
+    check_gap(batch.indexes == [0], f"indexes={batch.indexes}")
+
+
 def test_packer_may_keep_a_part_of_its_last_item_for_the_next_call():
     tokens = []
 

@@ -86,11 +86,23 @@ class _CollatorProbe:
             return [], positions if self._accepts_copies(self._select_items(positions)) else []
         tokens = {position: find_tokens(self._items[position]) for position in positions}
         batch_tokens = find_tokens(data)
-        if not (suspects := _list_unmatched_positions(tokens, batch_tokens)):
+        suspects = _list_unmatched_positions(tokens, batch_tokens)
+        is_whole = not suspects
+        if len(suspects) < len(positions) and not _has_ordered_rows(data, self._items):
+            item_bytes = b"|".join(ids.tobytes() for ids in tokens.values())
+            matched = [  # A collator may repeat an item that quotes another one.
+                position
+                for position in positions
+                if position not in suspects and item_bytes.count(tokens[position].tobytes()) == 1
+            ]
+            suspects = sorted(set(positions) - self._confirm_matches(matched, batch_tokens))
+        if not suspects:
             return positions, []
         row_counts = set(_iter_row_counts(data))
         has_row_per_item = any(count and count % len(positions) == 0 for count in row_counts)
         if has_row_per_item and self._has_rows_of_each_item(data, list(tokens.values())):
+            if not self._repeats_tokens(batch_tokens) and not self._repeats_row_count(data):
+                raise _create_state_error(len(positions), _get_shape(data))
             return self._remove_replaced_positions(data, positions), []
         if (digest := _serialize_batch(data)) is None:
             return positions, []
@@ -108,7 +120,12 @@ class _CollatorProbe:
         }
         if len(absent) < len(kept) or (batch_tokens is not None and not token_count):
             kept = [position for position in kept if position not in absent]
-        if self._compute_digest(self._items) != digest:
+        # A packer that keeps its remainder returns the same batch periodically, but not twice in a row.
+        if any(self._compute_digest(self._items) != digest for _ in range(2)):
+            if is_whole and not _list_unmatched_positions(
+                tokens, find_tokens(self.try_collator(self._items))
+            ):
+                return positions, []
             item_tokens = [ids for ids in tokens.values() if ids is not None]
             has_all_tokens = item_tokens and token_count >= sum(map(np.size, item_tokens))
             is_flat = item_tokens and np.ndim(batch_tokens) == 1
@@ -123,6 +140,17 @@ class _CollatorProbe:
             if self._compute_digest(self._select_items([position, *kept])) != digest
             or self._accepts_alone(self._items[position], token_count)
         ]
+
+    def _confirm_matches(self, positions: list[int], batch_tokens: Any) -> set[int]:
+        """Return the positions whose match follows a change of the item, unlike one in padding or a quote."""
+        items, tokens, batch_bytes = list(self._items), {}, batch_tokens.tobytes()
+        for position in positions:
+            replacement = replace_tokens(items[position])
+            if (ids := find_tokens(replacement)) is not None and ids.tobytes() not in batch_bytes:
+                items[position], tokens[position] = replacement, ids
+        # Beside an item that is not in the batch as a whole, a match may lie in that item's changed tokens.
+        unmatched = _list_unmatched_positions(tokens, find_tokens(self.try_collator(items)))
+        return set() if unmatched else set(tokens)
 
     def _has_rows_of_each_item(self, data: Any, tokens: list[Any]) -> bool:
         """The items divide the row count of `data`, which fillers, windows or blocks may also cause."""
@@ -165,16 +193,21 @@ class _CollatorProbe:
             )
             for suspect in suspects
         ]
+        repeated_shapes = {_get_shape(self.try_collator(self._items)) for _ in range(_REPEAT_COUNT)}
         has_item_axis = any(
             length == len(positions)
+            and all(other[axis : axis + 1] == (length,) for other in repeated_shapes)
             and all(other[axis : axis + 1] in ((length - 1,), ()) for other in shapes)
             for axis, length in enumerate(shape)
         )
         is_always_smaller = all(not other or math.prod(other) < math.prod(shape) for other in shapes)
-        if not has_item_axis and not (
-            is_always_smaller and _get_shape(self.try_collator(self._items)) == shape
-        ):
+        if not has_item_axis and not (is_always_smaller and repeated_shapes == {shape}):
             raise _create_state_error(len(positions), shape)
+
+    def _repeats_tokens(self, batch_tokens: Any) -> bool:
+        return batch_tokens is None or np.array_equal(
+            batch_tokens, find_tokens(self.try_collator(self._items))
+        )
 
     def _repeats_row_count(self, data: Any) -> bool:
         """A packer that keeps its remainder for the next call returns another block sooner or later."""
