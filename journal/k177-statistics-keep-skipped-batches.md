@@ -5,11 +5,13 @@ A model comparing the guide with the promises found it. A skipped step's records
 **Cause.** The forward pass updates the statistics, before anyone knows whether a step follows.
 
 **Fix.** `iter_steps` and `train_task` copy BatchNorm's buffers before each step's batches, and restore them if the step trains nothing (`integrations/running_statistics.py`).
-That happens when the iteration ends, not at the submission, which would undo a recalibration after the loop. `load_weights` invalidates the copies, because a generator may be closed late.
+
+**Attempt that failed.** Restoring them when the loop's generator is closed. After `break`, a variable may hold it until the trainer has recalibrated the statistics, which was then undone. Restoring at the submission would do the same.
 
 **What remains** (`tests/integrations/test_known_gaps.py`).
 
 - A step that applies only some of its batches keeps the statistics of all. Restoring them would stop all updates in a loop that skips a batch in every step.
+- An iteration of `iter_steps` that ends by `break` or an exception keeps its batches, for that reason. A TorchScript layer is not recognized (no test).
 - A loop over `iter_batches` may mark a batch as untrained after later forward passes, and need not show its model to the client.
 
 Other buffers are left alone: a loop may decide by a counter or a mean loss whether to skip, and would then skip for ever.

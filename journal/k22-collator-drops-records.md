@@ -36,6 +36,7 @@ That is tested by collating again with the same random numbers, from the global 
   So can one that drops a random item. A second call shows nothing about the first, since its random numbers cannot be repeated. A generator that is created once works.
 - A packer that keeps its remainder is refused, although 0.3.0 accepted it. Its buffer is not empty when the task is submitted. If those tokens' record is done, they are lost when the member stops.
   If it is offered again, they are trained twice. The client can neither empty the buffer nor undo what its own calls have added, so it has no correct mark for that record. `split_row` can cut the windows instead.
+- Such a packer looks like a truncation while its remainder is small. With items of 129 tokens and blocks of 64 or 128, its first four batches often passed.
 
 **Tests.** `tests/integrations/test_collation.py`, and `test_records_that_the_collator_drops_are_declined`.
 

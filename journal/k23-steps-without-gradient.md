@@ -16,6 +16,7 @@ A missing batch goes to a later task, and a missing row is declined. A row is ta
 - PyTorch's `_current_graph_task_execution_order` fails an internal assertion in a parameter's hook, so the graph is walked from its roots.
 - Counting passes alone took one pass over a copied list for a pass over all of it: a model testing it lost 22 of 132 records. It also refused a pass per concatenated slice, and a separate pass for a regularizer.
 - Comparing only a batch's first field lost 9 of 45 records when that field had the labels.
+- Judging by one input declined 15 of 45 trained records that only lacked an optional image. No row is now taken as missing if another input has one of its fields.
 - Ordinary forward hooks broke `torch.jit.script` of the model and of its copies, so they are hidden from both.
 - Counting the nodes outside the graph finds a discarded forward pass, but refused a model that `torch.compile` had just traced. That test is now skipped in an iteration that compiles.
 

@@ -147,6 +147,12 @@ def skip_one_batch_of_a_step(task, model):
         optimizer.step()
 
 
+def break_before_the_step(task, model):
+    for (ids,) in iter_steps(*start_task(task, model), batch_size=5):
+        model(ids)
+        break
+
+
 def skip_batches_of_a_plain_loop(task, model):
     load_weights(task, model)
     for batch in task.iter_batches(5):
@@ -154,7 +160,9 @@ def skip_batches_of_a_plain_loop(task, model):
         batch.mark_untrained()
 
 
-@pytest.mark.parametrize("train_task", [skip_one_batch_of_a_step, skip_batches_of_a_plain_loop])
+@pytest.mark.parametrize(
+    "train_task", [skip_one_batch_of_a_step, break_before_the_step, skip_batches_of_a_plain_loop]
+)
 def test_statistics_do_not_keep_skipped_batches(client, train_task):
     train_task(task := next(client.iter_tasks()), model := NormalizingModel())
     untrained_count = 5 * int(model.normalization.num_batches_tracked) - task.record_count
@@ -184,6 +192,18 @@ def test_quoted_item_is_left_out_by_a_filter_that_is_not_repeatable():
 
     batch = collate_batch(collate_items, [[5, 6, 7], [0]], [0, 1])
     check_gap(batch.indexes == [0], f"indexes={batch.indexes}")
+
+
+def test_packer_with_a_small_remainder_is_refused_at_its_first_batch():
+    tokens = []
+
+    def collate_items(items):
+        tokens.extend(itertools.chain(*items))
+        return torch.tensor([[tokens.pop(0) for _ in range(64)] for _ in range(len(tokens) // 64)])
+
+    with contextlib.suppress(bodega.InputError):
+        collate_batch(collate_items, [list(range(65))], [0])
+        check_gap(not tokens, f"the packer has kept {len(tokens)} tokens")
 
 
 def test_packer_may_keep_a_part_of_its_last_item_for_the_next_call():

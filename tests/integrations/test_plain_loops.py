@@ -4,6 +4,7 @@
 import concurrent.futures
 import contextlib
 import functools
+import gc
 import itertools
 import subprocess
 import sys
@@ -496,4 +497,16 @@ def test_optimizers_with_local_parameters_may_share_the_model(counting_run, opti
             learner.optimizer = next(optimizers)
             learner.train_rows(batch.rows)
         submit_weights(task, model)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
+def test_local_parameter_may_be_freed_before_the_submission(counting_run):
+    with counting_run.create_client() as client:
+        for task in client.iter_tasks(23):
+            load_weights(task, model := (learner := Learner()).model)
+            learner.optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1)), model.counts], lr=1)
+            train_each_batch(task, learner)
+            del learner
+            gc.collect()
+            submit_weights(task, model)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT

@@ -314,6 +314,17 @@ def test_late_prefetcher_is_refused_if_the_label_is_the_first_field(loop):
         loop.train_steps(prefetch_steps(steps, list))
 
 
+@pytest.mark.parametrize("names", [("image", "ids"), ("prompt", "image")])
+def test_row_counts_without_its_optional_field(loop, names):
+    load_weights(loop.task, loop.model)
+    loop.model.forward = lambda *_: -loop.model.counts.mean()
+    dataset = TaskDataset(loop.task, lambda row: {"ids": row["id"], "image": 100 + row["id"], "prompt": -1})
+    for (batch,) in iter_steps(dataset, loop.optimizer, batch_size=5):
+        loop.model(*(batch[name][name == "image" :] for name in names)).backward()
+        loop.optimizer.step()
+    assert loop.task.record_count == RECORD_COUNT
+
+
 def test_batch_sampler_chooses_the_batches(counting_run, loop):
     loop.train_steps(iter_steps(loop.dataset, loop.optimizer, batch_size=5, batch_sampler=[[3], [0, 7]]))
     assert loop.submit_and_finish() == 3
@@ -327,22 +338,20 @@ def test_statistics_have_only_the_batches_of_applied_steps(loop):
         loss = loop.compute_loss(ids)
         if index == 1:
             continue
-        if index == 5:
-            break
         scaler.scale(loss * (torch.inf if index == 3 else 1)).backward()
         scaler.step(loop.optimizer)
         scaler.update()
         trained_ids += [] if index == 3 else ids.tolist()
-    assert (loop.task.record_count, loop.model.normalization.num_batches_tracked) == (15, 3)
-    assert loop.model.normalization.running_mean.item() == pytest.approx(sum(trained_ids) / 15)
+    assert (loop.task.record_count, loop.model.normalization.num_batches_tracked) == (35, 7)
+    assert loop.model.normalization.running_mean.item() == pytest.approx(sum(trained_ids) / 35)
 
 
 @pytest.mark.parametrize("loop", [NormalizingModel], indirect=True)
-def test_loop_that_is_closed_after_load_weights_leaves_the_statistics(loop):
+def test_loop_that_is_closed_after_a_recalibration_leaves_the_statistics(loop):
     loop.compute_loss(next(steps := loop.iter_steps())[0])
-    load_weights(next(loop.client.iter_tasks()), loop.model)
+    torch.optim.swa_utils.update_bn([torch.tensor([7, 9])], loop.model)
     steps.close()
-    assert loop.model.normalization.num_batches_tracked == 1
+    assert loop.model.normalization.running_mean == 8
 
 
 class ScriptableModel(CountingModel):

@@ -3,7 +3,7 @@
 import collections
 import weakref
 from collections.abc import Callable
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 from bodega.client.parameter_set import ParameterSet, combine_digests
 
@@ -52,10 +52,9 @@ class CheckpointDetector:
     def is_loaded(self, tensor_digests: list[bytes]) -> bool:
         return self._loaded_tensor_digests.issuperset(tensor_digests) and not self._is_initial(tensor_digests)
 
-    def compute_model_mask(self, parameters: list[Any]) -> list[bool]:
-        """Return for each of `parameters` whether it is in a model of `load_weights`."""
-        ids = {id(parameter) for getter in self._parameter_getters for parameter in getter().list_live()}
-        return [id(parameter) in ids for parameter in parameters]
+    def list_model_ids(self) -> set[int]:
+        """Return the ids of the parameters of the models of `load_weights`."""
+        return {id(parameter) for getter in self._parameter_getters for parameter in getter().list_live()}
 
     def _is_initial(self, tensor_digests: list[bytes]) -> bool:
         return self._initial_tensor_digests.issuperset(tensor_digests)

@@ -43,9 +43,9 @@ class _WeightHistory:
         self.last_step_number = 0
         self._checkpoints = checkpoints
         self._task_chains = task_chains
-        self._model_digest = b""  # Of the parameters in `_model_mask`, if there are any.
-        self._model_mask = checkpoints.compute_model_mask(parameters)
-        self.overlaps_task_model = any(self._model_mask)
+        self._model_digest = b""  # Of the parameters in `_model_ids`, if there are any.
+        self._model_ids = checkpoints.list_model_ids().intersection(map(id, parameters))
+        self.overlaps_task_model = bool(self._model_ids)
         self.is_delta_source = False  # The latest delta was computed from one of these states.
         self.is_stepped_by_reader = False  # In the thread or asyncio task that reads the records.
         self._digest = b""
@@ -57,10 +57,12 @@ class _WeightHistory:
 
     def observe_weights(self, step_number: int | None = None) -> bool:
         """Return whether the weights have changed. `step_number` is that of a step that has just run."""
+        live_parameters = self.parameters.list_live()
         tensor_digests = self.parameters.compute_tensor_digests()
         previous_digest, self._digest = self._digest, combine_digests(tensor_digests)
         if self.overlaps_task_model:  # A checkpoint may lack the optimizer's other parameters.
-            tensor_digests = list(itertools.compress(tensor_digests, self._model_mask))
+            mask = (id(parameter) in self._model_ids for parameter in live_parameters)
+            tensor_digests = list(itertools.compress(tensor_digests, mask))
         self._model_digest = combine_digests(tensor_digests)
         if step_number is None:
             if self._digest not in self._chains:
@@ -71,11 +73,8 @@ class _WeightHistory:
             self.last_step_number = step_number
             self._checkpoints.record_state(tensor_digests, None)
         self._task_chains.setdefault(self._model_digest, self._chains[self._digest])
-        if (
-            self._digest not in self._changes
-            and len(live := self.parameters.list_live()) == self._parameter_count
-        ):
-            self._changes[self._digest] = self._sample.hash_change(live)
+        if self._digest not in self._changes and len(live_parameters) == self._parameter_count:
+            self._changes[self._digest] = self._sample.hash_change(live_parameters)
         return previous_digest not in (b"", self._digest)
 
     def observe_delta(self, arrays: list[Any], is_delta_zero: Callable[[], bool]) -> bool:

@@ -101,7 +101,8 @@ class _CollatorProbe:
         row_counts = set(_iter_row_counts(data))
         has_row_per_item = any(count and count % len(positions) == 0 for count in row_counts)
         if has_row_per_item and self._has_rows_of_each_item(data, list(tokens.values())):
-            if not self._repeats_tokens(batch_tokens) and not self._repeats_row_count(data):
+            is_repeatable = self._repeats_tokens(batch_tokens) or self._repeats_row_count(data)
+            if not (is_repeatable or (is_whole and self._has_whole_items(tokens))):
                 raise _create_state_error(len(positions), _get_shape(data))
             return self._remove_replaced_positions(data, positions), []
         if (digest := _serialize_batch(data)) is None:
@@ -122,9 +123,7 @@ class _CollatorProbe:
             kept = [position for position in kept if position not in absent]
         # A packer that keeps its remainder returns the same batch periodically, but not twice in a row.
         if any(self._compute_digest(self._items) != digest for _ in range(2)):
-            if is_whole and not _list_unmatched_positions(
-                tokens, find_tokens(self.try_collator(self._items))
-            ):
+            if is_whole and self._has_whole_items(tokens):
                 return positions, []
             item_tokens = [ids for ids in tokens.values() if ids is not None]
             has_all_tokens = item_tokens and token_count >= sum(map(np.size, item_tokens))
@@ -203,6 +202,10 @@ class _CollatorProbe:
         is_always_smaller = all(not other or math.prod(other) < math.prod(shape) for other in shapes)
         if not has_item_axis and not (is_always_smaller and repeated_shapes == {shape}):
             raise _create_state_error(len(positions), shape)
+
+    def _has_whole_items(self, tokens: dict[int, Any]) -> bool:
+        """Return whether a further batch has each of `tokens` as one sequence."""
+        return not _list_unmatched_positions(tokens, find_tokens(self.try_collator(self._items)))
 
     def _repeats_tokens(self, batch_tokens: Any) -> bool:
         return batch_tokens is None or np.array_equal(

@@ -4,6 +4,7 @@ Rows are compared by value, so it does not matter how the loop copies, moves, sp
 Nothing is known if it changes their values, or computes its loss without calling the model.
 """
 
+import collections
 import contextlib
 import functools
 import threading
@@ -145,7 +146,20 @@ class ModelCalls:
         # Labels may omit a first token.
         all_fields += [_Rows(field.keys[:, 1:], None) for field in all_fields if field is not None]
         has_known_inputs = all(all(_match_rows(rows, all_fields)) for rows in inputs)
-        return missing if has_known_inputs and self.has_only_rows_of(self.batches) else None
+        if not has_known_inputs or any(self._needs_rows(rows, missing) for rows in inputs):
+            return None
+        return missing if self.has_only_rows_of(self.batches) else None
+
+    def _needs_rows(self, input_rows: _Rows | None, rows: set[Row]) -> bool:
+        """Return whether an input has a field of one of `rows`, which then only lacks an optional field."""
+        verdicts = []
+        for column in _iter_columns(self.batches):
+            if all(matches := _match_rows(input_rows, column)):
+                counts = collections.Counter(map(frozenset, matches))
+                verdicts.append(
+                    any(group & rows and count > len(group - rows) for group, count in counts.items())
+                )
+        return bool(verdicts) and all(verdicts)
 
     def has_only_rows_of(self, batches: list[Any]) -> bool:
         """Return whether there is a call, and the first input of each has only rows of `batches`."""

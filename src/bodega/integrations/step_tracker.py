@@ -179,9 +179,9 @@ class StepTracker:
         optimizer.zero_grad()
         self._step = step = _Step(dataset, batches, count_tokens, list_parameters(optimizer))
         number = self._prefetch_detector.start_iteration(step.calls.batches)
+        initial_item_count = dataset.trained_item_count
         self._statistics.save_snapshot()
         with contextlib.ExitStack() as cleanup:
-            cleanup.callback(self._restore_statistics, dataset, dataset.trained_item_count)
             cleanup.callback(step.monitor.close)
             cleanup.callback(setattr, self, "_step", None)
             if self._model is not None:
@@ -193,8 +193,7 @@ class StepTracker:
                 cleanup.callback(self._accelerate_state._remove_dataloader, step.iteration)
             record_read = functools.partial(self._prefetch_detector.record_read, number)
             yield BatchList([batch.data for batch in batches], step.iteration, record_read)
-
-    def _restore_statistics(self, dataset: TaskDataset, initial_item_count: int) -> None:
+        # Not after `break`: the generator may be closed only once the trainer has recalibrated them.
         if dataset.trained_item_count == initial_item_count:
             self._statistics.restore_snapshot()
 

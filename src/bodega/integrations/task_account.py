@@ -13,7 +13,6 @@ from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
 from bodega.integrations.model_calls import HOOK_ID, ModelHook
 from bodega.integrations.model_tensors import list_trainable_parameters
-from bodega.integrations.running_statistics import invalidate_snapshots
 
 _READ_BATCH_SIZE = 256
 
@@ -114,7 +113,6 @@ def get_account(task: AnyTask) -> TaskAccount:
 def record_loaded_model(task: AnyTask, model: torch.nn.Module) -> None:
     """Call this on every rank once `model` has the task's initial weights."""
     model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
-    invalidate_snapshots(model)
     account = get_account(task)
     account.has_fresh_weights = True
     account.models.append(weakref.ref(model))
