@@ -500,11 +500,14 @@ def test_optimizers_with_local_parameters_may_share_the_model(counting_run, opti
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
-def test_local_parameter_may_be_freed_before_the_submission(counting_run):
+@pytest.mark.parametrize("stride", [1, -1])
+def test_local_parameter_may_be_freed_before_the_submission(counting_run, stride):
     with counting_run.create_client() as client:
         for task in client.iter_tasks(23):
             load_weights(task, model := (learner := Learner()).model)
-            learner.optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1)), model.counts], lr=1)
+            learner.optimizer = torch.optim.SGD(
+                [torch.nn.Parameter(torch.ones(1)), model.counts][::stride], lr=1
+            )
             train_each_batch(task, learner)
             del learner
             gc.collect()
