@@ -14,6 +14,8 @@ A model testing that fix found three more failures of `train_task`:
 | `dispatch_batches` | The rejected indexes were truncated. | See journal/k190-dispatcher-truncates-indexes.md. |
 | Several ranks | DDP needs a backward pass on each rank. | An empty batch takes the inputs of another one of its step, from any rank. Its gradient is set to 0 and its labels are not counted. If all are empty, all ranks skip them. |
 
+**What remains** (`tests/integrations/test_known_gaps.py`). An absent window does not start its record. If `drop_last`, `max_steps` or the remainder of several ranks always omits the last record's other windows, `iter_tasks` raises after 100 empty tasks.
+
 **Tests.** `test_transform_may_return_none`, `test_transform_may_leave_out_the_batches_of_a_rank` and `test_transform_may_leave_out_whole_batches_of_an_accumulated_step`.
 
 **Cost.** A collator no longer gets `None`, so one that replaced it by a filler returns a smaller batch. With several ranks, each step has one more small exchange, and BatchNorm counts a repeated batch twice.

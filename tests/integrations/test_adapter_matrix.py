@@ -199,3 +199,8 @@ def test_training_outside_the_adapter_is_refused(tmp_path):
     assert len(load_initial_model(path).schema) == 2
     save_initial_model(create_model(modules_to_save=["1"]), path)
     assert len(load_initial_model(path).schema) == 7
+
+
+def test_frozen_embedding_may_be_shrunk(load_base_model, tmp_path):
+    (model := load_base_model()).resize_token_embeddings(20).requires_grad_(False)
+    save_initial_model(model, tmp_path / "initial.safetensors")

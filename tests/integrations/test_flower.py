@@ -267,3 +267,9 @@ def test_strategy_follows_replaced_machines(start_new_cluster, tmp_path, monkeyp
     run_command("node", "remove", cluster.path, "key-1", "key-2")
     terminate_node_processes([cluster.get_node_directory("aggregator")])
     fetch_arrays()
+
+
+def test_strategy_needs_no_home_directory(counting_run, monkeypatch):
+    monkeypatch.delenv("XDG_CACHE_HOME", raising=False)
+    with mock.patch("pathlib.Path.home", side_effect=RuntimeError):
+        run_rounds(counting_run, ThreadGrid(None), round_count=0)

@@ -245,3 +245,11 @@ def test_start_from_a_checkpoint_is_refused_without_load_weights(counting_run, c
     learner.train_rows(batch.rows)
     batch.mark_trained()
     check_done_count(counting_run, lambda: task.submit({"counts": learner.model.counts.detach().numpy()}))
+
+
+def test_last_record_is_trained_if_drop_last_leaves_only_its_absent_windows(counting_run):
+    with counting_run.create_client([0]) as client:
+        load_weights((loop := Loop(client)).task, loop.model)
+        dataset = TaskDataset(loop.task, split_row=lambda row: [None, None, row["id"]])
+        loop.train_steps(iter_steps(dataset, loop.optimizer, batch_size=2, drop_last=True))
+        check_gap(loop.task.record_count == 1, "the record is neither trained nor declined")

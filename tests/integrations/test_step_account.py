@@ -578,6 +578,15 @@ def test_checkpoint_is_recognized_beside_a_local_parameter(loop):
         submit_weights(loop.task, loop.model)
 
 
+def test_rollback_is_recognized_beside_a_local_parameter(loop):
+    local_parameter = torch.nn.Parameter(torch.zeros(1))
+    loop.optimizer = torch.optim.SGD([loop.model.counts, local_parameter], lr=1)
+    loop.optimizer.register_step_post_hook(lambda *_: local_parameter.data.add_(1))
+    load_state(loop, save_checkpoints(loop)[1])
+    with pytest.raises(bodega.InputError, match="lack optimizer steps"):
+        submit_weights(loop.task, loop.model)
+
+
 def test_mark_untrained_does_not_excuse_a_checkpoint_of_an_earlier_task(loop):
     state = save_checkpoints(loop)[1]
     submit_weights(loop.task, loop.model)

@@ -50,6 +50,7 @@ class _WeightHistory:
         self.is_stepped_by_reader = False  # In the thread or asyncio task that reads the records.
         self._digest = b""
         self._chains: dict[bytes, _StepChain] = {self._digest: None}
+        self._model_chains: dict[bytes, _StepChain] = {}  # The latest one of each `_model_digest`.
         self._parameter_count = len(parameters)
         self._sample = ChangeSample(parameters)
         self._changes: dict[bytes, frozenset[bytes]] = {}  # `hash_change` of each state.
@@ -72,6 +73,7 @@ class _WeightHistory:
             self._step_results.add(self._digest)
             self.last_step_number = step_number
             self._checkpoints.record_state(tensor_digests, None)
+        self._model_chains[self._model_digest] = self._chains[self._digest]
         self._task_chains.setdefault(self._model_digest, self._chains[self._digest])
         if self._digest not in self._changes and len(live_parameters) == self._parameter_count:
             self._changes[self._digest] = self._sample.hash_change(live_parameters)
@@ -92,6 +94,8 @@ class _WeightHistory:
     def _record_assignment(self, tensor_digests: list[bytes], previous_digest: bytes) -> _StepChain:
         """Return the steps of a new state that is no result of this optimizer's step."""
         checkpoints, chain = self._checkpoints, self._chains[previous_digest]
+        if self._model_digest in self._model_chains:  # Only the optimizer's other parameters differ.
+            return self._model_chains[self._model_digest]
         if self._model_digest in self._task_chains:  # Another optimizer of this task has had it.
             is_start = self.overlaps_task_model and not chain
             return self._task_chains[self._model_digest] if is_start else chain
@@ -110,6 +114,7 @@ class _WeightHistory:
     def clear_steps(self) -> None:
         self.observe_weights()
         self._chains[self._digest] = self._task_chains[self._model_digest] = None
+        self._model_chains = {self._model_digest: None}
         if self._changes.get(self._digest):  # The first step did not start from the task's initial weights.
             self._sample, self._changes = ChangeSample(self.parameters.list_live()), {}
 

@@ -86,15 +86,15 @@ def check_base_checkpoint(model: torch.nn.Module, frozen_tensors: NamedTensors) 
     """Raise InputError for a frozen tensor that Transformers has initialized at random."""
     base_class = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
     base: Any = next((module for module in model.modules() if isinstance(module, base_class)), None)
-    is_resized = False
+    has_grown = False
     with contextlib.suppress(OSError):  # The configuration may have come from elsewhere.
-        is_resized = bool(frozen_tensors) and _has_resized_embeddings(base)
+        has_grown = bool(frozen_tensors) and _count_added_tokens(base) > 0
     # Transformers flags the tensors that it has loaded. A copy loses the flag, and resizing keeps it.
     names = [
         f".{name.replace('.base_layer.', '.')}"
         for name, tensor in frozen_tensors.items()
         if getattr(base, "name_or_path", None)
-        and (is_resized or not hasattr(tensor, "_is_hf_initialized"))
+        and (has_grown or not hasattr(tensor, "_is_hf_initialized"))
         and (tensor != tensor.flatten()[:1]).any()
     ]
     if not names:
@@ -153,7 +153,8 @@ def _check_export(tensors: NamedTensors, metadata: dict[str, str], saved_tensors
 def _save_adapter(model: Any) -> tuple[NamedTensors, dict[str, Any]]:
     """Return the contents of the adapter's two files."""
     peft = importlib.import_module("peft")  # Not a dependency of the pytorch extra.
-    name, is_resized = _get_adapter_name(model), _has_resized_embeddings(model)
+    # PEFT's default also saves an unchanged embedding that LoRA targets, which every update would carry.
+    name, is_resized = _get_adapter_name(model), _count_added_tokens(model) != 0
     if isinstance(model, peft.PeftModel):
         with tempfile.TemporaryDirectory() as directory:
             model.save_pretrained(directory, selected_adapters=[name], save_embedding_layers=is_resized)
@@ -183,13 +184,13 @@ def _add_unwrapped_head(model: Any, state: NamedTensors, config: dict[str, Any])
         config["modules_to_save"] = [*(config["modules_to_save"] or ()), head_name]
 
 
-def _has_resized_embeddings(model: Any) -> bool:
-    """PEFT's default also saves an unchanged embedding that LoRA targets, which every update would carry."""
+def _count_added_tokens(model: Any) -> int:
+    """Return by how much the vocabulary exceeds the base checkpoint's, which may be negative."""
     config: Any = getattr(model, "config", None)
     if not getattr(config, "name_or_path", None) or not hasattr(config.get_text_config(), "vocab_size"):
-        return False
+        return 0
     base_config = type(config).from_pretrained(config.name_or_path)
-    return config.get_text_config().vocab_size != base_config.get_text_config().vocab_size
+    return config.get_text_config().vocab_size - base_config.get_text_config().vocab_size
 
 
 def _find_candidates(tensors: NamedTensors, saved_tensors: NamedTensors) -> NamedTensors:

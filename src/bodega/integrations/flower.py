@@ -153,8 +153,9 @@ class BodegaStrategy(Strategy):
         self.completed_node_ids: set[int] = set()
         self._strategy = strategy
         self._credentials = load_credentials(credentials)
-        # It is no slot of a client, so it needs no lock.
-        self._state_directory = get_default_state_directory(self._credentials) / "flower-strategy"
+        self._state_directory: Path | None = None  # It is no slot of a client, so it needs no lock.
+        with contextlib.suppress(RuntimeError):  # The user has no home directory.
+            self._state_directory = get_default_state_directory(self._credentials) / "flower-strategy"
         self._model_timeout_seconds = model_timeout_seconds
         self._array_names: list[str] = []
 
@@ -219,7 +220,9 @@ class BodegaStrategy(Strategy):
         return _create_array_record(asyncio.run(self._fetch_model(min_update_number)), self._array_names)
 
     async def _fetch_model(self, min_update_number: int) -> Tensors:
-        credentials = add_saved_addresses(self._credentials, self._state_directory)
+        credentials = self._credentials
+        if self._state_directory:
+            credentials = add_saved_addresses(credentials, self._state_directory)
         router = MemberRouter(create_runtime(bind_to_run(credentials)), credentials.topology)
         try:
             async with asyncio.timeout(self._model_timeout_seconds):
@@ -227,7 +230,7 @@ class BodegaStrategy(Strategy):
                 while model is None or model.last_update_number < min_update_number:
                     model = await fetch_model(router, None, min_update_number, model, is_exact=True)
                 await router.refresh_topology()
-            if router.topology.version > credentials.topology.version:
+            if self._state_directory and router.topology.version > credentials.topology.version:
                 with contextlib.suppress(OSError):  # `save_topology` reports it.
                     self._state_directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                     self._state_directory.mkdir(exist_ok=True)
