@@ -31,7 +31,7 @@ Another submits half of the last step's change after a sparsification that keeps
 A checkpoint of another client, a part of one, or one older than 16,384 states is trusted if it is copied into the tensors or restored after the first step: it is an unknown state, as pruned, clipped or averaged weights are.
 Saving the digests in the state directory would cover a restart on the same machine; that was not tried.
 Without `load_weights`, a start from an earlier task's weights is trusted: a trainer may rightly keep its own weights and submit a function of their change. That file has both too.
-A retry that repeats a complete first attempt exactly, with a new parameter outside the model in its optimizer, is refused (no test).
+A retry that repeats a complete first attempt exactly, with a new parameter outside the model in its optimizer, is refused: the first optimizer's history takes the equal weights for its discarded steps. Preferring a state's newest steps did not help. That file has it too.
 
 **Tests.** `test_retry_after_an_error_trains_the_whole_task`, `tests/integrations/test_step_account.py` and `tests/integrations/test_plain_loops.py`.
 

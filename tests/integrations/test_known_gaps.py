@@ -253,3 +253,13 @@ def test_last_record_is_trained_if_drop_last_leaves_only_its_absent_windows(coun
         dataset = TaskDataset(loop.task, split_row=lambda row: [None, None, row["id"]])
         loop.train_steps(iter_steps(dataset, loop.optimizer, batch_size=2, drop_last=True))
         check_gap(loop.task.record_count == 1, "the record is neither trained nor declined")
+
+
+def test_exact_retry_may_have_a_new_local_parameter(client):
+    loop = Loop(client)
+    for local_parameter in [torch.nn.Parameter(torch.ones(1)) for _ in range(2)]:
+        loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+        loop.optimizer.add_param_group({"params": [local_parameter]})
+        loop.train_steps(loop.iter_steps())
+    with expect_no_refusal("reset by load_weights"):
+        submit_weights(loop.task, loop.model)
