@@ -10,6 +10,7 @@
 
 A run that an earlier release created has no digest, and has usually published version 0 already. Every release left a copy in the cluster directory, so `audit` and `model export`
 compare version 0's digests with it, and fail if they differ. If such a run has never started, `up` compares the aggregators' copies with it first.
+So does `audit` until version 0 is published. The fix's tester showed that it had passed such a run, and that its start had made the next `up` skip the comparison.
 
 **What remains.** A member's downloads and tasks are not checked in such a run, and cannot be. Take a run whose aggregator's copy was damaged, and another whose operator gave `init` those very weights.
 The earlier release put no digest of the trained weights into a node's directory or the credentials, so every server and member has the same inputs in both runs, and the second must work.

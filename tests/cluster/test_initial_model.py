@@ -14,7 +14,9 @@ import pytest
 import bodega
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.cli import lifecycle
+from bodega.cluster.audit import audit_cluster
 from bodega.cluster.initial_model import load_initial_model
+from bodega.cluster.initial_version import check_initial_copies, check_initial_version
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
 from bodega.protocol.aggregator_messages import FoldSlice
@@ -117,6 +119,21 @@ def test_first_start_of_a_run_without_a_digest_refuses_a_damaged_copy(tmp_path, 
     shutil.copy(cluster.path / INITIAL_MODEL_FILE_NAME, cluster.get_node_directory("aggregator"))
     start_cluster()
     assert launch_cluster.await_count == 2
+
+
+def test_audit_refuses_a_damaged_copy_before_version_0_is_published(tmp_path, monkeypatch):
+    path = prepare_run_without_digest(tmp_path, monkeypatch, is_damaged=True)
+    options = ClusterOptions(node_count=1, shard_count=1, model_path=path)
+    cluster = initialize_cluster(tmp_path / "cluster", options)
+    with pytest.raises(InputError, match="differs from"):
+        asyncio.run(audit_cluster(cluster))
+    with pytest.raises(InputError, match="differs from"):  # The audit does not count as the first start.
+        check_initial_copies(cluster)
+    router = AsyncMock(**{"call_leader.return_value": []})
+    with pytest.raises(InputError, match="differs from"):
+        asyncio.run(check_initial_version(cluster, router))
+    shutil.copy(cluster.path / INITIAL_MODEL_FILE_NAME, cluster.get_node_directory("aggregator"))
+    asyncio.run(check_initial_version(cluster, router))
 
 
 @pytest.mark.xfail(

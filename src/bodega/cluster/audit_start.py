@@ -10,6 +10,7 @@ import socket
 from collections.abc import AsyncIterator
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.initial_version import check_initial_copies
 from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_cluster, wait_until_serving
 from bodega.cluster.recovery import ignore_stopped_witnesses
 from bodega.cluster.status import are_groups_serving
@@ -28,6 +29,7 @@ _START_TIMEOUT_SECONDS = 60.0
 async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
     """Yield the findings of the start."""
     _check_release(cluster)
+    check_initial_copies(cluster)
     with hold_start_lock(cluster, is_exclusive=True), contextlib.ExitStack() as cleanup:
         for process in cluster.list_local_processes():  # Another copy may have only some of the ports.
             _reserve_address(process.address).close()

@@ -2,6 +2,7 @@
 
 import filecmp
 import itertools
+from pathlib import Path
 
 from bodega.client.model_files import map_file
 from bodega.cluster.directory import ClusterDirectory
@@ -21,22 +22,29 @@ def check_initial_copies(cluster: ClusterDirectory) -> None:
     has_started = any(cluster.nodes_path.glob("*/data/*/blobs"))
     if has_started or cluster.read_config().plan.manifest.initial_model_digest or not path.exists():
         return
-    for copy_path in cluster.nodes_path.glob(f"*/{INITIAL_MODEL_FILE_NAME}"):
-        if not filecmp.cmp(path, copy_path, shallow=False):
-            raise InputError(f"{copy_path} differs from {path}; replace the damaged file with the other")
+    _compare_copies(cluster, path)
 
 
 async def check_initial_version(cluster: ClusterDirectory, router: Router) -> None:
-    """Raise InputError if version 0 differs from the copy that `init` left in the cluster directory."""
+    """Raise InputError if version 0, or its source until it is published, differs from the cluster's copy."""
     path = cluster.path / INITIAL_MODEL_FILE_NAME
     if cluster.read_config().plan.manifest.initial_model_digest or not path.exists():
         return
-    for model in await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS):
+    models = await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS)
+    if not models:
+        await run_blocking(_compare_copies, cluster, path)
+    for model in models:
         if not await run_blocking(_matches_digests, model, map_file(path)):
             raise InputError(
                 f"model version 0 differs from {path}, so the run started from damaged weights, or that "
                 "file is damaged; compare it with the model given to `init`, and move it away to go on"
             )
+
+
+def _compare_copies(cluster: ClusterDirectory, path: Path) -> None:
+    for copy_path in cluster.nodes_path.glob(f"*/{INITIAL_MODEL_FILE_NAME}"):
+        if not filecmp.cmp(path, copy_path, shallow=False):
+            raise InputError(f"{copy_path} differs from {path}; replace the damaged file with the other")
 
 
 def _matches_digests(model: ModelVersion, data: memoryview) -> bool:
