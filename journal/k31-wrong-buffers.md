@@ -23,4 +23,5 @@ an F32 delta errs by only 6e-8 of the base. The tests follow the one in the last
 | 256 members, 4 rounds; 8 rounds | 1.034; 0.768 | 0.946; 0.746 |
 | 256 members, simultaneous start | 1.093 | 0.989 |
 
-**A regression.** The fix's tester showed that the refusal also hit a running mean whose values are all positive. A mean is subtracted, so only its absolute error matters, and names that end in `mean` are now exempt (`test_positive_running_mean_may_approach_zero`).
+**A regression.** The fix's tester showed that the refusal also hit a running mean whose values are all positive. A mean is subtracted, so only its absolute error matters, and `running_mean` and `moving_mean` are now exempt (`test_positive_running_mean_may_approach_zero`).
+Exempting every name that ends in `mean` let a divisor named `square_mean` become 0 (the next test).

@@ -13,6 +13,7 @@ Letting the first update fix the set would have let one broken member lock out a
 
 **Runs of earlier releases.** A store derives the marks from the manifest when it starts. `save_initial_model` of 0.3.0 declared every buffer, so such a run gets the whole rule.
 In any other, an update must list the declared buffers, and may list further ones, but not every float. That refuses the update of the symptom.
+The client checks this too, before it removes the constant tensors from the list: otherwise one frozen float let all other weights pass as buffers.
 
 The limit was at first half of the values. The fix's tester showed that this stopped a correct run whose buffers hold a teacher model. No fraction is right: a queue of features may be any multiple of the weights, and one small overwritten layer ruins a model.
 

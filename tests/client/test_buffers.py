@@ -203,3 +203,22 @@ def test_positive_running_mean_may_approach_zero(config):
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"running_mean": base})))
     manifest = msgspec.structs.replace(config.manifest, model_metadata={})
     assert encode_change(WeightChange({"running_mean": value - base}, None, False), model, manifest)
+
+
+def test_mean_of_squares_is_not_rounded_to_zero(config):
+    base = np.ones(2, get_dtype("BF16"))
+    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"square_mean": base})))
+    manifest = msgspec.structs.replace(config.manifest, model_metadata={BUFFER_NAMES_KEY: '["square_mean"]'})
+    with pytest.raises(InputError, match="buffer_values"):
+        encode_change(WeightChange({"square_mean": -base}, None, False), model, manifest)
+
+
+def test_list_of_every_float_is_refused_in_an_earlier_run_although_one_is_constant(config):
+    delta = {"weight": np.ones(2), "frozen": np.zeros(1)}
+    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors(delta)))
+    manifest = msgspec.structs.replace(config.manifest, has_fixed_buffers=False, model_metadata={})
+    change = WeightChange(delta, list(delta), False)
+    with pytest.raises(InputError, match="every floating-point tensor"):
+        encode_change(change, model, manifest)
+    assert encode_change(change._replace(buffer_names=["frozen"]), model, manifest)
+    assert encode_change(change, model, msgspec.structs.replace(manifest, aggregation=Aggregation.SUM))

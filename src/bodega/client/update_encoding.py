@@ -13,11 +13,18 @@ from bodega.protocol.buffers import BlobData
 from bodega.protocol.encodings import encode_delta, find_rounded_names
 from bodega.protocol.errors import InputError, check_argument_type
 from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, has_declared_buffers, list_buffer_names
+from bodega.protocol.model_metadata import (
+    BUFFER_NAMES_KEY,
+    create_update_schema,
+    has_declared_buffers,
+    list_buffer_names,
+)
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
+    RUNNING_MEAN_SUFFIXES,
     WIDE_INTEGER_NAMES,
     Tensors,
+    check_undeclared_buffers,
     describe_tensors,
     get_dtype,
     validate_update,
@@ -110,8 +117,13 @@ def _choose_buffer_names(change: WeightChange, model: Model, manifest: RunManife
         raise InputError(f"buffer_names={names!r} must be a list of the model's tensor names")
     float_names = {name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
     rounded_names, base = find_rounded_names(model.schema, manifest), view_tensors(model.data)
-    if not has_declared_buffers(manifest):  # A rounded download must not replace a constant.
-        return float_names & {*run_names, *(name for name in names if change.delta[name].any())}
+    if not has_declared_buffers(manifest):
+        # A rounded download must not replace a constant. So the stores cannot check the caller's whole list.
+        changed_names = {name for name in set(names).difference(run_names) if change.delta[name].any()}
+        if changed_names & float_names and manifest.aggregation == Aggregation.MEAN:
+            schema = create_update_schema(model.schema, manifest)
+            check_undeclared_buffers(schema, frozenset({*run_names, *names}))
+        return float_names & {*run_names, *changed_names}
     for name in sorted(float_names.intersection(names).difference(run_names)):
         # A constant one may travel as a delta of zero, unless the trainer has got rounded values.
         if change.delta[name].any() or (name in rounded_names and base[name].any()):
@@ -144,10 +156,10 @@ def _recover_buffer_value(
         if array.shape == base.shape and np.array_equal((array - base).astype(delta.dtype), delta):
             return array.copy()
     value: npt.NDArray[Any] = base + delta.astype(base.dtype)
-    # A positive statistic other than a mean is a divisor, so its relative error is limited, to 1/8.
+    # A positive statistic other than a running mean may be a divisor: limit its relative error to 1/8.
     if (
         delta.itemsize == 2
-        and not name.endswith("mean")
+        and not name.endswith(RUNNING_MEAN_SUFFIXES)
         and (base > 0).all()
         and (abs(value) < 4 * np.spacing(abs(delta)))[delta < 0].any()
     ):

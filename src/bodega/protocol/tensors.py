@@ -32,6 +32,7 @@ DTYPE_NAMES: Mapping[str, str] = {
     **{f"U{bit_count}": f"uint{bit_count}" for bit_count in (64, 32, 16, 8)},
     "BOOL": "bool",
 }
+RUNNING_MEAN_SUFFIXES = ("running_mean", "moving_mean")
 FLOAT_DTYPE_NAMES = ("F64", "F32", "F16", "BF16")
 # Each holds any difference of two values of the narrower dtype.
 WIDE_INTEGER_NAMES = {f"{kind}{bit_count}": f"I{2 * bit_count}" for kind in "IU" for bit_count in (8, 16, 32)}
@@ -358,10 +359,10 @@ def _check_entries(
                 f"but the model's has dtype {spec.dtype}"
             )
     if buffer_names:
-        _check_undeclared_buffers(schema, buffer_names)
+        check_undeclared_buffers(schema, buffer_names)
 
 
-def _check_undeclared_buffers(schema: Mapping[str, TensorSpec], buffer_names: frozenset[str]) -> None:
+def check_undeclared_buffers(schema: Mapping[str, TensorSpec], buffer_names: frozenset[str]) -> None:
     float_names = {name for name, spec in schema.items() if spec.dtype in FLOAT_DTYPE_NAMES}
     undeclared_names = [name for name in float_names if schema[name].is_buffer is None]
     if undeclared_names and float_names <= buffer_names:
@@ -377,5 +378,5 @@ def _list_extra_names(tensors: Mapping[str, object], other_tensors: Mapping[str,
 
 def find_buffer_names(names: Iterable[str]) -> frozenset[str]:
     """Return the running statistics of normalization layers, as PyTorch and Keras name them."""
-    suffixes = ("running_mean", "running_var", "moving_mean", "moving_variance")
+    suffixes = (*RUNNING_MEAN_SUFFIXES, "running_var", "moving_variance")
     return frozenset(name for name in names if name.endswith(suffixes))
