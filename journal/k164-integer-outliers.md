@@ -18,5 +18,13 @@ not scaled by the task's size. The median counts as at least the update's record
 - A norm of 0 is now a sample if the update changes a float. A zero update shows nothing, and neither does an entry of an earlier release, whose integers were not measured.
 - The median counts as at least the update's tokens. If it states none, or the run weighs by records, 8,192 per record stand for them.
 
-The last four tests of `tests/ledger/test_outliers.py` show this. The limit is looser for small changes: one norm cannot tell a counter from a table of indexes, so any change that a token counter could make passes.
-Each member has one more sample in the live state. Until three other members have one, only `--max-buffer-rms` applies, as for buffers (K43).
+Each member has one more sample in the live state.
+
+**A fault of the second fix.** The next tester showed that a task of the default size could now add 10⁹ to any integer, and a small one with overstated tokens too.
+Each record has at least one token, so a counter adds per token at most what the others add per record. The tokens now count at that rate, up to 1, and at most 2¹⁸ of them per record.
+For 4,096 records without stated tokens, the limit is 1.2 × 10⁵ for integers that the others leave constant, and 3.1 × 10⁷ if they count 128 batches.
+It now refuses a counter that most members never change and another raises by over 30 per record; that run needs a higher `--max-ratio`.
+
+**What remains.** Changes below those limits pass. The ledger has one norm for all integers, and a histogram of tokens over short records has the same norms as a batch counter,
+although a member with long records rightly multiplies the first. Until three other members have a sample, only `--max-buffer-rms` applies, as for buffers (K43).
+The last two tests of `tests/ledger/test_outliers.py` are these expected failures, and the five before them show the fixes.

@@ -159,7 +159,16 @@ def test_first_update_with_a_root_mean_square_of_20_is_refused(ledger):
 
 @pytest.mark.parametrize(
     ("other_norm", "work", "max_norm"),
-    [(1.0, 1, 3000.0), (500.0, 1, 15_000.0), (0.0, 1000, 30_000.0), (0.0, 0, 30.0 * 100 * 8192)],
+    [
+        (1.0, 1, 3000.0),
+        (500.0, 1, 15_000.0),
+        (500.0, 1000, 30_000.0),
+        (500.0, 0, 30.0 * 100 * 8192),
+        (0.0, 1000, 3000.0),
+        (0.0, 0, 3000.0),
+        (25.0, 0, 30.0 * 25 * 8192),
+        (25.0, 10**9, 30.0 * 25 * 2**18),
+    ],
 )
 def test_integers_are_limited_by_the_median_or_a_count_per_token(ledger, other_norm, work, max_norm):
     assert all(submit_norms(ledger, dict.fromkeys([1, 2, 3], other_norm), "integer_norm"))
@@ -183,3 +192,20 @@ def test_unmeasured_or_zero_update_does_not_show_that_integers_are_constant(ledg
     submit_norms(ledger, dict.fromkeys([1, 2, 3], norm))
     ledger.apply_command(commands.TimelineCommand(3, 4))
     assert submit_norms(ledger, {4: 1e9}, "integer_norm") == [True]
+
+
+def test_token_histogram_with_a_norm_below_the_record_count_is_accepted(ledger):
+    for member, token_count in enumerate([1600, 1600, 1600, 100 * 2**17], 1):
+        assert ledger.submit_update(member, integer_norm=token_count / 32, work=token_count).accepted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K43: two samples give no median")
+def test_huge_integer_change_is_refused_before_three_members_have_submitted(ledger):
+    submit_norms(ledger, dict.fromkeys([1, 2], 4.0), "integer_norm")
+    assert submit_norms(ledger, {3: 1e12}, "integer_norm") == [False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K164: a token histogram may have these norms")
+def test_batch_counter_with_100_000_times_the_median_is_refused(ledger):
+    submit_norms(ledger, dict.fromkeys([1, 2, 3], 4.0), "integer_norm")
+    assert submit_norms(ledger, {4: 4e5}, "integer_norm") == [False]

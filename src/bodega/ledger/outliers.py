@@ -13,6 +13,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.ledger.commands import COMMAND_FORMAT_VERSION
+from bodega.ledger.stated_work import MAX_PLAUSIBLE_TOKENS
 from bodega.protocol.outliers import REPORTED_NORM_RATIO, LimitKind, NormLimits, Outlier
 
 MIN_OTHER_MEMBER_COUNT = 3  # With fewer samples, one member would set the median.
@@ -84,9 +85,12 @@ class OutlierDetector:
         )
         if not sample.norm:
             return None
-        # Whatever the others' batch sizes and record lengths are, a counter may add 1 per record or token.
-        token_count = sample.work or _UNSTATED_TOKENS_PER_RECORD * sample.record_count
-        median = max(self._integers.compute_median(member_number, sample), sample.record_count, token_count)
+        # A counter may add 1 per record, whatever the others' batch sizes are. Per token it may add what
+        # the others add per record, up to 1, since each of their records has at least one token.
+        record_count, median = sample.record_count, self._integers.compute_median(member_number, sample)
+        token_count = sample.work or _UNSTATED_TOKENS_PER_RECORD * record_count
+        token_count = min(token_count, MAX_PLAUSIBLE_TOKENS * record_count)
+        median = max(median, record_count, token_count * min(median / record_count, 1.0))
         for max_norm, kind in (
             (limits.max_ratio * median, LimitKind.RATIO),
             (limits.max_buffer_rms * self._norm_per_rms, LimitKind.BUFFER_RMS),

@@ -14,7 +14,7 @@ _MAX_STATEMENT_COUNT = 31
 # These are tokens per record.
 _MIN_LIMIT = 2**10  # Members with empty texts must not limit the others.
 _MAX_UNCOMPARED = 2**13  # Applies until another member has stated work.
-_MAX_PLAUSIBLE = 2**18  # Applies to a statement above the limit.
+MAX_PLAUSIBLE_TOKENS = 2**18  # Applies to a statement above the limit.
 
 
 def limit_stated_work(statements: WorkStatements, update: AcceptedUpdate) -> int:
@@ -32,4 +32,4 @@ def limit_stated_work(statements: WorkStatements, update: AcceptedUpdate) -> int
     max_work = max(
         math.ceil(_MAX_WORK_RATIO * statistics.median_high(scaled_works)), _MIN_LIMIT * record_count
     )
-    return 0 if work > max(max_work, _MAX_PLAUSIBLE * record_count) else min(work, max_work)
+    return 0 if work > max(max_work, MAX_PLAUSIBLE_TOKENS * record_count) else min(work, max_work)
