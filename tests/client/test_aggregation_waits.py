@@ -137,3 +137,16 @@ async def test_task_without_load_model_is_refused_and_its_records_get_a_full_sha
                 await task.submit(delta)
         assert await anext(tasks, None) is None
     assert [weight.share for weight in await list_weights(harness)] == [1, 1, 1]
+
+
+@simulate()
+async def test_export_reports_the_stalled_aggregation_after_repeated_elections(harness, tmp_path):
+    get_aggregator(harness).kill()
+    async with harness.create_client(create_texts(4)) as client:
+        await harness.train_all(client)
+    export = asyncio.create_task(export_model(harness.cluster.router, tmp_path / "model", {}))
+    for _ in range(3):
+        await asyncio.sleep(12)
+        await fail_over(harness.cluster)
+    with pytest.raises(NotFoundError, match="only 0 of the 1 accepted updates"):
+        await export

@@ -1,6 +1,7 @@
 """Downloads the model with every update accepted so far, for the operator or a member."""
 
 import asyncio
+import contextlib
 import mmap
 import tempfile
 from collections.abc import Awaitable, Callable, Mapping
@@ -140,8 +141,9 @@ async def _wait_for_aggregation(router: Router, update_count: int) -> int:
     """Return the aggregated count once it reaches `update_count`, or the aggregators make no progress."""
     wait_seconds = _STALL_TIMEOUT_SECONDS
     while True:
-        request = GetModelVersion(update_count, wait_seconds)  # An election restarts the wait.
-        await router.call_leader(request, 2 * wait_seconds + _LEDGER_TIMEOUT_SECONDS)
+        # Each election restarts the long poll, so only the next call's timeout shows that the ledger is down.
+        with contextlib.suppress(OutcomeUnknownError):
+            await router.call_leader(GetModelVersion(update_count, wait_seconds), 2 * wait_seconds)
         state = await _fetch_aggregation_state(router)
         wait_seconds = _STALL_TIMEOUT_SECONDS - state.idle_seconds
         if wait_seconds <= 0 or (state.model and state.aggregated_count >= update_count):
