@@ -34,17 +34,20 @@ class PeerSender:
         self._slots: FairQueue[asyncio.Event] = FairQueue(self._compute_capacity(), asyncio.Event.set)
         self._small_blobs: list[_QueuedChunk] = []
         self._is_sending_small_blobs = False
+        self._failed_call_count = 0
 
     async def start_chunk(
         self, member_number: int, byte_count: int, read_chunk: Callable[[], Awaitable[UploadChunk]]
     ) -> asyncio.Future[UploadProgress]:
         """Wait until the window has room for `byte_count`, then read the chunk and send it."""
-        slot = asyncio.Event()
+        slot, failed_call_count = asyncio.Event(), self._failed_call_count
         result: asyncio.Future[UploadProgress] = asyncio.get_running_loop().create_future()
         result.add_done_callback(lambda _: self._slots.remove_item(slot))
         self._slots.add_item(slot, member_number, byte_count + _CHUNK_OVERHEAD_BYTES, not member_number)
         try:
             await slot.wait()
+            if self._failed_call_count > failed_call_count:  # The queued chunks would time out in turn.
+                raise RequestRefusedError(f"a call to {self._peer} failed while this chunk was queued")
             item = _QueuedChunk(member_number, await read_chunk(), result)
         except BaseException:
             result.cancel()
@@ -81,6 +84,7 @@ class PeerSender:
             self._slots.capacity = self._compute_capacity()
             if call.cancelled():
                 return
+            self._failed_call_count += call.exception() is not None
             replies = [str(call.exception())] * len(results) if call.exception() else call.result()
             for result, reply in zip(results, replies, strict=True):
                 if result.done():
