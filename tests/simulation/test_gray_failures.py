@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import itertools
 
 import pytest
@@ -9,14 +10,18 @@ import pytest
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.session import Session
 from bodega.node.self_check import describe_packet_loss
+from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
+from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.process_messages import GetProcessStatus
+from bodega.protocol.store_messages import ReadChunk
 from bodega.protocol.tags import compute_shards
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.simulation.deterministic.runner import run_scenario
+from bodega.store import blob_format
 from tests.simulation.scripting import (
     SHARD_GROUP,
     ScriptedMember,
@@ -361,5 +366,28 @@ def test_failover_needs_no_handshake_and_the_steady_state_no_ping():
         cluster.servers[first_process.name].kill()
         await asyncio.wait_for(member.train_texts(["record"]), 1)
         assert gateways.current.process.zone != first_process.zone
+
+    check_scenario(scenario)
+
+
+@pytest.mark.parametrize(("read_seconds", "is_defective"), [(3600.0, True), (1.5, False)])
+def test_store_whose_reads_hang_reports_a_defect(monkeypatch, read_seconds, is_defective):
+    async def scenario(cluster):
+        model = await cluster.router.call_leader(GetModelVersion(wait_seconds=30.0))
+        [location] = model.weight_locations
+        server = cluster.servers[store := location.receipt_stores[0]]
+        loop = server.endpoint.loop
+        run_in_executor = loop.run_in_executor
+
+        def delay_reads(executor, function, *arguments):
+            if function is not blob_format.read_chunk:
+                return run_in_executor(executor, function, *arguments)
+            return loop.create_task(asyncio.sleep(read_seconds, function(*arguments)))
+
+        monkeypatch.setattr(loop, "run_in_executor", delay_reads)
+        with contextlib.suppress(OutcomeUnknownError):
+            for _ in range(6):
+                await cluster.router.call_process(store, ReadChunk(*location.key, 0))
+        assert list_defective_nodes(cluster) == [server.peer.name] * is_defective
 
     check_scenario(scenario)

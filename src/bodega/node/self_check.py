@@ -39,6 +39,7 @@ _DISK_FAILURE_ERRNOS = frozenset({errno.EIO, errno.EROFS, errno.EBADMSG, errno.E
 _SLOW_SYNC_SECONDS = 0.25
 _SLOW_SYNC_FACTOR = 4  # Of the median of the other nodes, whose disks have the same load.
 _SLOW_DISK_SECONDS = 1.0  # How long every sync must be slow. One slow sync is normal.
+_HUNG_READ_PROBE_COUNT = 6  # Consecutive fast syncs during which reads are pending and none completes.
 _COMPARED_STORE_COUNT = 4
 _SYNC_SAMPLE_COUNT = 3
 _LOSS_WINDOW_INTERVALS = 3
@@ -113,6 +114,8 @@ class SelfCheck:
     async def _watch_disk(self) -> None:
         latch = DefectLatch(self._router.health, Defect.SLOW_DISK)
         slow_seconds = 0.0  # The sum of the consecutive slow syncs.
+        disk = self._context.runtime.disk
+        completed_read_count = hung_probe_count = 0
 
         async def record_slow_disk(sync_seconds: float) -> None:
             evidence = None
@@ -141,9 +144,14 @@ class SelfCheck:
             self._sync_samples.append(sync_seconds := probe.result() or 0.0)
             self.metrics["disk_sync_seconds"] = min(list(self._sync_samples)[-_SYNC_SAMPLE_COUNT:])
             slow_seconds = slow_seconds + sync_seconds if sync_seconds >= _SLOW_SYNC_SECONDS else 0.0
+            is_read_waiting = disk.pending_read_count and disk.completed_read_count == completed_read_count
+            hung_probe_count = hung_probe_count + 1 if is_read_waiting and not slow_seconds else 0
+            completed_read_count = disk.completed_read_count
             if slow_seconds >= _SLOW_DISK_SECONDS:
                 slow_seconds = 0.0
                 await record_slow_disk(sync_seconds)
+            elif hung_probe_count >= _HUNG_READ_PROBE_COUNT:
+                latch.record_sample(self._loop.time(), f"{disk.pending_read_count} reads of blobs hang")
             else:
                 latch.record_sample(self._loop.time(), None)
 

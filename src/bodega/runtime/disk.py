@@ -37,6 +37,19 @@ def link_or_copy_file(source: Path, target: Path) -> None:
 
 
 class Disk:
+    pending_read_count = 0  # node/self_check.py detects hung reads from these two counts.
+    completed_read_count = 0
+
+    @contextlib.contextmanager
+    def track_read(self) -> Iterator[None]:
+        """Enter this on the event loop, around the wait for a worker thread's read."""
+        self.pending_read_count += 1
+        try:
+            yield
+        finally:
+            self.pending_read_count -= 1
+        self.completed_read_count += 1
+
     def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
         remaining = memoryview(data).cast("B")
         while remaining:

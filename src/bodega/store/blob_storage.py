@@ -172,7 +172,7 @@ class BlobStorage:
         ):
             upload.is_replicated = True
             data = self._unsent_chunks.pop((upload, offset), None) or await self._read_timeout.run_read(
-                lambda: asyncio.to_thread(blob_format.read_chunk, upload.describe_blob(), offset)
+                lambda: self._read_from_disk(upload.describe_blob(), offset)
             )
             if data is None:  # The file was renamed meanwhile, or is damaged.
                 async with upload.lock:
@@ -190,10 +190,15 @@ class BlobStorage:
         """Return None, and drop the copy, if it is corrupt."""
         if uses_cache and (data := self._get_recent_blob(blob.info.key)):
             return data
-        data = await asyncio.get_running_loop().run_in_executor(None, blob_format.read_chunk, blob, offset)
+        data = await self._read_from_disk(blob, offset)
         if data is None:
             self._drop_corrupt_blob(blob)
         return data
+
+    async def _read_from_disk(self, blob: StoredBlob, offset: int) -> bytes | None:
+        loop = asyncio.get_running_loop()
+        with self._disk.track_read():
+            return await loop.run_in_executor(None, blob_format.read_chunk, blob, offset)
 
     async def read_small_blobs(self, keys: Iterable[BlobKey]) -> dict[BlobKey, bytes]:
         """Return the intact single-chunk blobs among `keys`, up to MAX_BATCH_BYTES."""
@@ -211,7 +216,8 @@ class BlobStorage:
                 else:
                     uncached_blobs.append(blob)
         if uncached_blobs:
-            intact_blobs |= await asyncio.to_thread(blob_format.read_small_blobs, uncached_blobs)
+            with self._disk.track_read():
+                intact_blobs |= await asyncio.to_thread(blob_format.read_small_blobs, uncached_blobs)
             for blob in uncached_blobs:
                 if blob.info.key not in intact_blobs:
                     self._drop_corrupt_blob(blob)
