@@ -21,10 +21,31 @@
 Under the previous row's rule, the last update of seed 2892 had 29% of the work since its base version, but a share of 0.62.
 
 **What remains.** The share is FedAvg's, but the loss is not: the others' eight rounds have entered the model at full weight, and a published version is final. Reporting the size early
-only moved the loss to the others. The guide promises shares, not a loss, and each rule in the table that lowered this loss raised the others'. FedAvg avoids that by making them wait for the long task.
+only moved the loss to the others. The guide promises shares, not a loss, and each rule for the shares in the table that lowered this loss raised the others'. FedAvg avoids that by making them wait for the long task.
 
 The last test in `tests/aggregation/test_mean_schedules.py` shows this with two weights, as an expected failure. The loss is 2.47 instead of 1, and under 1.1 with eight tasks. The weight on which the members agree
-overshoots by half, since the late delta repeats progress that the model has made. Averaging the long task's weights with the model would avoid that, but needs its base version, which the stores may have deleted. It has not been tried.
+overshoots by half, since the late delta repeats progress that the model has made.
+
+**That repetition is the cause, and no share removes it.** In the test the model is (1, −1) and the delta (1, 1), so a share s gives the loss s² + (2 − s)², which is at least 2.
+
+**An attempt that works in the simulation only.** FedAvg averages weights. So I subtracted the model's change since the base version from the delta, if the update has at least 0.9 of the work
+that its base lacks and two rounds have ended since. Shares stayed as they are. The long member's and the others' loss, seeds 1 to 3:
+
+| Rule | One long task | Four long tasks |
+|---|---|---|
+| FedAvg | 2.53; 2.49 | |
+| Now | 2.91-3.01; 2.43-2.45 | 2.10-2.30; 2.21-2.47 |
+| With the subtraction | 2.55-2.58; 2.43-2.44 | 2.10-2.29; 2.27-2.47 |
+
+None of the test file's 151 seeded schedules ends farther from the fixed point, and 5 end nearer. With one round instead of two, 23 end farther.
+
+**Why the product lacks it.** It needs the base version's weights, and the aggregator cannot derive them: the newest version and its state depend only on sums of deltas, not on the versions between.
+
+- The stores delete a superseded version after 5 s. Keeping each running task's base costs up to one model per session on each store, and a full disk must be able to delete it, after which the result would depend on free space.
+- The client has its base. It would have to download the newest version before it submits, and the ledger would have to fix the share first and handle versions that are published meanwhile.
+- Using the aggregator's initial model would pass the test, but help only a task that started from version 0.
+
+The first two change the protocol, and the documented rule that the model is a weighted sum of the submitted deltas. The bug stays open until one of them is built.
 
 **Tests.** The last but one in `tests/aggregation/test_mean_schedules.py`, and `test_first_task_with_half_of_the_tokens_gets_half_of_the_weight` in `tests/ledger/test_weighting.py`.
 
