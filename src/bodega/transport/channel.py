@@ -15,6 +15,7 @@ from bodega.protocol import limits
 from bodega.protocol.errors import (
     BodegaError,
     ErrorBody,
+    FormatVersionError,
     InputError,
     OutcomeUnknownError,
     RequestRefusedError,
@@ -135,6 +136,7 @@ class Channel(FramedConnection):
         self.accept_time = math.inf  # When the peer's machine accepted the connection, before the handshake.
         self.report = HealthReport()
         self._on_change = on_change
+        self._connector = network if isinstance(network, PeerConnector) else None
         self.slow_transfer_time = -math.inf  # When a long frame was last seen moving, in either direction.
         self._transfer_start_time = math.inf  # Of the slow transfer since the last reply.
         self.last_reply = (0, -math.inf)  # Its call id and time, even if the call was forgotten.
@@ -242,8 +244,11 @@ class Channel(FramedConnection):
         was_closed, self.is_closed = self.is_closed, True
         self._connect_task.cancel()
         self.abort_connection()
-        if isinstance(error, InputError):  # `on_change` might fail the calls as retryable.
-            self.fail_calls(error)
+        if isinstance(error, FormatVersionError) and self._connector is not None:
+            self.receive_time = -math.inf  # Owners then treat it like a failed handshake.
+            error = self._connector.classify_version_error(self.process, error)
+        if isinstance(error, InputError | FormatVersionError):
+            self.fail_calls(error)  # `on_change` might fail them as retryable.
         if not was_closed:
             self._on_change(self)
         self.fail_calls(error)
@@ -277,6 +282,8 @@ class Channel(FramedConnection):
         self._transfer_start_time = min(self._transfer_start_time, self.receive_time - SLOW_TRANSFER_SECONDS)
 
     def receive_frame(self, kind: int, call_id: int, body: memoryview) -> None:
+        if kind == FrameKind.RESPONSE and not self.last_reply[0] and self._connector is not None:
+            self._connector.record_version_match(self.process)
         if kind in (FrameKind.RESPONSE, FrameKind.ERROR):
             self.last_reply, self._transfer_start_time = (call_id, self.receive_time), math.inf
         try:

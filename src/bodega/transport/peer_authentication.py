@@ -1,9 +1,15 @@
-"""Decides whether a failed authentication is one peer's failure, or the caller's."""
+"""Decides whether a failed authentication or a protocol mismatch is one peer's failure, or the caller's."""
 
 import collections
 from collections.abc import Callable
 
-from bodega.protocol.errors import AccessDeniedError, RequestRefusedError, TagKeyMismatchError
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    BodegaError,
+    FormatVersionError,
+    RequestRefusedError,
+    TagKeyMismatchError,
+)
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.runtime.network import Network, ProtocolFactory
 
@@ -13,6 +19,10 @@ _FAILURES_PER_BALANCED_PEER = 8
 
 class PeerAuthenticationError(RequestRefusedError):
     """One address has an expired certificate, or belongs to another node, cluster or run."""
+
+
+class PeerVersionError(RequestRefusedError):
+    """One address speaks another version of the wire protocol."""
 
 
 class PeerConnector:
@@ -32,6 +42,8 @@ class PeerConnector:
             collections.Counter
         )
         self._last_error_types: dict[ProcessRole, dict[str, type[Exception]]] = collections.defaultdict(dict)
+        # Like `_failure_counts`, but since the last connection that brought a response.
+        self._version_mismatch_counts: dict[ProcessRole, collections.Counter[str]] = {}
 
     async def connect(self, process: ProcessInfo, protocol_factory: ProtocolFactory) -> None:
         failure_counts = self._failure_counts[process.role]
@@ -41,7 +53,7 @@ class PeerConnector:
         except (AccessDeniedError, TagKeyMismatchError) as error:
             failure_counts[process.address] += 1
             last_error_types[process.address] = type(error)
-            if self._have_all_peers_failed(process.role) or (
+            if self._have_all_peers_failed(process.role, failure_counts) or (
                 isinstance(error, TagKeyMismatchError) and self._has_run_ended(process.role)
             ):
                 raise
@@ -53,6 +65,17 @@ class PeerConnector:
         failure_counts.clear()
         last_error_types.clear()
 
+    def classify_version_error(self, process: ProcessInfo, error: FormatVersionError) -> BodegaError:
+        """Count the mismatch. Return `error` if it is permanent, and otherwise a refusal by `process`."""
+        mismatch_counts = self._version_mismatch_counts.setdefault(process.role, collections.Counter())
+        mismatch_counts[process.address] += 1
+        if self._have_all_peers_failed(process.role, mismatch_counts):
+            return error
+        return PeerVersionError(f"{process.name}: {error}")
+
+    def record_version_match(self, process: ProcessInfo) -> None:
+        self._version_mismatch_counts.pop(process.role, None)
+
     def _has_run_ended(self, role: ProcessRole) -> bool:
         """Whether most peers serve another run and the rest fail. Credentials may name removed servers."""
         addresses = {peer.address for peer in self._list_peers(role)} if self._list_peers else set()
@@ -61,11 +84,11 @@ class PeerConnector:
         # If every address has a mismatch, `_have_all_peers_failed` decides, which allows for load balancers.
         return None not in error_types and len(addresses) / 2 < mismatch_count < len(addresses)
 
-    def _have_all_peers_failed(self, role: ProcessRole) -> bool:
+    def _have_all_peers_failed(self, role: ProcessRole, failure_counts: collections.Counter[str]) -> bool:
         if self._list_peers is None:
             return False
         peer_counts = collections.Counter(peer.address for peer in self._list_peers(role))
         return all(
-            self._failure_counts[role][address] >= (_FAILURES_PER_BALANCED_PEER * count if count > 1 else 1)
+            failure_counts[address] >= (_FAILURES_PER_BALANCED_PEER * count if count > 1 else 1)
             for address, count in peer_counts.items()
         )
