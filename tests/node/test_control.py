@@ -22,6 +22,7 @@ def test_revocations_apply_while_a_sync_hangs_and_are_saved_afterwards(tmp_path)
         router = mock.Mock(
             topology=TOPOLOGY, call_leader=lambda _: states.get(), runtime=mock.Mock(disk=disk)
         )
+        router.health.changed.wait_until = lambda _: asyncio.Event().wait()  # No replica fails.
         follower = asyncio.create_task(follow_control_state(router, path, "", applied_states.append))
         try:
             states.put_nowait(ControlState(TOPOLOGY, [1]))

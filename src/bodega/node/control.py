@@ -1,13 +1,17 @@
 """Follows the topology and the revoked members from the ledger, and remembers them across restarts."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
 from bodega.protocol.errors import BodegaError, CorruptionError
 from bodega.protocol.ledger_messages import WatchControlState
-from bodega.protocol.topology import ControlState, Topology
+from bodega.protocol.relay_messages import RelayLedgerRequest
+from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.transport.router import Router
 
@@ -38,6 +42,7 @@ async def follow_control_state(
     """A restored ledger lacks the later revocations, so the file keeps all that this process has seen."""
     revoked_members = set(load_control_state(path, router.topology).revoked_members)
     has_unsaved_state = asyncio.Event()
+    known_digest = -1
 
     async def save_states() -> None:
         """Runs apart from the polls, so that a hung disk delays no revocation."""
@@ -54,17 +59,36 @@ async def follow_control_state(
                 has_unsaved_state.set()
                 await asyncio.sleep(_RETRY_SECONDS)
 
-    known_digest = -1
+    def adopt_state(state: ControlState | None) -> None:
+        nonlocal known_digest
+        if state is not None:
+            apply_state(state)
+            revoked_members.update(state.revoked_members)
+            has_unsaved_state.set()
+            known_digest = state.digest
+
+    def list_failed_replicas() -> list[str]:
+        return list(filter(router.health.has_failed, router.topology.get_group_hosts(LEDGER_GROUP)))
+
+    async def poll_followers() -> None:
+        """A follower relays the request if its leader is among the failed replicas."""
+        while True:
+            await router.health.changed.wait_until(list_failed_replicas)
+            await asyncio.sleep(_POLL_SECONDS)
+            for name in router.topology.replicas[LEDGER_GROUP]:
+                if (failed_replicas := list_failed_replicas()) and name not in failed_replicas:
+                    request = RelayLedgerRequest(WatchControlState(known_digest), failed_replicas)
+                    with contextlib.suppress(BodegaError, OSError):
+                        response = await router.call_process(name, request, _RETRY_SECONDS)
+                        adopt_state(msgspec.msgpack.decode(response, type=ControlState | None))
+                        break
+
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(save_states())
+        tasks.create_task(poll_followers())
         while True:
             try:
-                state = await router.call_leader(WatchControlState(known_digest, _POLL_SECONDS))
-                if state is not None:
-                    apply_state(state)
-                    revoked_members.update(state.revoked_members)
-                    has_unsaved_state.set()
-                    known_digest = state.digest
+                adopt_state(await router.call_leader(WatchControlState(known_digest, _POLL_SECONDS)))
             except (BodegaError, OSError) as error:
                 logger.warning("cannot follow the control state: %s", error)
                 await asyncio.sleep(_RETRY_SECONDS)

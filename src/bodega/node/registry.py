@@ -19,7 +19,7 @@ from bodega.node.surplus_replicas import delete_surplus_replicas
 from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
 from bodega.node.topology_discovery import TopologyDiscovery
 from bodega.node.topology_restore import reconcile_topologies
-from bodega.protocol.errors import CorruptionError, NotLeaderError, OutcomeUnknownError
+from bodega.protocol.errors import AccessDeniedError, CorruptionError, NotLeaderError, OutcomeUnknownError
 from bodega.protocol.gateway_messages import WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.latency import LatencyHistogram
@@ -221,6 +221,8 @@ class RegistryService:
         return await self._call_group(peer, request)
 
     async def _relay_request(self, peer: Peer, request: RelayLedgerRequest) -> bytes:
+        if peer.role not in request.request.roles:
+            raise AccessDeniedError(f"a {peer.role} may not send {type(request.request).__name__}")
         leader = self.host.get_leader(LEDGER_GROUP)
         if leader is None or leader not in request.failed_replicas:
             raise NotLeaderError("the ledger's leader is not one of failed_replicas", leader=leader)

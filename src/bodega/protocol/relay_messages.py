@@ -3,7 +3,8 @@
 from typing import TypeAlias
 
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.request import NODES, Request
+from bodega.protocol.identity import SERVER_ROLES
+from bodega.protocol.request import Request
 
 # Not GetBlobRetention: a store that is cut off from the leader should refuse uploads.
 RelayableRequest: TypeAlias = (
@@ -12,13 +13,14 @@ RelayableRequest: TypeAlias = (
     | messages.ListUpdates
     | messages.PublishModelVersion
     | messages.ReportAggregationProgress
+    | messages.WatchControlState
 )
 
 
 class RelayLedgerRequest(Request[bytes]):
     """Return the leader's response in MessagePack. Refused unless the leader is one of `failed_replicas`."""
 
-    roles = NODES
+    roles = frozenset(SERVER_ROLES)  # The follower also checks the roles of `request`.
     request: RelayableRequest
     failed_replicas: list[str]
 
