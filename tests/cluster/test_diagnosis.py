@@ -3,15 +3,39 @@
 import asyncio
 import socket
 import time
+from unittest import mock
 
 import pytest
 
 from bodega.cluster.diagnosis import Diagnosis
+from bodega.cluster.status import Observation, _build_status, fetch_confirmed_status
 from bodega.node.self_check import read_segment_counts
 from bodega.node.status_poll import StatusPoll
+from bodega.protocol.errors import FormatVersionError
 from bodega.protocol.process_messages import GroupStatus, ProcessStatus
+from bodega.transport.peer_authentication import PeerVersionError
 
 LEADER = "server-1-registry-1"
+
+
+def build_poll(topology, node_metrics=None, shard_metrics=None, ledger_metrics=None, silent_names=()):
+    poll = StatusPoll()
+    for name, process in topology.processes.items():
+        replica = {"role": "leader" if name == LEADER else "follower", "leader": LEADER}
+        replica |= {"has_replayed_log": True, "voters": topology.replicas["ledger"]}
+        metrics = {"has_read_ledger": 1} | (shard_metrics or {})
+        groups = {
+            group: GroupStatus(
+                replica, ledger_metrics or {"session_count": 0} if group == "ledger" else metrics
+            )
+            for group, voters in topology.replicas.items()
+            if name in voters
+        }
+        process_metrics = {"disk_sync_seconds": 0.002, "tcp_retransmitted_fraction": 0.01}
+        process_metrics |= (node_metrics or {}).get(process.node, {})
+        if name not in silent_names:
+            poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, process_metrics, groups))
+    return poll
 
 
 @pytest.fixture
@@ -19,23 +43,8 @@ def describe_problems(create_cluster):
     cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
     topology = cluster.read_topology()
 
-    def describe_with_metrics(node_metrics=None, shard_metrics=None, ledger_metrics=None, silent_names=()):
-        poll = StatusPoll()
-        for name, process in topology.processes.items():
-            replica = {"role": "leader" if name == LEADER else "follower", "leader": LEADER}
-            replica |= {"has_replayed_log": True, "voters": topology.replicas["ledger"]}
-            metrics = {"has_read_ledger": 1} | (shard_metrics or {})
-            groups = {
-                group: GroupStatus(
-                    replica, ledger_metrics or {"session_count": 0} if group == "ledger" else metrics
-                )
-                for group, voters in topology.replicas.items()
-                if name in voters
-            }
-            process_metrics = {"disk_sync_seconds": 0.002, "tcp_retransmitted_fraction": 0.01}
-            process_metrics |= (node_metrics or {}).get(process.node, {})
-            if name not in silent_names:
-                poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, process_metrics, groups))
+    def describe_with_metrics(*arguments, **options):
+        poll = build_poll(topology, *arguments, **options)
         problems = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
         return [problem.description for problem in problems if "did not confirm" not in problem.description]
 
@@ -120,3 +129,52 @@ def test_a_voter_that_was_restored_after_an_empty_start_is_not_listed_as_empty(c
         poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, {}, {"ledger": GroupStatus(replica, {})}))
     problem, *_ = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
     assert f"ledger: {', '.join(sorted(empty_names))} started empty" in problem.description
+
+
+@pytest.mark.parametrize(
+    ("role", "cut_off_count", "is_serving", "expected_text"),
+    [
+        ("gateway", 2, True, "No connection between nodes that respond: server-1 to server-1, server-1 to"),
+        ("gateway", 3, False, "No connection between nodes"),
+        ("store", 1, True, "without contact to the ledger's leader: server-1-store."),
+        ("store", 2, False, "server-1-store, server-2-store."),
+    ],
+)
+def test_a_partition_is_an_outage_if_it_blocks_every_upload(
+    create_cluster, role, cut_off_count, is_serving, expected_text
+):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    topology = cluster.read_topology()
+    poll = build_poll(topology, {"aggregator": {"model_version": 0}})
+    for number in range(1, cut_off_count + 1):
+        process_status = poll.statuses[f"server-{number}-{role}"]
+        if role == "gateway":
+            process_status.silent_peers = topology.active_stores
+        else:
+            process_status.metrics["has_lost_ledger_contact"] = 1
+    for process_status in poll.statuses.values():
+        process_status.uptime_seconds = 60
+    status = _build_status(cluster, topology, poll, None, None)
+    assert status.is_serving == is_serving
+    assert expected_text in status.problems[0].description
+
+
+@pytest.mark.parametrize("error_type", [FormatVersionError, PeerVersionError])
+def test_a_process_of_another_release_is_named_as_such(create_cluster, error_type):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    poll = build_poll(topology := cluster.read_topology())
+    poll.remove_status("server-3-store", error_type("upgrade bodega"))
+    problem, *_ = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
+    assert problem.description.endswith("another protocol version than this command: server-3-store.")
+
+
+@pytest.mark.parametrize("full_nodes", [["server-1"], ["server-1", "server-2"]])
+def test_full_disks_are_an_outage_if_they_block_every_upload(create_cluster, monkeypatch, full_nodes):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    metrics = {"aggregator": {"model_version": 0}} | {node: {"lacks_update_space": 1} for node in full_nodes}
+    poll = build_poll(topology := cluster.read_topology(), metrics, {"done_tag_count": 0})
+    observation = Observation(_build_status(cluster, topology, poll, None, None), poll, mock.Mock())
+    monkeypatch.setattr(
+        "bodega.cluster.status._observe_through_router", mock.AsyncMock(return_value=observation)
+    )
+    assert asyncio.run(fetch_confirmed_status(cluster)).is_serving == (len(full_nodes) == 1)

@@ -5,13 +5,17 @@ import json
 import time
 import urllib.error
 import urllib.request
+from unittest import mock
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import bodega
 from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster.status import fetch_status
+from bodega.node.monitoring import serve_monitoring
 from bodega.node.supervisor import terminate_pids
+from bodega.protocol.process_messages import GroupStatus, ProcessStatus
 
 RECORDS = [{"text": f"record {number}"} for number in range(1234)]
 
@@ -56,3 +60,22 @@ def test_metrics_count_the_run_and_readiness_follows_the_majority(start_new_clus
     while (reply := fetch_url(f"http://{survivor.http_address}/readyz"))[0] != 503:
         time.sleep(0.1)
     assert "leader None" in reply[1]
+
+
+@pytest.mark.parametrize(
+    ("metrics", "error", "expected_reply"),
+    [
+        ({"is_disk_failing": 0}, None, (200, "ok\n")),
+        ({"is_disk_failing": 1}, None, (503, "syncs to the disk fail or hang\n")),
+        ({}, "No space left on device", (503, "ledger: No space left on device\n")),
+    ],
+)
+def test_a_process_that_cannot_write_is_not_ready(metrics, error, expected_reply):
+    async def fetch_readiness():
+        replica = {"role": "follower", "leader": "a", "is_catching_up": False, "error": error}
+        status = ProcessStatus(1, 0.0, 0, 1, metrics, {"ledger": GroupStatus(replica, {})})
+        server = mock.Mock(get_status=lambda: status, info=mock.Mock(http_address="127.0.0.1:0"))
+        async with serve_monitoring(server) as port:
+            return await asyncio.to_thread(fetch_url, f"http://127.0.0.1:{port}/readyz")
+
+    assert asyncio.run(fetch_readiness()) == expected_reply

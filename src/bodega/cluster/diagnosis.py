@@ -12,11 +12,11 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import describe_forks, list_removed_peers
 from bodega.node.status_poll import StatusPoll
 from bodega.node.topology_restore import is_topology_lost
-from bodega.protocol.errors import AccessDeniedError, ConflictError, TagKeyMismatchError
+from bodega.protocol.errors import AccessDeniedError, ConflictError, FormatVersionError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
 from bodega.transport.certificates import read_expiry_time
-from bodega.transport.peer_authentication import PeerAuthenticationError
+from bodega.transport.peer_authentication import PeerAuthenticationError, PeerVersionError
 
 _LOW_DISK_BYTES = 2**30
 _MAX_AGGREGATION_LAG_SECONDS = 30
@@ -94,6 +94,7 @@ class Diagnosis:
             *self._check_groups(),
             *self._check_roles(),
             *self._check_gateways(),
+            *self._check_links(),
             *self._check_processes(),
             *self._check_ledger(summary, control),
             *self._check_moves(),
@@ -126,6 +127,11 @@ class Diagnosis:
             return (
                 "Failing authentication (an expired certificate, or another cluster or run on the port)",
                 f"Check what listens there; `bodega node renew {path}` issues new certificates.",
+            )
+        if isinstance(self._poll.errors.get(process.name), FormatVersionError | PeerVersionError):
+            return (
+                "Running a release with another protocol version than this command",
+                "Install the newer of the two releases on both machines, and restart the upgraded processes.",
             )
         if self._cluster.is_local(process):
             return (
@@ -273,6 +279,24 @@ class Diagnosis:
             yield Problem(
                 f"Unable to reach the leaders of some groups: {_format_names(names)}.",
                 "Their members move to other gateways. If it lasts, check the network between nodes.",
+            )
+
+    def _check_links(self) -> Iterator[Problem]:
+        statuses, processes = self._poll.statuses, self._topology.processes
+        if links := {
+            f"{processes[name].node} to {processes[peer].node}"
+            for name in statuses.keys() & processes
+            for peer in processes.keys() & self._poll.list_cut_off_peers(name)
+        }:
+            yield Problem(
+                f"No connection between nodes that respond: {_format_names(sorted(links))}.",
+                "Check the network, the firewalls and the certificates of those nodes.",
+            )
+        names = [name for name, status in statuses.items() if status.metrics.get("has_lost_ledger_contact")]
+        if names and self._poll.find_leader(LEDGER_GROUP):
+            yield Problem(
+                f"Refusing uploads without contact to the ledger's leader: {_format_names(names)}.",
+                "Check their logs and their network route to the ledger.",
             )
 
     def _check_ledger(self, summary: LedgerSummary | None, control: ControlState | None) -> Iterator[Problem]:

@@ -61,7 +61,7 @@ class ClusterStatus(msgspec.Struct):
 
     run_id: str
     # Every group has a leader, the shards match the ledger, a gateway responds, the model has a copy, and
-    # failing disks do not block every upload.
+    # neither failing disks nor cut-off stores block every upload.
     is_serving: bool
     is_healthy: bool  # There is no problem.
     done_tag_count: int | None
@@ -91,7 +91,7 @@ async def fetch_status(cluster: ClusterDirectory) -> ClusterStatus:
 
 
 async def fetch_confirmed_status(cluster: ClusterDirectory) -> ClusterStatus:
-    """Report an outage or an unknown count only if it lasts through further polls.
+    """Report an outage, a partition or an unknown count only if it lasts through further polls.
 
     One poll proves neither: on a busy host the TLS handshakes alone outlast its timeout, and it may fall into
     a handover of leadership. The further polls use the connections of the first.
@@ -103,12 +103,27 @@ async def fetch_confirmed_status(cluster: ClusterDirectory) -> ClusterStatus:
         while not _is_conclusive(observation) and not cluster.is_stopped() and loop.time() < deadline:
             await asyncio.sleep(_SETTLE_DELAY_SECONDS)
             observation = await _observe_through_router(cluster, router)
+    # Only here: `up` and `node add` wait for `is_serving`, and the remedies for full disks need both.
+    observation.status.is_serving &= _can_upload(
+        router.topology, observation.poll, ("has_lost_ledger_contact", "lacks_update_space")
+    )
     return observation.status
 
 
+def _can_upload(topology: Topology, poll: StatusPoll, metric_names: tuple[str, ...]) -> bool:
+    """Tell whether the stores with working disks that report none of `metric_names` are a quorum."""
+    names = {
+        name
+        for name, status in poll.statuses.items()
+        if not poll.has_working_disk(name) or any(map(status.metrics.get, metric_names))
+    }
+    return topology.is_blob_quorum(topology.processes.keys() - names)
+
+
 def _is_conclusive(observation: Observation) -> bool:
-    status = observation.status
-    return status.is_serving and observation.ledger is not None and status.done_tag_count is not None
+    status, poll = observation.status, observation.poll
+    has_counts = observation.ledger is not None and status.done_tag_count is not None
+    return status.is_serving and has_counts and not any(map(poll.list_cut_off_peers, poll.statuses))
 
 
 async def observe_cluster(cluster: ClusterDirectory) -> Observation:
@@ -236,9 +251,11 @@ def _build_status(
         s.metrics.get("model_version", -1) >= 0 for s in poll.statuses.values()
     )
     gateways = topology.get_process_names(ProcessRole.GATEWAY)  # A run of version 0.1.0 has none at first.
-    has_gateway = not gateways or any(name in poll.statuses for name in gateways)
-    failing_names = {name for name in poll.statuses if not poll.has_working_disk(name)}
-    can_upload = topology.is_blob_quorum(topology.processes.keys() - failing_names)
+    stores = set(topology.active_stores)
+    has_gateway = not gateways or any(
+        stores.difference(poll.list_cut_off_peers(name)) for name in gateways if name in poll.statuses
+    )
+    can_upload = _can_upload(topology, poll, ("has_lost_ledger_contact",))
 
     has_outlier = summary is not None and (
         summary.norm_ratios or any(totals.refused_update_count for totals in summary.members.values())

@@ -25,9 +25,14 @@ def serve_monitoring(server: ServerProcess) -> contextlib.AbstractAsyncContextMa
 
     async def report_readiness(request: web.Request) -> web.Response:
         problems = [] if server.rpc_server.listening.is_set() else ["the process is starting"]
-        for group, status in server.get_status().groups.items():
+        process_status = server.get_status()
+        if process_status.metrics.get("is_disk_failing") and server.has_persistent_state:
+            problems.append("syncs to the disk fail or hang")
+        for group, status in process_status.groups.items():
             if status.replica["role"] not in ("leader", "follower") or status.replica["leader"] is None:
                 problems.append(f"{group}: role {status.replica['role']}, leader {status.replica['leader']}")
+            elif status.replica["error"]:
+                problems.append(f"{group}: {status.replica['error']}")
             elif status.replica["is_catching_up"]:
                 problems.append(f"{group}: catching up")
         return web.Response(text="\n".join(problems or ["ok"]) + "\n", status=503 if problems else 200)

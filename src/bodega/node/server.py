@@ -16,7 +16,13 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.health_messages import FindLeaders, GetSyncSeconds
 from bodega.protocol.identity import Peer
-from bodega.protocol.process_messages import GetProcessStatus, GetTopology, OfferTopology, ProcessStatus
+from bodega.protocol.process_messages import (
+    MIN_PARTITION_SECONDS,
+    GetProcessStatus,
+    GetTopology,
+    OfferTopology,
+    ProcessStatus,
+)
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.router import Router
@@ -45,6 +51,9 @@ class ServerProcess:
         if info is None or info.node != config.name:
             raise InputError(f"node {config.name} has no process named {process_name!r}")
         self.info = info
+        self.has_persistent_state = info.role not in (ProcessRole.GATEWAY, ProcessRole.AGGREGATOR)
+        self._loop = asyncio.get_running_loop()
+        self._start_time = self._loop.time()
         self.certificate_metrics: dict[str, float] = {}
         self._control_path = get_control_path(node_directory, process_name)
         data_directory = get_data_directory(node_directory, process_name)
@@ -102,7 +111,7 @@ class ServerProcess:
 
     def get_status(self) -> ProcessStatus:
         directory = self.context.data_directory
-        if self.info.role in (ProcessRole.GATEWAY, ProcessRole.AGGREGATOR):  # They work without `directory`.
+        if not self.has_persistent_state:
             directory = next(filter(Path.exists, [directory, *directory.parents]))
         return ProcessStatus(
             pid=os.getpid(),
@@ -110,6 +119,8 @@ class ServerProcess:
             free_disk_bytes=self.context.runtime.disk.get_free_bytes(directory),
             topology_version=self.context.router.topology.version,
             topology_digest=self.context.router.topology.digest,
+            uptime_seconds=self._loop.time() - self._start_time,
+            silent_peers=self.context.router.list_silent_peers(MIN_PARTITION_SECONDS),
             metrics={
                 "defect_count": len(self.context.router.health.own_report.defects),
                 "revoked_member_count": len(self.rpc_server.revoked_members),

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from bodega.protocol.errors import BodegaError
-from bodega.protocol.process_messages import GetProcessStatus, ProcessStatus
+from bodega.protocol.process_messages import MIN_PARTITION_SECONDS, GetProcessStatus, ProcessStatus
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.status import ReplicaStatus
 from bodega.transport.router import Router
@@ -90,6 +90,14 @@ class StatusPoll:
             replica.process_name == process_name and replica.status.is_catching_up
             for replica in self.get_replicas(group)
         )
+
+    def list_cut_off_peers(self, process_name: str) -> list[str]:
+        """Return the peers that answer this poll but not the process, except those that have just started."""
+        return [
+            name
+            for name in self.statuses[process_name].silent_peers
+            if name in self.statuses and self.statuses[name].uptime_seconds >= MIN_PARTITION_SECONDS
+        ]
 
     def has_working_disk(self, process_name: str) -> bool:
         """Return False too if the process did not answer."""

@@ -10,6 +10,8 @@ from bodega.protocol.limits import MAX_SERVER_FRAME_BYTES
 from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Count, Request, WaitSeconds
 from bodega.protocol.topology import Topology
 
+MIN_PARTITION_SECONDS = 10.0  # A shorter silence may be an election, a restart or a busy host.
+
 
 class GetTopology(Request[Topology]):
     roles = EVERYONE | {Role.APPLICANT}
@@ -44,6 +46,8 @@ class ProcessStatus(msgspec.Struct):
     groups: dict[str, GroupStatus] = {}
     claim_latency: LatencyHistogram | None = None
     topology_digest: int = 0
+    uptime_seconds: float = 0.0
+    silent_peers: list[str] = []  # They have failed every ping of this process for MIN_PARTITION_SECONDS.
 
 
 class GetProcessStatus(Request[ProcessStatus]):

@@ -55,11 +55,12 @@ class Admission:
         )
 
     @property
+    def lacks_update_space(self) -> bool:
+        return self._storage.free_byte_count - self._update_byte_count < self._limits.update_bytes
+
+    @property
     def is_refusing_updates(self) -> bool:
-        return (
-            self._storage.free_byte_count - self._update_byte_count < self._limits.update_bytes
-            or len(self._collector.pending_updates) >= self._max_pending_count
-        )
+        return self.lacks_update_space or len(self._collector.pending_updates) >= self._max_pending_count
 
     @property
     def is_blocking_publication(self) -> bool:

@@ -20,6 +20,7 @@ from bodega.protocol.errors import HistoryLostError
 from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, ModelVersion
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
+from bodega.protocol.process_messages import MIN_PARTITION_SECONDS
 from bodega.protocol.store_messages import BlobKey
 from bodega.runtime.batch_interval import compute_batch_delay
 from bodega.runtime.waiting import ChangeSignal
@@ -95,6 +96,11 @@ class Collector:
     @property
     def has_ledger_contact(self) -> bool:
         return bool(self._reported_incarnation) and asyncio.get_running_loop().time() < self._contact_deadline
+
+    @property
+    def has_lost_ledger_contact(self) -> bool:
+        """Whether the missing answer of the ledger has made this store refuse for MIN_PARTITION_SECONDS."""
+        return asyncio.get_running_loop().time() >= self._contact_deadline + MIN_PARTITION_SECONDS
 
     def is_retained(self, key: BlobKey) -> bool:
         return key in self._retained_keys

@@ -34,6 +34,7 @@ class PeerMonitor:
         self._find_channel = find_channel
         self._list_open_channels = list_open_channels
         self._probes: dict[str, asyncio.Task[None]] = {}
+        self._silent_seconds: dict[str, float] = {}  # Of each peer's latest probe.
 
     def check_silence(self, channel: Channel, send_time: float, due_time: float, now: float) -> bool:
         """Call periodically for each unanswered call. Return whether its peer has failed without a sign."""
@@ -49,8 +50,13 @@ class PeerMonitor:
     def start_probe(self, name: str) -> None:
         """Ping the peer until it is heard from, and keep the table up to date meanwhile."""
         if name not in self._probes:
+            self._silent_seconds[name] = 0.0
             self._probes[name] = asyncio.create_task(self._probe_peer(name))
             self._probes[name].add_done_callback(lambda _: self._probes.pop(name))
+
+    def list_silent_peers(self, min_seconds: float) -> list[str]:
+        """Return the peers that have failed every ping for `min_seconds`."""
+        return sorted(name for name in self._probes if self._silent_seconds[name] >= min_seconds)
 
     async def close(self) -> None:
         await cancel_tasks(self._probes.values())
@@ -79,6 +85,7 @@ class PeerMonitor:
             if not health.has_failed(name):
                 logger.debug("%s does not answer", name)
             health.record_failure(name)
+            self._silent_seconds[name] += timeout_seconds  # A stall of this process counts as one ping.
             if channel.is_closed:
                 await asyncio.sleep(timeout_seconds)
             elif channel.record_silence(send_time) >= MAX_SILENCE_SECONDS:

@@ -259,6 +259,9 @@ class Router:
             self._next_refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
             self._refresh_task = loop.create_task(self.refresh_topology())
 
+    def list_silent_peers(self, min_seconds: float) -> list[str]:
+        return self._monitor.list_silent_peers(min_seconds)
+
     def list_channels(self) -> list[Channel]:
         return list(self._channels.values())
 
