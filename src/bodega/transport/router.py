@@ -202,7 +202,7 @@ class Router:
         target = self._leaders.get(group) or self.health.rank_peers(self.topology.replicas[group])[0]
         attempts: dict[str, asyncio.Future[ResponseT]] = {}
         delay = hedge_delay + getattr(request, "wait_seconds", 0.0)
-        failure_count = 0
+        failure_count, hedge_target = 0, ""
         loop = asyncio.get_running_loop()
         refresh_time = loop.time() + _TOPOLOGY_REFRESH_SECONDS
         needed_time = loop.time() + slack_seconds
@@ -218,7 +218,8 @@ class Router:
                 delay = hedge_delay
                 finished_name = next((name for name, attempt in attempts.items() if attempt.done()), None)
                 if finished_name is None:
-                    target = self._choose_next_host(group, target, attempts)
+                    # Not the host after `target`: one that redirects there would be asked every time.
+                    target = hedge_target = self._choose_next_host(group, hedge_target or target, attempts)
                     continue
                 try:
                     response = attempts.pop(finished_name).result()
