@@ -4,7 +4,7 @@
 
 **Cause.** `/readyz` read only the replicas' roles and logs. `status` counted only failing syncs against the stores' quorum.
 
-**Fix.** `/readyz` is 503 while a replica reports an error, or the syncs of a process with state fail or hang. `status` also leaves the stores without space for an update out of the quorum.
+**Fix.** `/readyz` is 503 while a replica reports an error, or the syncs of a process with state fail or hang. `status` also leaves the stores without space for an update out of the quorum, and then those that do not respond.
 `up` and `node add` do not, since `model forget` and a new node are the remedies.
 
 **Tests.** `tests/cluster/test_monitoring.py` and `tests/cluster/test_diagnosis.py`, with given reports of the processes. **Cost.** One metric.

@@ -98,26 +98,30 @@ async def fetch_confirmed_status(cluster: ClusterDirectory) -> ClusterStatus:
     """
     loop = asyncio.get_running_loop()
     async with cluster.connect_as_operator() as router:
-        observation = await _observe_through_router(cluster, router)
+        observation = await _observe_with_upload_check(cluster, router)
         deadline = loop.time() + _CONFIRMATION_SECONDS
         while not _is_conclusive(observation) and not cluster.is_stopped() and loop.time() < deadline:
             await asyncio.sleep(_SETTLE_DELAY_SECONDS)
-            observation = await _observe_through_router(cluster, router)
-    # Only here: `up` and `node add` wait for `is_serving`, and the remedies for full disks need both.
-    observation.status.is_serving &= _can_upload(
-        router.topology, observation.poll, ("has_lost_ledger_contact", "lacks_update_space")
-    )
+            observation = await _observe_with_upload_check(cluster, router)
     return observation.status
 
 
-def _can_upload(topology: Topology, poll: StatusPoll, metric_names: tuple[str, ...]) -> bool:
-    """Tell whether the stores with working disks that report none of `metric_names` are a quorum."""
-    names = {
+async def _observe_with_upload_check(cluster: ClusterDirectory, router: Router) -> Observation:
+    """Not for `up` and `node add`: they wait for `is_serving`, and the remedies for full disks need both."""
+    observation, topology = await _observe_through_router(cluster, router), router.topology
+    names = _find_refusing_processes(observation.poll, "has_lost_ledger_contact", "lacks_update_space")
+    if not names.isdisjoint(topology.active_stores):
+        observation.status.is_serving &= topology.is_blob_quorum(observation.poll.statuses.keys() - names)
+    return observation
+
+
+def _find_refusing_processes(poll: StatusPoll, *metric_names: str) -> set[str]:
+    """Return the processes that report a failing disk or one of `metric_names`."""
+    return {
         name
         for name, status in poll.statuses.items()
         if not poll.has_working_disk(name) or any(map(status.metrics.get, metric_names))
     }
-    return topology.is_blob_quorum(topology.processes.keys() - names)
 
 
 def _is_conclusive(observation: Observation) -> bool:
@@ -255,7 +259,8 @@ def _build_status(
     has_gateway = not gateways or any(
         stores.difference(poll.list_cut_off_peers(name)) for name in gateways if name in poll.statuses
     )
-    can_upload = _can_upload(topology, poll, ("has_lost_ledger_contact",))
+    refusing_names = _find_refusing_processes(poll, "has_lost_ledger_contact")
+    can_upload = topology.is_blob_quorum(topology.processes.keys() - refusing_names)
 
     has_outlier = summary is not None and (
         summary.norm_ratios or any(totals.refused_update_count for totals in summary.members.values())
