@@ -266,6 +266,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K139: An undeclared buffer was replaced with its rounded download](k139-rounded-buffer.md)
 - [K140: A survivor that lost its lease dropped its takeovers](k140-takeover-after-own-expiry.md)
 - [K141: The Node.js client took over only after all of its other work](k141-node-client-takeover.md)
+- [K142: SIGTERM to the process group hung `bodega train`](k142-group-sigterm-hangs-pool.md)
 - [K143: Each distinct row of a declined text took a task](k143-declined-rows-take-a-task-each.md)
 - [K144: A task that skipped `load_model` got a seventh of its share](k144-task-without-load-model.md)
 - [K145: `train` ignored SIGTERM while every store was paused](k145-sigterm-during-a-download.md)
@@ -294,14 +295,56 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K172: A large request on a slow link never met its total timeout](k172-large-request-timeout.md)
 - [K175: `status` exited with 0 while failing disks blocked every upload](k175-status-with-failing-stores.md)
 - [K176: A page of model versions outgrew a frame](k176-version-list-outgrows-a-frame.md)
+- [K177: BatchNorm's statistics kept the batches of a skipped step](k177-statistics-keep-skipped-batches.md)
 - [K178: the next run waited for a server that a spare had replaced](k178-next-run-waits-for-a-replaced-server.md)
 - [K179: moving all machines stranded members, `refresh` and tokens](k179-moved-machines.md)
 - [K180: `is_complete` was briefly true](k180-briefly-complete.md)
-- [K181: Starved registries lose leaderships to each other (open)](k181-elections-on-starved-registries.md)
+- [K181: Starved registries lost leaderships to each other](k181-elections-on-starved-registries.md)
 - [K183: a store whose reads hung stopped the members that uploaded to it](k183-hung-reads-on-one-store.md)
 - [K184: `audit` converted a backup of the previous release](k184-audit-converts-a-backup.md)
 - [K185: `node add` blocked while a server was dead](k185-node-add-with-a-dead-server.md)
 - [K186: `audit` checked a fresh update in memory instead of on disk](k186-audit-of-a-cached-update.md)
+- [K187: Updates waited over 22 s after zone cuts](k187-long-waits-after-zone-cuts.md)
+- [K188: `member revoke --credentials` could revoke another member](k188-unverified-certificate-revoked.md)
+- [K189: a move put two of three voters on one server](k189-voter-majority-in-one-failure-domain.md)
+- [K190: `dispatch_batches` trained packed records several times](k190-dispatcher-truncates-indexes.md)
+- [K191: Two adapters that cannot be loaded again were accepted](k191-adapters-that-cannot-be-loaded.md)
+- [K192: Flower's strategy did not follow replaced machines](k192-flower-strategy-keeps-old-addresses.md)
+- [K193: `iter_steps` could not take a `batch_sampler`](k193-batch-sampler-conflicts-with-batch-size.md)
+- [K194: A filtered item was done if its tokens occurred elsewhere in the batch](k194-filtered-item-matches-other-tokens.md)
+- [K195: With five servers on one disk, updates took the room for the next version](k195-three-copies-on-one-disk.md)
+- [K196: One full disk kept `audit` from comparing the other replicas](k196-audit-with-a-stalled-replica.md)
+- [K197: The ledger's summary exceeded a frame](k197-summary-exceeds-a-frame.md)
+- [K198: An aggregator on a slow link stayed active beside a healthy one](k198-slow-aggregator-stays-active.md)
+- [K200: Backoff multiplied a majority's disk errors](k200-backoff-after-read-errors.md)
+- [K201: A log fetch on a slow link repeated its data](k201-repeated-log-fetch.md)
+- [K202: A majority with malformed databases could hardly be recovered by force](k202-malformed-majority.md)
+- [K203: A server's hedged calls never got past the first follower](k203-hedges-stop-at-a-redirect.md)
+- [K205: A rewritten `text-file` was skipped](k205-rewritten-text-file.md)
+- [K206: `taken_over_record_count` can be too high](k206-takeover-count.md)
+- [K207: Dead standby connections could lock a member out](k207-dead-standbys-behind-proxy.md)
+- [K208: The Node.js example retried a foreign certificate for ever](k208-node-client-foreign-certificate.md)
+- [K209: In a race for hot tags, a takeover waited behind the client's own claims](k209-takeover-behind-recheck.md)
+- [K212: after a growth to three zones, every copy of the model stayed in the first](k212-copies-stay-in-one-zone.md)
+- [K213: the dashboard showed an outage on a busy host](k213-dashboard-false-outage.md)
+- [K214: `touch` on a large source delayed takeovers by minutes](k214-changed-file-blocks-takeover.md)
+- [K215: a sequence was read by two threads at once](k215-sequence-read-by-two-threads.md)
+- [K216: a proxy's response in two segments blocked every connection](k216-split-proxy-response.md)
+- [K217: rows that were valid in Parquet were invalid in its Dataset](k217-dataset-rejects-valid-rows.md)
+- [K218: `status` was healthy before added stores had their copies](k218-healthy-before-added-stores-have-copies.md)
+- [K219: a leader with a majority but too few stores blocks updates](k219-leader-without-store-quorum.md)
+- [K220: a gateway that ran through a restore ignored the new leaders](k220-gateway-ignores-restored-leaders.md)
+- [K221: `status` printed "healthy" while a partition blocked every upload](k221-status-hides-partitions.md)
+- [K222: one machine that missed the upgrade ended upgraded members](k222-one-server-of-another-release.md)
+- [K223: the advice of a failed `member revoke` revoked the member's new credentials](k223-repeated-revocation.md)
+- [K224: a process that was cut off from the ledger's leader missed revocations](k224-revocations-behind-a-cut-link.md)
+- [K225: `/readyz` and `status` ignored disks that accept no writes](k225-full-disks-reported-as-serving.md)
+- [K229: three wrong reports of `status`](k229-three-wrong-reports-of-status.md)
+- [K230: a server that had missed a restore replaced the restored history](k230-abandoned-history-replaces-restore.md)
+- [K231: an empty replica revived an abandoned history](k231-empty-replica-joins-abandoned-history.md)
+- [K232: Chunks that were queued for a hung store timed out in turn](k232-queued-chunks-time-out-in-turn.md)
+- [K233: A store whose reads hung reported no defect](k233-hung-reads-unreported.md)
+- [K234: `model export` blamed a serving ledger for a stalled aggregator](k234-export-blames-ledger.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost on the whole job](cost-of-the-fixes.md)
