@@ -16,7 +16,7 @@ LOWEST_TESTS ?= tests/cli tests/cluster/test_dashboard.py tests/cluster/test_enr
 LATEST_TESTS ?= tests/integrations/test_adapter_matrix.py tests/integrations/test_documentation.py \
 	tests/integrations/test_huggingface.py tests/sources
 
-.PHONY: benchmark demo mutation test test-extras test-independent test-known-bugs test-latest test-lowest lint environment
+.PHONY: benchmark demo mutation test test-extras test-independent test-latest test-lowest lint environment
 
 demo: $(INSTALLED)
 	$(BIN)/bodega demo
@@ -26,10 +26,6 @@ benchmark: $(INSTALLED)
 
 test: lint
 	$(BIN)/pytest -n auto --maxprocesses $(MAX_TEST_WORKERS) --dist worksteal
-
-# The open bugs whose cases take over 30 s, and need root for their namespaces.
-test-known-bugs: $(INSTALLED)
-	$(BIN)/pytest -rxX tests/known_bugs/cases/test_cases.py
 
 mutation: $(INSTALLED)
 	$(BIN)/python -m tests.mutation.run $(MUTANTS)

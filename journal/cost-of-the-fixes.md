@@ -1,4 +1,6 @@
-# What the fixes of 0.4.0 cost on the whole job
+# What the fixes of 0.4.0 cost
+
+## The whole job
 
 `python benchmarks/peers/whole_job.py` ran alternately on 9b86628 and beffc91, on a 32-core AMD EPYC virtual machine whose host was busy during most runs. Every model was exact.
 
@@ -9,4 +11,19 @@
 | Thousand records per second | 353, 327, 552 | 357, 558, 327 |
 
 The host's load outweighs any difference. Each version had one run on a quiet host, with 16.7 and 16.1. Of the warm-up runs, that of 0.3.0 reached the timeout of 120 s, and that of 0.4.0 cost 22.9.
-The crowd has not been timed. Each bug's file has its own waits and refusals.
+Each bug's file has its own waits and refusals.
+
+## The crowd
+
+`bodega bench --scenario crowd --server-cpus 0-8 --client-cpus 10-31` ran alternately on 9b86628 and 2a62a35, on a 32-core AMD EPYC without IFMA. The host was busier during the first pair. No run had a violation.
+
+| Per run | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Server CPU-seconds per million records | 20.2, 19.0, 19.4 | 19.9, 19.0, 19.2 |
+| Server cores for training alone | 1.18, 1.17, 1.28 | 1.12, 1.09, 1.11 |
+| Submission, p99, in seconds | 0.62, 0.62, 0.61 | 0.66, 1.09, 0.65 |
+| Join: million tags registered per second | 4.6, 6.2, 5.8 | 3.3, 3.6, 3.6 |
+| Join: first batch, p99, in seconds | 5.6, 5.5, 4.4 | 9.6, 7.4, 9.2 |
+| Join: submission, p99, in seconds | 1.25, 1.31, 1.06 | 0.83, 0.82, 0.84 |
+
+Training costs the same, but a mass join registers 38% more slowly. Which fix causes that has not been traced.

@@ -82,7 +82,13 @@ def kill_node(cluster, node):
 
 
 def count_replicas_by_node(cluster):
-    status = get_status(cluster)
+    """Use the first poll that every process answers. On a busy host a handshake can outlast one."""
+
+    def get_complete_status():
+        status = get_status(cluster)
+        return status if all(process.is_responding for process in status.processes) else None
+
+    status = wait_until(get_complete_status)
     return {
         process.node: sum(process.name in group.applied_indexes for group in status.groups[1:])
         for process in status.processes
