@@ -320,6 +320,48 @@ def test_sigterm_ends_a_trainer_with_a_pool(create_member, signal_function, step
     assert ("in 1 updates" in process.stdout) == is_submitted
 
 
+HANDLER_TRAINER_SOURCE = """
+import multiprocessing, os, pathlib, signal, sys, time
+
+def run_step():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit({exit_code}))
+    time.sleep(1)
+    pathlib.Path("signalled").touch()
+    os.killpg(0, signal.SIGTERM)
+    time.sleep(60)
+
+def train(weights, batches):
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        for _ in batches:
+            pool.apply(run_step)
+"""
+
+
+@pytest.mark.parametrize(
+    "worker_exit_code",
+    [
+        1,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=subprocess.TimeoutExpired, reason="K142: exit code 0 is not a failure"
+            ),
+        ),
+    ],
+)
+def test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler(create_member, worker_exit_code):
+    credentials, data = create_member("a", range(200))
+    (data.parent / "custom.py").write_text(HANDLER_TRAINER_SOURCE.format(exit_code=worker_exit_code))
+    command = [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train"]
+    with subprocess.Popen(command, cwd=data.parent, start_new_session=True) as process:
+        try:
+            wait_until((data.parent / "signalled").exists, 60)
+            assert process.wait(20) == 1
+        finally:
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
+
+
 SUBPROCESS_TRAINER_SOURCE = """
 import subprocess
 

@@ -49,10 +49,11 @@ def test_lost_tag_cache_costs_no_quota(start_new_cluster, tmp_path):
     cluster = start_new_cluster(node_count=1, settings={"key_service": {"max_evaluations_per_member": 200}})
     credentials = cluster.add_member("library", tmp_path / "library.toml")
     path = write_json_lines(tmp_path / "records.jsonl", create_texts(100))
-    # Each of the two key nodes has its own quota. After both are exhausted, an intact cache still works.
-    for name in ("first", "second", "first"):
-        run_command(
-            "overlap", path, "--credentials", tmp_path / "library.toml", "--state-directory", tmp_path / name
-        )
-    with bodega.Client(credentials, [path], tmp_path / "third") as client:
-        assert next(iter(client.iter_tasks()))
+    command = ["overlap", path, "--credentials", tmp_path / "library.toml", "--state-directory"]
+    for name in ("first", "second"):  # Each of the two key nodes has its own quota.
+        run_command(*command, tmp_path / name)
+    try:
+        with bodega.Client(credentials, [path], tmp_path / "third") as client:
+            assert next(iter(client.iter_tasks()))
+    finally:
+        run_command(*command, tmp_path / "first")  # An intact cache works after a refusal too.

@@ -57,6 +57,17 @@ def test_the_next_run_is_refused_until_the_ledger_has_confirmed_the_file(cluster
     assert initialize_without_nodes(cluster, "next") == [number]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K63: only the stopped ledger has the revocation"
+)
+def test_the_next_run_keeps_a_revocation_from_a_second_copy_of_the_directory(cluster, tmp_path):
+    cluster.add_member("library", tmp_path / "library.toml")
+    copy_path = shutil.copytree(cluster.path, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
+    run_command("member", "revoke", copy_path, "library")
+    if (numbers := initialize_without_nodes(cluster, "next")) != [cluster.get_member("library").number]:
+        pytest.fail(f"the next run has the revoked member numbers {numbers}")
+
+
 def test_the_next_run_keeps_a_revocation_of_the_stopped_run(create_cluster, tmp_path):
     cluster = create_cluster()
     cluster.add_member("library", tmp_path / "library.toml")

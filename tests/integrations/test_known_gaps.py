@@ -16,6 +16,7 @@ import torch
 import bodega
 from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
+from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import NormalizingModel
 from tests.integrations.known_gap import check_gap, expect_gap
 from tests.integrations.test_plain_loops import (
@@ -31,6 +32,7 @@ from tests.integrations.test_step_account import (
     concatenate_slices,
     move_steps,
     prefetch_after_first_step,
+    save_checkpoints,
 )
 
 pytestmark = expect_gap
@@ -160,8 +162,20 @@ def skip_batches_of_a_plain_loop(task, model):
         batch.mark_untrained()
 
 
+def skip_steps_with_a_scripted_layer(task, model):
+    model.normalization = torch.jit.script(model.normalization)
+    for (ids,) in iter_steps(*start_task(task, model), batch_size=5):
+        model(ids)
+
+
 @pytest.mark.parametrize(
-    "train_task", [skip_one_batch_of_a_step, break_before_the_step, skip_batches_of_a_plain_loop]
+    "train_task",
+    [
+        skip_one_batch_of_a_step,
+        break_before_the_step,
+        skip_batches_of_a_plain_loop,
+        skip_steps_with_a_scripted_layer,
+    ],
 )
 def test_statistics_do_not_keep_skipped_batches(client, train_task):
     train_task(task := next(client.iter_tasks()), model := NormalizingModel())
@@ -182,6 +196,19 @@ def test_collator_may_crop_by_a_generator_that_it_creates_in_each_call():
             1,
             2,
         ]
+
+
+def test_item_that_a_generator_created_in_each_call_drops_is_left_out():
+    seeds = itertools.count()
+
+    def collate_items(items):
+        dropped_index = random.Random(next(seeds)).randrange(len(items))
+        return torch.stack([item for index, item in enumerate(items) if index != dropped_index])
+
+    with contextlib.suppress(bodega.InputError):
+        for _ in range(20):
+            batch = collate_batch(collate_items, list(torch.arange(120).view(4, 30)), [0, 30, 60, 90])
+            check_gap(batch.indexes == batch.data[:, 0].tolist(), f"indexes={batch.indexes}")
 
 
 def test_quoted_item_is_left_out_by_a_filter_that_is_not_repeatable():
@@ -237,6 +264,29 @@ def test_copied_checkpoint_of_another_client_is_refused(counting_run, client, st
     loop.model.counts.data.copy_(checkpoint)
     loop.train_steps(itertools.islice(steps, 1))
     check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))
+
+
+def test_partial_checkpoint_covers_only_its_records(counting_run, client):
+    state = save_checkpoints(loop := Loop(client))[1]
+    index = (loop.model.counts - state["counts"]).argmax()  # A record of the second step.
+    loop.model.counts.data[index] = state["counts"][index]
+    check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))
+
+
+def test_copied_checkpoint_is_refused_after_its_state_was_evicted(counting_run, client, monkeypatch):
+    monkeypatch.setattr("bodega.client.checkpoint_detector._MAX_STATE_COUNT", 1)
+    state = save_checkpoints(Loop(client))[1]
+    (loop := Loop(client)).model.counts.data.copy_(state["counts"])
+    loop.train_steps(itertools.islice(loop.iter_steps(1), 1))
+    check_done_count(counting_run, lambda: submit_weights(loop.task, loop.model))
+
+
+def test_weights_may_be_edited_through_load_state_dict(client):
+    loop = Loop(client)
+    loop.model.load_state_dict({"counts": loop.model.counts.detach() + 1})
+    loop.train_steps(loop.iter_steps())
+    with expect_no_refusal("not by load_state_dict"):
+        assert loop.submit_and_finish() == RECORD_COUNT
 
 
 def test_start_from_a_checkpoint_is_refused_without_load_weights(counting_run, client):

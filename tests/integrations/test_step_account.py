@@ -776,10 +776,3 @@ def test_record_that_has_left_the_source_is_refused_before_its_step(counting_run
         path.write_text("")
         with pytest.raises(bodega.InputError, match=r"records\.jsonl"):
             next(steps)
-
-
-@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K157: an edit looks like a checkpoint")
-def test_weights_may_be_edited_through_load_state_dict(loop):
-    loop.model.load_state_dict({"counts": loop.model.counts.detach() + 1})
-    loop.train_steps(loop.iter_steps())
-    assert loop.submit_and_finish() == RECORD_COUNT

@@ -90,6 +90,25 @@ def test_certificate_expires_on_an_open_connection(monkeypatch):
     asyncio.run(run_scenario())
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K70: only the handshake checks a server's expiry"
+)
+def test_server_certificate_expires_on_an_open_connection(monkeypatch):
+    async def run_scenario():
+        process = describe_process("p")
+        async with serve_handlers(process, {}):
+            channel = Channel(create_peer_runtime(Peer(Role.NODE, "server-1")).network, process)
+            try:
+                await channel.start_call(Ping())
+                monkeypatch.setattr(server_module, "time", types.SimpleNamespace(time=lambda: math.inf))
+                with pytest.raises(OutcomeUnknownError, match="certificate expired"):
+                    await channel.start_call(Ping())
+            finally:
+                channel.close(OutcomeUnknownError("closed"))
+
+    asyncio.run(run_scenario())
+
+
 def test_incomplete_frames_of_a_member_are_bounded(monkeypatch):
     monkeypatch.setattr(server_module, "_MAX_INCOMPLETE_BYTES_PER_MEMBER", 3 * len(REPLY), False)
 
