@@ -26,4 +26,4 @@ A model that listed the project's promises found 23 places where two texts disag
 | D22 | The exit code of `status` | 0 while the cluster serves, also with a lost old version. |
 | D23 | Docstrings of `Task` | Corrected to the guide. |
 
-Two bounds grew with fixes. A cut-off store refuses uploads within 4 s instead of 2 (K81), and a chunk on a slow link waits up to 9 s longer for a silent gateway (K111).
+Three bounds grew with fixes. A cut-off store refuses uploads within 4 s instead of 2 (K81). A chunk on a slow link waits up to 9 s longer for a silent gateway (K111), and a member whose event loop lags up to 3 s longer (K187).

@@ -18,4 +18,4 @@ A model testing that fix found three more failures of `train_task`:
 
 **Tests.** `test_transform_may_return_none`, `test_transform_may_leave_out_the_batches_of_a_rank` and `test_transform_may_leave_out_whole_batches_of_an_accumulated_step`.
 
-**Cost.** A collator no longer gets `None`, so one that replaced it by a filler returns a smaller batch. With several ranks, each step has one more small exchange, and BatchNorm counts a repeated batch twice.
+**Cost.** A collator no longer gets `None`, so one that replaced it by a filler returns a smaller batch. With several ranks, each step has one more small exchange, and BatchNorm counts a repeated batch twice (an expected failure in `tests/integrations/test_distributed.py`).

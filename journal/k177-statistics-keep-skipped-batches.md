@@ -11,7 +11,7 @@ A model comparing the guide with the promises found it. A skipped step's records
 **What remains** (`tests/integrations/test_known_gaps.py`).
 
 - A step that applies only some of its batches keeps the statistics of all. Restoring them would stop all updates in a loop that skips a batch in every step.
-- An iteration of `iter_steps` that ends by `break` or an exception keeps its batches, for that reason. A TorchScript layer is not recognized (no test).
+- An iteration of `iter_steps` that ends by `break` or an exception keeps its batches, for that reason. A TorchScript layer is not recognized.
 - A loop over `iter_batches` may mark a batch as untrained after later forward passes, and need not show its model to the client.
 
 Other buffers are left alone: a loop may decide by a counter or a mean loss whether to skip, and would then skip for ever.

@@ -33,7 +33,7 @@ That is tested by collating again with the same random numbers, from the global 
   The two programs are the same function, so no fix exists. Such an item counts, unless the attention mask shows that its row is empty.
 - A packer that tokenizes, shuffles and drops tokens loses records. No text is known to have as many tokens as another, so neither probe keeps the batch. That is not a proof that no fix exists.
 - A collator that creates a generator in each call, and returns a size that its items do not determine, is refused. One that keeps tokens between calls can return the same batches.
-  So can one that drops a random item. A second call shows nothing about the first, since its random numbers cannot be repeated. A generator that is created once works.
+  One that drops a fixed number of random items is accepted, and they are done: in 194 of 200 batches of four. A second call shows nothing about the first, since its random numbers cannot be repeated. A generator that is created once works.
 - A packer that keeps its remainder is refused, although 0.3.0 accepted it. Its buffer is not empty when the task is submitted. If those tokens' record is done, they are lost when the member stops.
   If it is offered again, they are trained twice. The client can neither empty the buffer nor undo what its own calls have added, so it has no correct mark for that record. `split_row` can cut the windows instead.
 - Such a packer looks like a truncation while its remainder is small. With items of 129 tokens and blocks of 64 or 128, its first four batches often passed.
