@@ -4,7 +4,7 @@
 
 **Cause.** A recovering replica copies the log with the highest term and index, which mean nothing across a fork.
 
-**Fix.** Without a leader, it waits while two peers continue its log with conflicting commits.
+**Fix.** Without a leader, it waits while two peers continue its log with conflicting commits. A model testing the fix found that `status` then advised bringing back the abandoned history's servers; it no longer does.
 
 **Test.** `test_empty_replica_between_two_histories_waits_until_one_is_removed`.
 

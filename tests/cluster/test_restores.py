@@ -7,8 +7,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from bodega.cluster.forks import list_removed_peers
 from bodega.cluster.launcher import start_cluster, stop_cluster
 from bodega.cluster.recovery import plan_forced_recovery, plan_readmission
+from bodega.raft.messages import Branch, BranchMarker, Membership
 from tests.cluster.commands import check_model, get_status, run_command, train_texts, wait_until
 from tests.cluster.test_topology_changes import FAST_SETTINGS
 
@@ -109,13 +111,32 @@ def test_majority_that_starts_empty_needs_the_override(start_new_cluster):
     check_model(cluster, TEXTS)
 
 
-@pytest.mark.parametrize(("removed_nodes", "is_lost"), [([], False), (["server-4"], False), ([], True)])
-def test_up_on_several_machines_only_finishes_a_restore(create_cluster, monkeypatch, removed_nodes, is_lost):
+@pytest.mark.parametrize(
+    ("changes", "is_lost"),
+    [
+        ({}, False),
+        ({"removed_nodes": ["server-4"]}, False),
+        ({"inactive_processes": ["server-1-store"]}, False),
+        ({}, True),
+    ],
+)
+def test_up_on_several_machines_only_finishes_a_restore(create_cluster, monkeypatch, changes, is_lost):
     observe_cluster = mock.AsyncMock(return_value=mock.Mock(is_topology_lost=is_lost))
     monkeypatch.setattr("bodega.cli.lifecycle.observe_cluster", observe_cluster)
     cluster = create_cluster(tag_scheme="shared-key")
     shutil.rmtree(cluster.nodes_path)
-    cluster.save_topology(replace(cluster.read_topology(), version=9, removed_nodes=removed_nodes))
+    cluster.save_topology(replace(cluster.read_topology(), version=9, **changes))
     monkeypatch.setattr("bodega.cluster.launcher.wait_until_serving", wait_until_serving := mock.AsyncMock())
-    run_command("up", cluster.path, expected_exit_code=0 if removed_nodes or is_lost else 2)
-    assert wait_until_serving.called == bool(removed_nodes or is_lost)
+    run_command("up", cluster.path, expected_exit_code=0 if changes or is_lost else 2)
+    assert wait_until_serving.called == bool(changes or is_lost)
+
+
+@pytest.mark.parametrize(("marker_ids", "expected_peers"), [((1, 1), ["removed"]), ((1, 2), [])])
+def test_removed_servers_are_not_recalled_while_the_ledger_has_two_histories(marker_ids, expected_peers):
+    branches = [Branch(Membership(markers=(BranchMarker(2, number, False),)), 2) for number in marker_ids]
+    poll = mock.Mock(
+        find_leader=lambda _: None,
+        list_absent_peers=lambda _: ["removed"],
+        get_replicas=lambda _: [mock.Mock(status=mock.Mock(branch=branch)) for branch in branches],
+    )
+    assert list_removed_peers(mock.Mock(processes={}, removed_nodes=["server-4"]), poll) == expected_peers

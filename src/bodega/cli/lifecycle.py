@@ -36,8 +36,10 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
     if not cluster.list_local_processes():
         topology = cluster.read_topology()
         # The wait admits the servers that a restore has brought back, and replaces a lost topology.
-        if topology.removed_nodes or (
-            topology.version > 1 and asyncio.run(observe_cluster(cluster)).is_topology_lost
+        if (
+            topology.removed_nodes
+            or topology.inactive_processes
+            or (topology.version > 1 and asyncio.run(observe_cluster(cluster)).is_topology_lost)
         ):
             print_progress("Waiting for `bodega serve` on the machines...")
             asyncio.run(launcher.wait_until_serving(cluster, timeout_seconds, process_names=()))

@@ -46,6 +46,9 @@ def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, 
 
 def list_removed_peers(topology: Topology, poll: StatusPoll) -> list[str]:
     """Return the peers that a leaderless ledger waits for, if `topology` has none of them any longer."""
+    branches = [replica.status.branch for replica in poll.get_replicas(LEDGER_GROUP)]
+    if any(itertools.starmap(have_conflicting_commits, itertools.combinations(branches, 2))):
+        return []  # They may be the peers of an abandoned history.
     names = poll.list_absent_peers(LEDGER_GROUP)
     is_blocked = poll.find_leader(LEDGER_GROUP) is None and topology.processes.keys().isdisjoint(names)
     return names if is_blocked and topology.removed_nodes else []
