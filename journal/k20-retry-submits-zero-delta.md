@@ -37,3 +37,6 @@ A retry that repeats a complete first attempt exactly, with a new parameter outs
 
 **Cost.** Two more reads of the trainable weights per step, each of which waits for the device, now also with `auto_mark=False`. Each new state copies up to 65,536 values to the CPU.
 A new optimizer and `load_weights` each read the weights once more. The latter also keeps a digest per tensor, and leaves a hook on one module. A task's rows stay in memory beside their windows.
+
+A further tester found four faults around optimizers that also hold a parameter outside the model. An earlier step's delta was accepted, because the sample of the change included that parameter. An exact retry,
+a reset before `submit` and a trained copy were refused. The sample and the comparisons now use the model's parameters (the last four tests of `test_step_account.py`).

@@ -9,3 +9,5 @@
 **Test.** `test_changed_file_is_parsed_outside_every_event_loop`.
 
 **Cost.** None. The trainer still waits for the parse.
+
+The first version added a parameter to `RecordBatch.check_records`, which broke members' own corpora. The independent check found that.

@@ -38,3 +38,5 @@ Only `batch.mark_trained()` or `batch.mark_untrained()` can say whether that was
 
 **Cost.** A hook per trainable tensor, and one or two waits for the device per backward pass. During an iteration the model has two forward hooks, which copy its integer inputs and sum the rows of the others on their device.
 Nothing ran on a GPU.
+
+A loop that drops rows and passes the others twice had its equal masks taken for those of the dropped rows; the match now allows for the repetition. If the row count then equals the batch's, the rows are not compared, since that would wait for the device in every step.

@@ -49,7 +49,7 @@ class MemoryCorpus:
             raise self.read_error
         texts = [self.texts[index] for index in record_indexes]
         return SimpleNamespace(
-            texts=texts, rows=[{"text": text} for text in texts], check_records=lambda *_, **__: None
+            texts=texts, rows=[{"text": text} for text in texts], check_records=lambda _: None
         )
 
 

@@ -251,11 +251,17 @@ def test_arrays_keep_their_order(tmp_path, start_new_cluster, monkeypatch):
     assert sorted(view_update.call_args.args[2]) == ["2", "3"]
 
 
-def test_strategy_follows_replaced_machines(start_new_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_cache_writable", [True, False])
+def test_strategy_follows_replaced_machines(start_new_cluster, tmp_path, monkeypatch, is_cache_writable):
     def fetch_arrays():
-        strategy = BodegaStrategy(FedAvg(), credentials, model_timeout_seconds=30)
-        strategy.start(ThreadGrid(None), create_arrays([0]), num_rounds=0)
+        """Without a cache, only a strategy that keeps running can follow them."""
+        if is_cache_writable or not strategies:
+            strategies.append(BodegaStrategy(FedAvg(), credentials, model_timeout_seconds=30))
+        strategies[-1].start(ThreadGrid(None), create_arrays([0]), num_rounds=0)
 
+    strategies = []
+    if not is_cache_writable:
+        (tmp_path / "cache").touch()
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     save_initial_arrays(create_arrays([0]), model_path := tmp_path / "initial.safetensors")
     cluster = start_new_cluster(shard_count=1, settings=FAST_SETTINGS, model_path=model_path)

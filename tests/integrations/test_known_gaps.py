@@ -33,6 +33,7 @@ from tests.integrations.test_step_account import (
     move_steps,
     prefetch_after_first_step,
     save_checkpoints,
+    submit_repeated_rows,
 )
 
 pytestmark = expect_gap
@@ -305,11 +306,5 @@ def test_last_record_is_trained_if_drop_last_leaves_only_its_absent_windows(coun
         check_gap(loop.task.record_count == 1, "the record is neither trained nor declined")
 
 
-def test_exact_retry_may_have_a_new_local_parameter(client):
-    loop = Loop(client)
-    for local_parameter in [torch.nn.Parameter(torch.ones(1)) for _ in range(2)]:
-        loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
-        loop.optimizer.add_param_group({"params": [local_parameter]})
-        loop.train_steps(loop.iter_steps())
-    with expect_no_refusal("reset by load_weights"):
-        submit_weights(loop.task, loop.model)
+def test_dropped_rows_are_not_done_if_the_others_are_repeated_up_to_the_batch_size(counting_run, client):
+    check_done_count(counting_run, lambda: submit_repeated_rows(Loop(client), batch_size=2))

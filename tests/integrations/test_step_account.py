@@ -776,3 +776,65 @@ def test_record_that_has_left_the_source_is_refused_before_its_step(counting_run
         path.write_text("")
         with pytest.raises(bodega.InputError, match=r"records\.jsonl"):
             next(steps)
+
+
+def submit_repeated_rows(loop, batch_size):
+    """Drop the first row of each batch, and pass the others twice with their equal masks."""
+
+    def collate_ids(ids):
+        input_ids = torch.tensor(ids)[:, None].repeat(1, 4)
+        return {"input_ids": input_ids, "attention_mask": torch.ones_like(input_ids)}
+
+    steps = iter_steps(
+        loop.dataset, loop.optimizer, batch_size=batch_size, drop_last=True, collate_fn=collate_ids
+    )
+    for (batch,) in steps:
+        inputs = {name: rows[1:].repeat(2, 1) for name, rows in batch.items()}
+        (loop.model(**inputs)["loss"] / 8).backward()
+        loop.optimizer.step()
+    return submit_weights(loop.task, loop.model)
+
+
+def test_dropped_rows_are_not_done_if_the_others_are_repeated(counting_run, loop):
+    assert submit_repeated_rows(loop, batch_size=3).record_count == sum(counting_run.fetch_counts()) == 30
+
+
+def train_with_local_parameter(loop):
+    """Return the delta after each step."""
+    loop.initial_counts = loop.model.counts.detach().clone()
+    loop.local_parameter = torch.nn.Parameter(torch.ones(1))
+    loop.optimizer.add_param_group({"params": [loop.local_parameter]})
+    deltas = []
+    for batches in loop.iter_steps():
+        (sum(map(loop.compute_loss, batches)) + loop.local_parameter.sum()).backward()
+        loop.optimizer.step()
+        deltas.append((loop.model.counts.detach() - loop.initial_counts).numpy())
+    return deltas
+
+
+def test_exact_retry_may_have_a_new_local_parameter(loop):
+    for local_parameter in [torch.nn.Parameter(torch.ones(1)) for _ in range(2)]:
+        loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+        loop.optimizer.add_param_group({"params": [local_parameter]})
+        loop.train_steps(loop.iter_steps())
+    assert submit_weights(loop.task, loop.model).record_count == RECORD_COUNT
+
+
+def test_model_beside_a_local_parameter_may_be_reset_before_its_delta_is_submitted(loop):
+    *_, counts = train_with_local_parameter(loop)
+    loop.model.counts.data.copy_(loop.initial_counts)
+    assert loop.task.submit({"counts": counts}).record_count == RECORD_COUNT
+
+
+def test_delta_of_an_earlier_step_is_refused_beside_a_local_parameter(loop):
+    counts, *_ = train_with_local_parameter(loop)
+    with pytest.raises(bodega.InputError, match="was not sent"):
+        loop.task.submit({"counts": counts})
+
+
+def test_trained_copy_is_accepted_after_its_original_was_reset(loop):
+    initial_state = copy.deepcopy(loop.model.state_dict())
+    loop.train_steps(loop.iter_steps())
+    trained_model = copy.deepcopy(loop.model)
+    loop.model.load_state_dict(initial_state)
+    assert submit_weights(loop.task, trained_model).record_count == RECORD_COUNT

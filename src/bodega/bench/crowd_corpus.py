@@ -28,7 +28,7 @@ class _Records:
     texts: list[str]
     rows: tuple[dict[str, Any], ...] = ()
 
-    def check_records(self, indexes: slice, may_block: bool = True) -> None:
+    def check_records(self, indexes: slice) -> None:
         pass
 
 

@@ -269,7 +269,7 @@ class TaskRecords:
             return None
         selection = self._select_next_records(batch_size)
         if self._checked_records != (self._chunk, selection):  # A file may change during every check.
-            self._chunk.check_records(selection, may_block=False)
+            getattr(self._chunk, "check_records_without_blocking", self._chunk.check_records)(selection)
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         self._batch_bounds.append(stop)
         self._initial_step_counts.append(self.steps.open_batch(auto_mark))

@@ -10,7 +10,7 @@ from bodega.protocol.tags import TagArray
 
 
 class WouldBlockError(Exception):
-    """A check would parse a whole file, and `may_block` is false."""
+    """From the optional `RecordBatch.check_records_without_blocking`: `check_records` needs a thread."""
 
 
 class RecordBatch(Protocol):
@@ -22,7 +22,7 @@ class RecordBatch(Protocol):
     def rows(self) -> Sequence[dict[str, Any]]:
         """Each record with all of its fields; decoded on first use."""
 
-    def check_records(self, selection: slice, may_block: bool = True) -> None:
+    def check_records(self, selection: slice) -> None:
         """Raise InputError if one of these records has left the source since it was read."""
 
 

@@ -41,6 +41,7 @@ class _WeightHistory:
         self.parameters = ParameterSet(parameters)
         self.value_count: int = sum(parameter.numel() for parameter in parameters)
         self.last_step_number = 0
+        self._cleared_step_count = 0
         self._checkpoints = checkpoints
         self._task_chains = task_chains
         self._model_digest = b""  # Of the parameters in `_model_ids`, if there are any.
@@ -51,7 +52,7 @@ class _WeightHistory:
         self._digest = b""
         self._chains: dict[bytes, _StepChain] = {self._digest: None}
         self._model_chains: dict[bytes, _StepChain] = {}  # The latest one of each `_model_digest`.
-        self._parameter_count = len(parameters)
+        self._parameter_count = len(parameters := self._list_delta_parameters())
         self._sample = ChangeSample(parameters)
         self._changes: dict[bytes, frozenset[bytes]] = {}  # `hash_change` of each state.
         self._step_results: set[bytes] = set()  # The other states are the trainer's own assignments.
@@ -66,17 +67,22 @@ class _WeightHistory:
             tensor_digests = list(itertools.compress(tensor_digests, mask))
         self._model_digest = combine_digests(tensor_digests)
         if step_number is None:
-            if self._digest not in self._chains:
+            chain = self._task_chains.get(self._model_digest)
+            if chain and 0 < self._cleared_step_count < chain[0] and not self._chains[previous_digest]:
+                self._chains[self._digest] = chain  # An exact retry repeats the discarded attempt's states.
+            elif self._digest not in self._chains:
                 self._chains[self._digest] = self._record_assignment(tensor_digests, previous_digest)
         else:
             self._chains[self._digest] = (step_number, self._chains[previous_digest])
+            self._task_chains[self._model_digest] = self._chains[self._digest]
             self._step_results.add(self._digest)
             self.last_step_number = step_number
             self._checkpoints.record_state(tensor_digests, None)
         self._model_chains[self._model_digest] = self._chains[self._digest]
         self._task_chains.setdefault(self._model_digest, self._chains[self._digest])
-        if self._digest not in self._changes and len(live_parameters) == self._parameter_count:
-            self._changes[self._digest] = self._sample.hash_change(live_parameters)
+        delta_parameters = self._list_delta_parameters()
+        if self._digest not in self._changes and len(delta_parameters) == self._parameter_count:
+            self._changes[self._digest] = self._sample.hash_change(delta_parameters)
         return previous_digest not in (b"", self._digest)
 
     def observe_delta(self, arrays: list[Any], is_delta_zero: Callable[[], bool]) -> bool:
@@ -109,14 +115,24 @@ class _WeightHistory:
         return (_CHECKPOINT_STEP, None) if is_checkpoint else chain
 
     def _has_initial_weights(self) -> bool:
+        if self.overlaps_task_model:  # The trainer need not restore the optimizer's other parameters.
+            parameters = (value for value in self.parameters.list_live() if id(value) in self._model_ids)
+            if self._model_chains.get(ParameterSet(parameters).compute_digest(), ()) is None:
+                return True
         return self._chains.get(self.parameters.compute_digest(), ()) is None
 
-    def clear_steps(self) -> None:
+    def clear_steps(self, step_count: int) -> None:
         self.observe_weights()
+        self._cleared_step_count = step_count
         self._chains[self._digest] = self._task_chains[self._model_digest] = None
         self._model_chains = {self._model_digest: None}
         if self._changes.get(self._digest):  # The first step did not start from the task's initial weights.
-            self._sample, self._changes = ChangeSample(self.parameters.list_live()), {}
+            self._sample, self._changes = ChangeSample(self._list_delta_parameters()), {}
+
+    def _list_delta_parameters(self) -> list[Any]:
+        """Omit the parameters outside the task's model, which no delta has."""
+        ids = self._model_ids
+        return [parameter for parameter in self.parameters.list_live() if not ids or id(parameter) in ids]
 
     def iter_step_numbers(self) -> Iterator[int]:
         return _iter_step_numbers(self._chains[self._digest])
@@ -132,7 +148,7 @@ class StepLog:
         self.checkpoints = CheckpointDetector()
         self._update_id = update_id
         self._histories: list[_WeightHistory] = []
-        self._task_chains: dict[bytes, _StepChain] = {}  # The first chain of each state, in any history.
+        self._task_chains: dict[bytes, _StepChain] = {}  # The chain of each state, in any history.
         self._histories_by_ids: dict[tuple[int, ...], _WeightHistory] = {}
         self._step_count = 0
         self._discarded_step_count = 0
@@ -255,7 +271,7 @@ class StepLog:
     def discard_steps(self, reset_parameters: ParameterSet | None) -> None:
         """Credit no record with the steps so far. `reset_parameters` have the task's initial values again."""
         for history in self._list_histories(reset_parameters):
-            history.clear_steps()
+            history.clear_steps(self._step_count)
         self._discarded_step_count = self._marked_step_count = self._step_count
         self._batch_steps, self._marked_steps, self._dataset_steps = {}, {}, []
         self._is_mark_pending = self._has_interrupted_step = False
@@ -267,6 +283,9 @@ class StepLog:
         reader_histories = [history for history in self._histories if history.is_stepped_by_reader]
         histories = own_histories or reader_histories or self._histories
         present_steps = {number for history in histories for number in history.iter_step_numbers()}
+        if submitted_parameters and not own_histories:  # A copy keeps its steps when its original is reset.
+            chain = self._task_chains.get(submitted_parameters.compute_digest())
+            present_steps.update(_iter_step_numbers(chain))
         discarded_steps = range(self._discarded_step_count + 1)
         if self._has_interrupted_step or (self._is_mark_pending and self._has_unmarked_change):
             self._refuse("an exception interrupted an optimizer step that had begun to change the weights")

@@ -15,6 +15,7 @@ from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Any, cast
 
+import msgspec
 import numpy as np
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord, RecordDict
 from flwr.client.mod.utils import make_ffn
@@ -230,6 +231,10 @@ class BodegaStrategy(Strategy):
                 while model is None or model.last_update_number < min_update_number:
                     model = await fetch_model(router, None, min_update_number, model, is_exact=True)
                 await router.refresh_topology()
+            # Like `add_saved_addresses`, for a state directory that is absent or not writable.
+            processes = credentials.topology.processes | router.topology.processes
+            topology = msgspec.structs.replace(credentials.topology, processes=processes)
+            self._credentials = msgspec.structs.replace(credentials, topology=topology)
             if self._state_directory and router.topology.version > credentials.topology.version:
                 with contextlib.suppress(OSError):  # `save_topology` reports it.
                     self._state_directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

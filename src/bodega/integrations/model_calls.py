@@ -152,13 +152,14 @@ class ModelCalls:
 
     def _needs_rows(self, input_rows: _Rows | None, rows: set[Row]) -> bool:
         """Return whether an input has a field of one of `rows`, which then only lacks an optional field."""
+        # The loop may pass each remaining row several times, as R-Drop does.
+        repeat_count = max(1, _count_rows(self._covered_calls) // max(1, sum(self._row_counts) - len(rows)))
         verdicts = []
         for column in _iter_columns(self.batches):
             if all(matches := _match_rows(input_rows, column)):
                 counts = collections.Counter(map(frozenset, matches))
-                verdicts.append(
-                    any(group & rows and count > len(group - rows) for group, count in counts.items())
-                )
+                groups = (group for group in counts if group & rows)
+                verdicts.append(any(counts[group] > repeat_count * len(group - rows) for group in groups))
         return bool(verdicts) and all(verdicts)
 
     def has_only_rows_of(self, batches: list[Any]) -> bool:

@@ -62,8 +62,11 @@ class _ReorderedBatch:
     def rows(self) -> list[dict[str, Any]]:
         return list(map(self._batch.rows.__getitem__, self._indexes))
 
-    def check_records(self, selection: slice, may_block: bool = True) -> None:
-        self._source.check_records(self._entries[selection], may_block)
+    def check_records(self, selection: slice) -> None:
+        self._source.check_records(self._entries[selection])
+
+    def check_records_without_blocking(self, selection: slice) -> None:
+        self._source.check_records(self._entries[selection], may_block=False)
 
 
 class CachedCorpus:

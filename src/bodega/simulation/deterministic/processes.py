@@ -249,7 +249,7 @@ class MemoryCorpus:
     def read_records(self, record_indexes: npt.NDArray[np.integer[Any]]) -> "MemoryCorpus":
         return MemoryCorpus([self.texts[index] for index in record_indexes])
 
-    def check_records(self, selection: slice, may_block: bool = True) -> None:
+    def check_records(self, selection: slice) -> None:
         """The texts never change."""
 
     def count_distinct_records(self) -> int:
