@@ -8,3 +8,5 @@
 `up` and `node add` do not, since `model forget` and a new node are the remedies.
 
 **Tests.** `tests/cluster/test_monitoring.py` and `tests/cluster/test_diagnosis.py`, with given reports of the processes. **Cost.** One metric.
+
+A model testing the fix found two more cases: two of three stores that hang, and an exhausted disk quota, which the free space does not show. `status` now reports both as outages. A disk without free inodes counts too, although small updates may still fit.

@@ -16,3 +16,5 @@ Reading the probe file back would only test the page cache.
 
 **Measured** on a busy host. The longest gap between a member's updates, which includes a task of about 2 s, was 7.8 s in each of two faults before the fix, and 5.9, 2.9, 2.9 and 2.9 s after it;
 during the last two the defect may still have been held. A first version missed the reads of partial uploads, and had a gap of 11.1 s.
+
+A model testing the fix found that `status` stayed healthy meanwhile. It now names the store.

@@ -198,11 +198,12 @@ def test_huge_integer_delta_is_refused(start_new_cluster, tmp_path, element_coun
                 assert task.submit({"counts": counts * 2**60 if is_huge else -counts}).accepted
 
 
-def test_positive_running_mean_may_approach_zero(config):
+@pytest.mark.parametrize("name", ["running_mean", "BatchNorm_0.mean"])
+def test_positive_running_mean_may_approach_zero(config, name):
     base, value = (np.array(values, get_dtype("BF16")) for values in ([0.05, 0.4], [0.0005, 0.41]))
-    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"running_mean": base})))
-    manifest = msgspec.structs.replace(config.manifest, model_metadata={})
-    assert encode_change(WeightChange({"running_mean": value - base}, None, False), model, manifest)
+    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({name: base})))
+    manifest = msgspec.structs.replace(config.manifest, model_metadata={BUFFER_NAMES_KEY: f'["{name}"]'})
+    assert encode_change(WeightChange({name: value - base}, None, False), model, manifest)
 
 
 def test_mean_of_squares_is_not_rounded_to_zero(config):

@@ -168,14 +168,15 @@ def test_a_process_of_another_release_is_named_as_such(create_cluster, error_typ
     assert problem.description.endswith("another protocol version than this command: server-3-store.")
 
 
-@pytest.mark.parametrize("silent_names", [[], ["server-3-store"]])
-@pytest.mark.parametrize("full_nodes", [["server-1"], ["server-1", "server-2"]])
+@pytest.mark.parametrize("silent_names", [[], ["server-3-store"], ["server-2-store", "server-3-store"]])
+@pytest.mark.parametrize("full_nodes", [[], ["server-1"], ["server-1", "server-2"]])
+@pytest.mark.parametrize("metric_name", ["lacks_update_space", "is_disk_full"])
 def test_full_disks_are_an_outage_if_they_block_every_upload(
-    create_cluster, monkeypatch, full_nodes, silent_names
+    create_cluster, monkeypatch, full_nodes, silent_names, metric_name
 ):
     monkeypatch.setattr("bodega.cluster.status._CONFIRMATION_SECONDS", 0.2)
     cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
-    metrics = {"aggregator": {"model_version": 0}} | {node: {"lacks_update_space": 1} for node in full_nodes}
+    metrics = {"aggregator": {"model_version": 0}} | {node: {metric_name: 1} for node in full_nodes}
     poll = build_poll(
         topology := cluster.read_topology(), metrics, {"done_tag_count": 0}, silent_names=silent_names
     )
@@ -183,4 +184,4 @@ def test_full_disks_are_an_outage_if_they_block_every_upload(
     monkeypatch.setattr(
         "bodega.cluster.status._observe_through_router", mock.AsyncMock(return_value=observation)
     )
-    assert asyncio.run(fetch_confirmed_status(cluster)).is_serving == (len(full_nodes + silent_names) == 1)
+    assert asyncio.run(fetch_confirmed_status(cluster)).is_serving == (len(full_nodes + silent_names) <= 1)

@@ -307,4 +307,4 @@ def test_last_record_is_trained_if_drop_last_leaves_only_its_absent_windows(coun
 
 
 def test_dropped_rows_are_not_done_if_the_others_are_repeated_up_to_the_batch_size(counting_run, client):
-    check_done_count(counting_run, lambda: submit_repeated_rows(Loop(client), batch_size=2))
+    check_done_count(counting_run, lambda: submit_repeated_rows(client, batch_size=2))

@@ -778,25 +778,26 @@ def test_record_that_has_left_the_source_is_refused_before_its_step(counting_run
             next(steps)
 
 
-def submit_repeated_rows(loop, batch_size):
+def submit_repeated_rows(client, batch_size):
     """Drop the first row of each batch, and pass the others twice with their equal masks."""
 
-    def collate_ids(ids):
-        input_ids = torch.tensor(ids)[:, None].repeat(1, 4)
-        return {"input_ids": input_ids, "attention_mask": torch.ones_like(input_ids)}
+    def encode_row(row):
+        return {"input_ids": torch.full([4], row["id"]), "attention_mask": torch.ones(4).long()}
 
-    steps = iter_steps(
-        loop.dataset, loop.optimizer, batch_size=batch_size, drop_last=True, collate_fn=collate_ids
-    )
-    for (batch,) in steps:
+    load_weights(task := next(client.iter_tasks()), model := CountingModel())
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    for (batch,) in iter_steps(
+        TaskDataset(task, encode_row), optimizer, batch_size=batch_size, drop_last=True
+    ):
         inputs = {name: rows[1:].repeat(2, 1) for name, rows in batch.items()}
-        (loop.model(**inputs)["loss"] / 8).backward()
-        loop.optimizer.step()
-    return submit_weights(loop.task, loop.model)
+        (model(**inputs)["loss"] / 8).backward()
+        optimizer.step()
+    return submit_weights(task, model)
 
 
-def test_dropped_rows_are_not_done_if_the_others_are_repeated(counting_run, loop):
-    assert submit_repeated_rows(loop, batch_size=3).record_count == sum(counting_run.fetch_counts()) == 30
+def test_dropped_rows_are_not_done_if_the_others_are_repeated(counting_run):
+    with counting_run.create_client() as client:
+        assert submit_repeated_rows(client, 3).record_count == sum(counting_run.fetch_counts()) == 30
 
 
 def train_with_local_parameter(loop):

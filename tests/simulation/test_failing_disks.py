@@ -73,3 +73,20 @@ def test_failing_disk_is_reported_until_it_recovers(attribute, value, expected_m
         assert await get_metric(20) == 0
 
     check_scenario(scenario, SHAPE)
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value", "metric_name"),
+    [
+        ("measure_sync_seconds", mock.Mock(side_effect=OSError(errno.EDQUOT, "quota")), "is_disk_full"),
+        ("pending_read_count", 1, "has_hung_reads"),
+    ],
+)
+def test_exhausted_quota_and_hung_reads_are_reported_while_they_last(attribute, value, metric_name):
+    async def scenario(cluster, member):
+        store = cluster.servers[f"{cluster.nodes[0]}-store"]
+        with mock.patch.object(store.disk, attribute, value):
+            await cluster.wait_until(lambda: store.server.get_status().metrics.get(metric_name), 20)
+        await cluster.wait_until(lambda: not store.server.get_status().metrics[metric_name], 20)
+
+    check_scenario(scenario, SHAPE)

@@ -159,7 +159,7 @@ def _recover_buffer_value(
     # A positive statistic other than a running mean may be a divisor: limit its relative error to 1/8.
     if (
         delta.itemsize == 2
-        and not name.endswith(RUNNING_MEAN_SUFFIXES)
+        and not name.endswith((*RUNNING_MEAN_SUFFIXES, ".mean", "/mean"))
         and (base > 0).all()
         and (abs(value) < 4 * np.spacing(abs(delta)))[delta < 0].any()
     ):

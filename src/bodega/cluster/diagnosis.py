@@ -54,9 +54,16 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
         "Unable to save data, because syncs to the disk fail or hang",
         "Read the kernel's log on those machines. Repair or replace the disk.",
     ),
+    "has_hung_reads": Problem(
+        "Unable to serve blobs, because reads from the disk hang",
+        "Read the kernel's log on those machines. Repair or replace the disk.",
+    ),
     "unreadable_file_count": Problem(
         "Unable to read a file that may hold a needed copy",
         "Repair the disk. If the file is lost, move it out of data/; the store's log names it.",
+    ),
+    "is_disk_full": Problem(
+        "Unable to write new files", "Check the free space, the free inodes and the disk quota."
     ),
     "is_refusing_updates": Problem(
         "Refusing updates",

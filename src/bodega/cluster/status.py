@@ -109,9 +109,10 @@ async def fetch_confirmed_status(cluster: ClusterDirectory) -> ClusterStatus:
 async def _observe_with_upload_check(cluster: ClusterDirectory, router: Router) -> Observation:
     """Not for `up` and `node add`: they wait for `is_serving`, and the remedies for full disks need both."""
     observation, topology = await _observe_through_router(cluster, router), router.topology
-    names = _find_refusing_processes(observation.poll, "has_lost_ledger_contact", "lacks_update_space")
-    if not names.isdisjoint(topology.active_stores):
-        observation.status.is_serving &= topology.is_blob_quorum(observation.poll.statuses.keys() - names)
+    names = _find_refusing_processes(
+        observation.poll, "has_lost_ledger_contact", "lacks_update_space", "is_disk_full"
+    )
+    observation.status.is_serving &= topology.is_blob_quorum(observation.poll.statuses.keys() - names)
     return observation
 
 

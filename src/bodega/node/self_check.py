@@ -147,6 +147,7 @@ class SelfCheck:
             is_read_waiting = disk.pending_read_count and disk.completed_read_count == completed_read_count
             hung_probe_count = hung_probe_count + 1 if is_read_waiting and not slow_seconds else 0
             completed_read_count = disk.completed_read_count
+            self.metrics["has_hung_reads"] = float(hung_probe_count >= _HUNG_READ_PROBE_COUNT)
             if slow_seconds >= _SLOW_DISK_SECONDS:
                 slow_seconds = 0.0
                 await record_slow_disk(sync_seconds)
@@ -158,9 +159,12 @@ class SelfCheck:
     def _measure_sync_seconds(self) -> float | None:
         """Return None if the disk fails."""
         try:
-            return self._context.runtime.disk.measure_sync_seconds(self._context.data_directory)
-        except OSError as error:  # The service itself reports a full disk.
+            sync_seconds = self._context.runtime.disk.measure_sync_seconds(self._context.data_directory)
+        except OSError as error:  # The count of free bytes shows neither a quota nor a lack of inodes.
+            self.metrics["is_disk_full"] = float(error.errno in (errno.ENOSPC, errno.EDQUOT))
             return None if error.errno in _DISK_FAILURE_ERRNOS else 0.0
+        self.metrics["is_disk_full"] = 0.0
+        return sync_seconds
 
     async def _is_disk_outlier(self, sync_seconds: float) -> bool:
         """If the other disks are as slow, the cause is the load, and moving it would gain nothing."""
