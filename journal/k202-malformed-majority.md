@@ -8,6 +8,8 @@
 **Fix.** If reopened data fails again, the replica starts its recovery at once and spends the backoff there.
 It still reopens the data, in the end every 32 s, because SQLite reports a failed read and a malformed page with the same code.
 
+A model testing the fix found that `status` then advised `force-recovery` for intact data whose read errors had just ended. Following that lost an update. It now says to wait for the reopening first.
+
 **Test.** `test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forced` in `tests/raft/test_reopening.py`.
 
 **Cost.** None known. A `force-recovery` that arrives during a reopening must be repeated.

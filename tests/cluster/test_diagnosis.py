@@ -185,3 +185,19 @@ def test_full_disks_are_an_outage_if_they_block_every_upload(
         "bodega.cluster.status._observe_through_router", mock.AsyncMock(return_value=observation)
     )
     assert asyncio.run(fetch_confirmed_status(cluster)).is_serving == (len(full_nodes + silent_names) <= 1)
+
+
+@pytest.mark.parametrize("may_be_intact", [False, True])
+def test_remedy_for_data_that_will_be_reopened_is_to_wait(create_cluster, may_be_intact):
+    cluster = create_cluster(tag_scheme="shared-key", shard_count=1)
+    topology, poll = cluster.read_topology(), StatusPoll()
+    for name in (voters := topology.replicas["ledger"]):
+        replica = {
+            "role": "recovering",
+            "is_unrepairable": True,
+            "waiting_for": voters,
+            "may_be_intact": may_be_intact,
+        }
+        poll.add_status(name, ProcessStatus(1, 0.0, 2**40, 1, {}, {"ledger": GroupStatus(replica, {})}))
+    problem, *_ = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
+    assert ("repair the disk and wait" in problem.action) == may_be_intact

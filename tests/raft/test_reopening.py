@@ -81,6 +81,7 @@ def test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forc
                 await asyncio.sleep(1)
                 samples.append(all(cluster.get_status(name).is_unrepairable for name in "ab"))
             assert sum(samples) >= 90
+            assert [cluster.get_status(name).may_be_intact for name in "abc"] == [True, True, False]
             for name in "ab":
                 cluster.hosts[name].force_recovery(GROUP, cluster.get_status(name).waiting_for)
             cluster.acknowledged.pop()

@@ -89,8 +89,8 @@ def force_recovery(cluster: ClusterDirectory, groups: tuple[str, ...], accept_da
 
     If a restarted replica's disk is old or empty, whatever only it and the dead peer had acknowledged
     is lost: a record may be trained twice, or an accepted update may vanish. If the dead peer is in
-    fact running, the group may get two leaders. If every restarted replica has kept its disk, nothing
-    is lost.
+    fact running, the group may get two leaders. If every restarted replica has kept its disk and can
+    read it, nothing is lost. After repairing a disk, wait a minute first: its data is reopened.
     """
     replicas = asyncio.run(recovery.plan_forced_recovery(cluster, groups))
     is_ledger_included = not groups or LEDGER_GROUP in groups

@@ -200,11 +200,16 @@ class Diagnosis:
                     and (not self._poll.is_caught_up(group, name) or self._poll.is_lagging(group, name))
                 ]
             elif damaged_names := self._list_unrepairable_voters(group):
+                remedy = "Put back an intact copy of one of them, or accept"
+                if any(s.may_be_intact and n in damaged_names for n, s, _ in self._poll.get_replicas(group)):
+                    remedy = (
+                        "The data may be intact, and is reopened every 32 s: repair the disk and wait. "
+                        "Only if the error persists, put back an intact copy or accept"
+                    )
                 yield Problem(
                     f"No leader for {group}: {_format_names(damaged_names)} started empty or moved data to "
                     f"data/PROCESS/groups/{group}/damaged, and no other replica is known to have all of it.",
-                    "Put back an intact copy of one of them, or accept the loss with "
-                    f"`bodega node force-recovery {self._path}`.",
+                    f"{remedy} the loss with `bodega node force-recovery {self._path}`.",
                 )
             elif absent_names := self._poll.list_absent_peers(group):
                 blocked.append(group)

@@ -164,6 +164,7 @@ class ReplicaSupervisor:
         else:
             role = "follower" if core.name in log.membership.voters else "learner"
         phase, awaited_peers = (None, ()) if core.recovery is None else core.recovery.get_status()
+        damage = None if core.recovery is None else core.recovery.damage
         return ReplicaStatus(
             role=role,
             term=core.term,
@@ -180,5 +181,6 @@ class ReplicaSupervisor:
             lagging_peers=() if core.leader is None else core.leader.list_lagging_peers(),
             waiting_for=awaited_peers,
             is_unrepairable=phase is Phase.UNREPAIRABLE,
+            may_be_intact=damage is not None and damage.is_io_error,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
         )
