@@ -347,5 +347,5 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K234: `model export` blamed a serving ledger for a stalled aggregator](k234-export-blames-ledger.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
-- [What the fixes of 0.4.0 cost on the whole job](cost-of-the-fixes.md)
+- [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
 - [A ping's reply overwrote a newer defect report](ping-overwrites-defect-report.md)

@@ -39,4 +39,8 @@ A retry that repeats a complete first attempt exactly, with a new parameter outs
 A new optimizer and `load_weights` each read the weights once more. The latter also keeps a digest per tensor, and leaves a hook on one module. A task's rows stay in memory beside their windows.
 
 A further tester found four faults around optimizers that also hold a parameter outside the model. An earlier step's delta was accepted, because the sample of the change included that parameter. An exact retry,
-a reset before `submit` and a trained copy were refused. The sample and the comparisons now use the model's parameters (the last four tests of `test_step_account.py`).
+a reset before `submit` and a trained copy were refused. The sample and the comparisons now use the model's parameters.
+The tester of that change found wrong copies, deltas and rollbacks that it let through. Those are refused now; the tests are at the end of `test_step_account.py`.
+
+That tester's fuzzer combines training, retries, rollbacks, edits and copies of the model. Of 2,735 programs, 483 still end in a wrong update that passes the client's checks. They have not all been triaged. Many submit a zero or scaled delta, and some cover no record, so nothing is sent. Others submit the exact delta from before a second optimizer.
+At least five were refused before that change: mostly, a model and its copy train different records.

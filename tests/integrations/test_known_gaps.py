@@ -2,6 +2,7 @@
 
 # ruff: noqa: E402
 import contextlib
+import copy
 import itertools
 import random
 
@@ -308,3 +309,17 @@ def test_last_record_is_trained_if_drop_last_leaves_only_its_absent_windows(coun
 
 def test_dropped_rows_are_not_done_if_the_others_are_repeated_up_to_the_batch_size(counting_run, client):
     check_done_count(counting_run, lambda: submit_repeated_rows(client, batch_size=2))
+
+
+def test_records_that_only_a_copy_of_the_model_has_trained_are_not_done(counting_run, client):
+    def submit_update():
+        loop, head = Loop(client), torch.nn.Parameter(torch.ones(1))
+        initial_counts = loop.model.counts.detach().clone()
+        for model, indexes in [(copy.deepcopy(loop.model), range(5)), (loop.model, range(5, RECORD_COUNT))]:
+            optimizer = torch.optim.SGD([model.counts, head], lr=1)
+            for (ids,) in iter_steps(loop.dataset, optimizer, batch_size=5, sampler=indexes):
+                (model(ids)["loss"] + head.sum()).backward()
+                optimizer.step()
+        return loop.task.submit({"counts": (model.counts.detach() - initial_counts).numpy()})
+
+    check_done_count(counting_run, submit_update)

@@ -839,3 +839,63 @@ def test_trained_copy_is_accepted_after_its_original_was_reset(loop):
     trained_model = copy.deepcopy(loop.model)
     loop.model.load_state_dict(initial_state)
     assert submit_weights(loop.task, trained_model).record_count == RECORD_COUNT
+
+
+def resume_discarded_attempt(loop):
+    loop.train_steps(itertools.islice(loop.iter_steps(), 1))
+    state = copy.deepcopy(loop.model.state_dict())
+    loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
+    loop.model.load_state_dict(state)
+    loop.train_steps(loop.iter_steps())
+    return copy.deepcopy(loop.model)
+
+
+def train_with_new_optimizer(loop, indexes):
+    loop.optimizer = torch.optim.SGD([loop.model.counts, head := torch.nn.Parameter(torch.ones(1))], lr=1)
+    for (ids,) in iter_steps(loop.dataset, loop.optimizer, batch_size=5, sampler=indexes):
+        (loop.compute_loss(ids) + head.sum()).backward()
+        loop.optimizer.step()
+
+
+def roll_back_between_optimizers(loop):
+    initial_state = copy.deepcopy(loop.model.state_dict())
+    train_with_new_optimizer(loop, range(5))
+    loop.model.load_state_dict(initial_state)
+    loop.first_optimizer = loop.optimizer
+    train_with_new_optimizer(loop, range(5, RECORD_COUNT))
+    return loop.model
+
+
+def copy_between_optimizers(loop):
+    train_with_new_optimizer(loop, range(5))
+    model, loop.first_optimizer = copy.deepcopy(loop.model), loop.optimizer
+    train_with_new_optimizer(loop, range(5, RECORD_COUNT))
+    return model
+
+
+@pytest.mark.parametrize(
+    "train_model", [resume_discarded_attempt, roll_back_between_optimizers, copy_between_optimizers]
+)
+def test_weights_with_other_steps_than_the_marked_ones_are_refused(loop, train_model):
+    model = train_model(loop)
+    with pytest.raises(bodega.InputError, match="was not sent"):
+        submit_weights(loop.task, model)
+
+
+def test_two_passes_with_an_optional_first_input_cover_every_row(counting_run):
+    def encode_row(row):
+        return {
+            "image": torch.full([3], float(row["id"])),
+            "prompt": torch.tensor([500, 501]),
+            "label": row["id"],
+        }
+
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := CountingModel())
+        model.forward = lambda images, prompts: model.counts.repeat(len(prompts), 1)
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        for (batch,) in iter_steps(TaskDataset(task, encode_row), optimizer, batch_size=5):
+            logits = sum(model(batch["image"][1:], batch["prompt"]) for _ in range(2))
+            (-logits.gather(1, batch["label"][:, None]).sum() / 2).backward()
+            optimizer.step()
+        assert submit_weights(task, model).record_count == RECORD_COUNT

@@ -283,15 +283,22 @@ class StepLog:
         reader_histories = [history for history in self._histories if history.is_stepped_by_reader]
         histories = own_histories or reader_histories or self._histories
         present_steps = {number for history in histories for number in history.iter_step_numbers()}
+        source_steps = [set(history.iter_step_numbers()) for history in histories if history.is_delta_source]
         if submitted_parameters and not own_histories:  # A copy keeps its steps when its original is reset.
             chain = self._task_chains.get(submitted_parameters.compute_digest())
-            present_steps.update(_iter_step_numbers(chain))
+            source_steps = [set(_iter_step_numbers(chain))]
+            if chain and chain[0] > self._discarded_step_count:  # The copy lacks every other change.
+                present_steps -= self._changing_steps
+            present_steps |= source_steps[0]
         discarded_steps = range(self._discarded_step_count + 1)
+        # A state that has only discarded steps may also be the result of an exact retry.
+        source_steps = [steps for steps in source_steps if steps.difference(discarded_steps)]
+        source_steps = [present_steps] if own_histories else source_steps
         if self._has_interrupted_step or (self._is_mark_pending and self._has_unmarked_change):
             self._refuse("an exception interrupted an optimizer step that had begun to change the weights")
         if self._has_checkpoint(histories, submitted_parameters):
             self._refuse(_CHECKPOINT_CAUSE)
-        if own_histories and not (present_steps & self._changing_steps).isdisjoint(discarded_steps):
+        if any(self._changing_steps.intersection(steps, discarded_steps) for steps in source_steps):
             self._refuse(
                 "the weights contain steps from before the task's records were reset by load_weights"
             )
@@ -335,6 +342,7 @@ class StepLog:
     def _get_history(self, parameters: list[Any]) -> _WeightHistory:
         history = self._histories_by_ids.get(ids := tuple(map(id, parameters)))
         if history is None or not history.parameters.is_same(parameters):
+            self.observe_weights()  # Otherwise the earlier histories miss a rollback before this step.
             self._histories_by_ids[ids] = history = _WeightHistory(
                 parameters, self.checkpoints, self._task_chains
             )

@@ -146,14 +146,19 @@ class ModelCalls:
         # Labels may omit a first token.
         all_fields += [_Rows(field.keys[:, 1:], None) for field in all_fields if field is not None]
         has_known_inputs = all(all(_match_rows(rows, all_fields)) for rows in inputs)
-        if not has_known_inputs or any(self._needs_rows(rows, missing) for rows in inputs):
+        if not has_known_inputs or any(
+            self._needs_rows(call, rows, missing) for call in self._covered_calls for rows in call.inputs
+        ):
             return None
         return missing if self.has_only_rows_of(self.batches) else None
 
-    def _needs_rows(self, input_rows: _Rows | None, rows: set[Row]) -> bool:
+    def _needs_rows(self, call: _Call, input_rows: _Rows | None, rows: set[Row]) -> bool:
         """Return whether an input has a field of one of `rows`, which then only lacks an optional field."""
         # The loop may pass each remaining row several times, as R-Drop does.
-        repeat_count = max(1, _count_rows(self._covered_calls) // max(1, sum(self._row_counts) - len(rows)))
+        repeat_count = 1
+        if (first_rows := call.inputs[0]) and input_rows and len(first_rows.keys) == len(input_rows.keys):
+            keys = (key.tobytes() for key in first_rows.keys.numpy(force=True))
+            repeat_count = max(collections.Counter(keys).values(), default=1)
         verdicts = []
         for column in _iter_columns(self.batches):
             if all(matches := _match_rows(input_rows, column)):
