@@ -11,6 +11,16 @@
 | Thousand records per second | 353, 327, 552 | 357, 558, 327 |
 
 The host's load outweighs any difference. Each version had one run on a quiet host, with 16.7 and 16.1. Of the warm-up runs, that of 0.3.0 reached the timeout of 120 s, and that of 0.4.0 cost 22.9.
+
+It ran again on 9b86628 and 4a1ad44, with exact models. Only the first pair had a quiet host.
+
+| Per run | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Server CPU-seconds per million records | 17.0, 22.4, 17.6 | 16.8, 24.5, 20.6 |
+| Client CPU-seconds per million records | 27.5, 36.7, 28.1 | 26.4, 39.3, 34.2 |
+| Thousand records per second | 545, 258, 489 | 551, 181, 376 |
+| Seconds that the virtual CPUs waited for the host | 1, 549, 45 | 0, 1,029, 90 |
+
 Each bug's file has its own waits and refusals.
 
 ## The crowd

@@ -782,9 +782,11 @@ def submit_repeated_rows(client, batch_size):
     """Drop the first row of each batch, and pass the others twice with their equal masks."""
 
     def encode_row(row):
-        return {"input_ids": torch.full([4], row["id"]), "attention_mask": torch.ones(4).long()}
+        # Without the offset, record 1's tokens would equal every mask, and so be among the inputs.
+        return {"input_ids": torch.full([4], row["id"] + 100), "attention_mask": torch.ones(4).long()}
 
     load_weights(task := next(client.iter_tasks()), model := CountingModel())
+    model.forward = lambda input_ids, attention_mask: CountingModel.forward(model, input_ids - 100)
     optimizer = torch.optim.SGD(model.parameters(), lr=1)
     for (batch,) in iter_steps(
         TaskDataset(task, encode_row), optimizer, batch_size=batch_size, drop_last=True
