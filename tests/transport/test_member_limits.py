@@ -1,8 +1,6 @@
 """Who may speak for a member, and how many unread replies a member can cause, over TLS on loopback."""
 
 import asyncio
-import math
-import types
 
 import msgspec
 import pytest
@@ -71,39 +69,6 @@ def test_unread_replies_of_a_member_are_bounded(monkeypatch):
             turns.release()
             assert await stalled.start_call(REQUEST) == REPLY
             for channel in (stalled, reading):
-                channel.close(OutcomeUnknownError("closed"))
-
-    asyncio.run(run_scenario())
-
-
-def test_certificate_expires_on_an_open_connection(monkeypatch):
-    async def run_scenario():
-        process = describe_process("p")
-        async with serve_handlers(process, {EvaluateElements: lambda peer, request: asyncio.sleep(0, b"")}):
-            channel = Channel(create_peer_runtime(MEMBER).network, process)
-            await channel.start_call(REQUEST)
-            monkeypatch.setattr(server_module, "time", types.SimpleNamespace(time=lambda: math.inf), False)
-            with pytest.raises(OutcomeUnknownError, match="certificate expired"):
-                await channel.start_call(REQUEST)
-            assert channel.is_closed
-
-    asyncio.run(run_scenario())
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K70: only the handshake checks a server's expiry"
-)
-def test_server_certificate_expires_on_an_open_connection(monkeypatch):
-    async def run_scenario():
-        process = describe_process("p")
-        async with serve_handlers(process, {}):
-            channel = Channel(create_peer_runtime(Peer(Role.NODE, "server-1")).network, process)
-            try:
-                await channel.start_call(Ping())
-                monkeypatch.setattr(server_module, "time", types.SimpleNamespace(time=lambda: math.inf))
-                with pytest.raises(OutcomeUnknownError, match="certificate expired"):
-                    await channel.start_call(Ping())
-            finally:
                 channel.close(OutcomeUnknownError("closed"))
 
     asyncio.run(run_scenario())

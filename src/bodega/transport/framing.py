@@ -9,12 +9,20 @@ on without decoding or encoding it.
 import asyncio
 import enum
 import math
+import ssl
 import struct
+import time
 from typing import cast
 
 import msgspec
 
-from bodega.protocol.errors import BodegaError, FormatVersionError, InputError, encode_error
+from bodega.protocol.errors import (
+    BodegaError,
+    FormatVersionError,
+    InputError,
+    OutcomeUnknownError,
+    encode_error,
+)
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.transport.call_times import encode_times
 
@@ -99,6 +107,7 @@ class FramedConnection(asyncio.Protocol):
         self._queued_frames: list[bytes | bytearray] = []
         self._is_flush_scheduled = self._is_encrypted = False
         self._slow_transfer_time = math.inf  # From when the incomplete frame counts as slow.
+        self._expiry_time: float | None = None  # Of the peer's certificate, as a Unix time.
 
     def handle_slow_transfer(self) -> None:
         """Called once per SLOW_TRANSFER_SECONDS while bytes of one frame keep arriving."""
@@ -110,6 +119,8 @@ class FramedConnection(asyncio.Protocol):
         self.loop = asyncio.get_running_loop()
         self.transport = cast(asyncio.Transport, transport)
         self._is_encrypted = transport.get_extra_info("ssl_object") is not None
+        if certificate := transport.get_extra_info("peercert"):
+            self._expiry_time = ssl.cert_time_to_seconds(certificate["notAfter"])
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
@@ -119,6 +130,11 @@ class FramedConnection(asyncio.Protocol):
         self._chunks, self.incomplete_byte_count = [], 0
 
     def data_received(self, data: bytes) -> None:
+        if self._expiry_time is not None and time.time() > self._expiry_time:
+            date = time.strftime("%Y-%m-%d", time.gmtime(self._expiry_time))
+            # Retryable: this clock may be wrong, and the next handshake may bring a renewed certificate.
+            self.fail_connection(OutcomeUnknownError(f"the connection's certificate expired on {date}"))
+            return
         self.receive_time = now = self.loop.time()
         if self._chunks:
             if now >= self._slow_transfer_time:

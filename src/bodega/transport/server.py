@@ -5,8 +5,6 @@ import collections
 import functools
 import logging
 import operator
-import ssl
-import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Any, Protocol, TypeAlias
 
@@ -183,7 +181,6 @@ class ServerConnection(FramedConnection):
         self._may_idle = False
         self._was_idle = False  # Between the last two calls of `close_if_idle`.
         self._lacks_alpn = False
-        self._expiry_time: float | None = None  # Of a member's certificate, as a Unix time.
         self._sent_report = HealthReport()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -197,8 +194,6 @@ class ServerConnection(FramedConnection):
             self._usage = self._server.member_usage.setdefault(key, self._usage)
             if self._server.requires_alpn and self.peer.role == Role.MEMBER:
                 self._lacks_alpn = transport.get_extra_info("ssl_object").selected_alpn_protocol() is None
-            if certificate := transport.get_extra_info("peercert"):
-                self._expiry_time = ssl.cert_time_to_seconds(certificate["notAfter"])
         else:
             self.max_frame_bytes = limits.MAX_SERVER_FRAME_BYTES
         self._usage.connection_count += 1
@@ -218,10 +213,6 @@ class ServerConnection(FramedConnection):
         self._sent_report = report
 
     def data_received(self, data: bytes) -> None:
-        if self._expiry_time is not None and time.time() > self._expiry_time:
-            message = "the credentials' certificate expired; ask the operator for new credentials"
-            # Retryable, since this clock may be wrong. A client checks the expiry before it reconnects.
-            self.fail_connection(OutcomeUnknownError(message))
         if self.transport is None:
             return
         usage, previous_byte_count = self._usage, self.incomplete_byte_count
