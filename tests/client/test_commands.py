@@ -336,22 +336,50 @@ def train(weights, batches):
             pool.apply(run_step)
 """
 
+# The sampling thread sleeps until the pool has replaced its worker, which makes the race deterministic.
+YOUNG_POOL_TRAINER_SOURCE = """
+import multiprocessing, os, pathlib, signal, threading, time, types
+from bodega.cli import signals
+
+is_sleeping = threading.Event()
+
+def sleep_until_replacement(seconds):
+    is_sleeping.set()
+    while len(list(pathlib.Path().glob("worker-*"))) < 2:
+        time.sleep(0.01)
+    time.sleep(seconds)
+
+def run_step():
+    pathlib.Path("signalled").touch()
+    os.killpg(0, signal.SIGTERM)
+
+def train(weights, batches):
+    signals.time = types.SimpleNamespace(sleep=sleep_until_replacement)
+    is_sleeping.wait()
+    with multiprocessing.get_context("fork").Pool(1, lambda: open(f"worker-{os.getpid()}", "w")) as pool:
+        pool.apply(run_step)
+"""
+
+
+def mark_hang(reason):
+    return pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason=f"K142: {reason}")
+
 
 @pytest.mark.parametrize(
-    "worker_exit_code",
+    "trainer_source",
     [
-        1,
+        pytest.param(HANDLER_TRAINER_SOURCE.format(exit_code=1), id="exit-1"),
         pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=subprocess.TimeoutExpired, reason="K142: exit code 0 is not a failure"
-            ),
+            HANDLER_TRAINER_SOURCE.format(exit_code=0),
+            id="exit-0",
+            marks=mark_hang("exit code 0 is not a failure"),
         ),
+        pytest.param(YOUNG_POOL_TRAINER_SOURCE, id="young", marks=mark_hang("no sample has the worker")),
     ],
 )
-def test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler(create_member, worker_exit_code):
+def test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler(create_member, trainer_source):
     credentials, data = create_member("a", range(200))
-    (data.parent / "custom.py").write_text(HANDLER_TRAINER_SOURCE.format(exit_code=worker_exit_code))
+    (data.parent / "custom.py").write_text(trainer_source)
     command = [*BODEGA_COMMAND, "train", "--credentials", credentials, data, "--trainer", "custom:train"]
     with subprocess.Popen(command, cwd=data.parent, start_new_session=True) as process:
         try:
