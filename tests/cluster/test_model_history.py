@@ -13,7 +13,7 @@ from bodega.protocol.slices import MIN_SLICE_BYTES
 from tests.cluster.commands import create_client, run_command
 
 
-def test_operator_finds_a_refused_member_and_exports_an_earlier_version(start_new_cluster, tmp_path):
+def test_operator_finds_a_refused_member_and_exports_an_earlier_version(start_new_cluster, tmp_path, caplog):
     model = {
         "weight": np.zeros(MIN_SLICE_BYTES // 4 + 9, np.float32),
         "bn.running_var": np.ones(2, np.float32),
@@ -47,6 +47,8 @@ def test_operator_finds_a_refused_member_and_exports_an_earlier_version(start_ne
                         await task.submit(delta)
 
     asyncio.run(train_together({"bad": 1e30, "a": 1, "b": 2, "c": 3}))
+    assert "ended after a rejected update" in caplog.text
+    assert "with its lease" not in caplog.text
     first = export_model()
     np.testing.assert_allclose(first["weight"], 2, rtol=1e-6)
     np.testing.assert_allclose(first["bn.running_var"], 0.01, rtol=1e-4)

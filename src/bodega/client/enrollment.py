@@ -63,7 +63,10 @@ async def enroll_member(token: EnrollmentToken, output_path: Path) -> Credential
     try:
         check_identity(tls)
     except AccessDeniedError as error:
-        raise AccessDeniedError("the token was issued for an earlier run; ask for a new one") from error
+        raise AccessDeniedError(
+            "the token was issued for an earlier run; ask the operator "
+            "to revoke the member and invite it again"
+        ) from error
     credentials = Credentials(
         CONFIG_FORMAT_VERSION,
         token.name,

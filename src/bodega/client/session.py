@@ -70,6 +70,7 @@ class Session:
         self._tasks: list[asyncio.Task[None]] = []
         self._ended = asyncio.Event()
         self._end_cause: BodegaError = SessionExpiredError("the session was closed")
+        self.was_closed = False  # Whether `close` ended it, before any expiry was known.
 
     async def __aenter__(self) -> Self:
         await self.open()
@@ -179,6 +180,7 @@ class Session:
     async def close(self, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS) -> None:
         """Release every claim. If the ledger does not answer in time, the lease expires by itself."""
         is_open = self.session_id and not self.has_ended
+        self.was_closed |= not self.has_ended
         self._mark_ended(self._end_cause)
         for task in self._tasks:
             task.cancel()

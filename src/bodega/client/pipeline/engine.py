@@ -442,6 +442,8 @@ class Engine:
             if not isinstance(cause, SessionExpiredError):
                 raise cause
             reason = "for lack of training progress" if session.lacks_progress else "with its lease"
+            if session.was_closed:
+                reason = "after a rejected update"
             logger.warning("session %d ended %s; opening a new one", session.session_id, reason)
             if session.lacks_progress and not self._is_trainer_waiting:
                 self.set_demand(0)  # Leave the records to others until the trainer asks again.
