@@ -121,3 +121,22 @@ def test_changed_file_is_parsed_outside_every_event_loop(create_member, monkeypa
     monkeypatch.setattr(changes, "Rescan", record_rescan)
     assert asyncio.run(count_records()) == 30
     assert set(event_loops) == {None}
+
+
+def test_verdict_is_repeated_after_the_client_has_closed(create_member):
+    async def submit_twice():
+        async with bodega.AsyncClient(*create_member("a", range(20))) as client:
+            tasks = client.iter_tasks(10)
+            task = await anext(tasks)
+            texts = [text async for batch in task.iter_batches() for text in batch.texts]
+            delta = compute_fake_delta(client.credentials.fake_trainer_seed, texts)
+            result = await task.submit(delta)
+            unsubmitted_task = await anext(tasks)
+        assert result.accepted
+        assert await task.submit(delta) == result
+        assert task.create_blocking_task().submit(delta) == result
+        assert task.create_blocking_task().submit_in_background(delta).result() == result
+        with pytest.raises(bodega.InputError, match="the client is closed"):
+            await unsubmitted_task.submit(delta)
+
+    asyncio.run(submit_twice())

@@ -219,6 +219,8 @@ class Task(_BaseTask):
         BatchNorm's running mean and variance. `buffer_values` has their trained values by name. A `mean` run
         takes those instead of their deltas, since a difference loses a value far below the initial one.
         """
+        if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
+            return result
         self._check_unambiguous(delta, buffer_names)
         self._check_not_weights(delta)
         return self._call_on_loop(
@@ -234,6 +236,10 @@ class Task(_BaseTask):
 
         The refusal of an outlier also fails the client, since nothing may be waiting for the result.
         """
+        if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
+            future: concurrent.futures.Future[SubmitResult] = concurrent.futures.Future()
+            future.set_result(result)
+            return future
         self._check_unambiguous(delta, buffer_names)
         self._check_not_weights(delta)
         submission = self._call_on_loop(
@@ -276,6 +282,8 @@ class AsyncTask(_BaseTask):
         self, delta: Delta, *, buffer_names: Collection[str] | None = None, buffer_values: Delta | None = None
     ) -> SubmitResult:
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
+        if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
+            return result
         self._check_unambiguous(delta, buffer_names)
         self._check_not_weights(delta)
         change = WeightChange(delta, buffer_names, may_change=False, buffer_values=buffer_values)

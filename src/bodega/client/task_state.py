@@ -182,10 +182,17 @@ class TaskState:
 
     async def wait_for_result(self, submission: asyncio.Task[SubmitResult]) -> SubmitResult:
         await asyncio.wait([submission])
-        if submission.cancelled():
-            raise OutcomeUnknownError(f"the client was closed before the verdict on update {self.update_id}")
-        if submission.exception():
+        if not submission.cancelled() and submission.exception():
             await self._engine.check_running()
+        return self._get_result(submission)
+
+    def get_final_result(self) -> SubmitResult | None:
+        """Call once the client's event loop is closed. Return None if nothing was submitted."""
+        return self._get_result(self._submission) if self._submission else None
+
+    def _get_result(self, submission: asyncio.Task[SubmitResult]) -> SubmitResult:
+        if submission.cancelled() or not submission.done():
+            raise OutcomeUnknownError(f"the client was closed before the verdict on update {self.update_id}")
         return submission.result()
 
     async def submit(self, change: WeightChange) -> SubmitResult:
