@@ -350,3 +350,22 @@ def test_the_cache_may_be_deleted_while_it_is_in_use(tmp_path):
     with closing(open_corpus(write_json_lines(tmp_path / "a.jsonl", texts), tmp_path / "state")) as corpus:
         shutil.rmtree(tmp_path / "state")
         check_corpus(corpus, texts)
+
+
+@pytest.mark.parametrize("record_count", [100, len(TEXTS)])  # Below and above `max_resident_entries`.
+def test_an_older_index_that_is_copied_over_the_open_one_yields_no_text(tmp_path, record_count):
+    source_path, index_path = tmp_path / "a.txt", tmp_path / "state/tag-cache/records.log"
+    texts = TEXTS[:record_count]
+    old_texts = [*texts[:-1], texts[-1].upper()]
+    source_path.write_text("\n".join(old_texts))
+    with closing(open_corpus(source_path, tmp_path / "state")) as corpus:
+        check_corpus(corpus, old_texts)
+    old_index = index_path.read_bytes()
+    source_path.write_text("\n".join(texts))
+    with closing(open_corpus(source_path, tmp_path / "state")) as corpus:
+        check_corpus(corpus, texts)
+        index_path.write_bytes(index_path.read_bytes())
+        assert corpus.read_records(np.arange(record_count)).texts == texts
+        index_path.write_bytes(old_index)
+        with pytest.raises(CorruptionError):
+            corpus.read_records(np.arange(record_count))

@@ -21,6 +21,7 @@ from bodega.client.tag_cache.frame_log import FrameBody, FrameLog
 from bodega.protocol.errors import CorruptionError
 
 _VERIFICATION_READ_BYTES = 2**19
+_SIGNATURE_BYTES = 8  # The end of a frame's metadata, which is its `body_checksum`.
 
 
 class Window(msgspec.Struct, frozen=True, array_like=True):
@@ -38,8 +39,8 @@ class RecordIndex:
 
     def __init__(self, directory: Path, max_resident_entries: int) -> None:
         self._log = FrameLog(directory / "records.log", Window)
-        # Per window: first record index, offset of the entries, offset of the spooled payloads.
-        self._window_table = np.empty((3, 0), np.int64)
+        # Per window: first record index, offset of the entries, offset of the spooled payloads, signature.
+        self._window_table = np.empty((4, 0), np.int64)
         self.record_count = 0
         # A copy of the entries, which saves one of a record's two reads. Dropped as soon as the
         # record count, extrapolated to the whole source, exceeds its capacity.
@@ -79,7 +80,8 @@ class RecordIndex:
 
     def _register_window(self, window: Window, body: FrameBody) -> None:
         spool_offset = body.offset + window.record_count * INDEX_ENTRY_DTYPE.itemsize
-        column = [[self.record_count], [body.offset], [spool_offset]]
+        signature = np.frombuffer(msgspec.msgpack.encode(window)[-_SIGNATURE_BYTES:], np.int64).item()
+        column = [[self.record_count], [body.offset], [spool_offset], [signature]]
         self._window_table = np.append(self._window_table, column, axis=1)
         start, self.record_count = self.record_count, self.record_count + window.record_count
         if (
@@ -93,7 +95,7 @@ class RecordIndex:
 
     def read_entries(self, record_indexes: npt.NDArray[np.int64]) -> tuple[IndexEntries, npt.NDArray[Any]]:
         """Return the entries, and the spool offset of each one's window."""
-        first_indexes, entry_offsets, spool_offsets = self._window_table
+        first_indexes, entry_offsets, spool_offsets, signatures = self._window_table
         windows = first_indexes.searchsorted(record_indexes, "right") - 1
         if (resident_entries := self._resident_entries) is not None:
             return resident_entries.take(record_indexes), spool_offsets[windows]
@@ -103,6 +105,12 @@ class RecordIndex:
         data = read_equal_ranges(self._log.get_descriptor(), offsets, INDEX_ENTRY_DTYPE.itemsize)
         if len(data) != len(offsets) * INDEX_ENTRY_DTYPE.itemsize:
             raise CorruptionError(f"{self._log.path} was truncated while in use; restart to rebuild it")
+        # Another index's entries match its payloads. A copy writes the signature first, so it is read last.
+        read_windows = np.unique(windows)
+        offsets = entry_offsets[read_windows] - _SIGNATURE_BYTES
+        stored_signatures = read_equal_ranges(self._log.get_descriptor(), offsets, _SIGNATURE_BYTES)
+        if stored_signatures != signatures[read_windows].tobytes():
+            raise CorruptionError(f"{self._log.path} was overwritten while in use; restart to rebuild it")
         return np.frombuffer(data, INDEX_ENTRY_DTYPE), spool_offsets[windows]
 
     def close(self) -> None:
