@@ -173,6 +173,29 @@ def test_socks5h_proxy_resolves_the_name_or_refuses_the_password(monkeypatch, pa
             asyncio.run(run_scenario())
 
 
+@pytest.mark.parametrize("first_reply_code", [91, 92, 93])
+def test_socks4_failure_is_retried_unless_the_user_id_is_refused(monkeypatch, first_reply_code):
+    reply_codes = iter([first_reply_code])
+
+    async def negotiate_socks(reader, writer, _):
+        await reader.readexactly(8)
+        await reader.readuntil(b"\0")
+        writer.write(bytes([0, next(reply_codes, 90)]) + bytes(6))
+
+    async def run_scenario():
+        async with serve_gateway() as gateway, serve_relay(gateway.address, negotiate_socks) as port:
+            monkeypatch.setenv("no_proxy", "")
+            monkeypatch.setenv("https_proxy", f"socks4://user@127.0.0.1:{port}")
+            return await fetch_identity(gateway)
+
+    if first_reply_code != 93:
+        assert asyncio.run(run_scenario()) == MEMBER
+    else:
+        with pytest.raises(AccessDeniedError, match="identd"):
+            asyncio.run(run_scenario())
+    assert not list(reply_codes)
+
+
 def test_failed_handshake_names_the_proxy_protocol():
     async def send_header(reader, writer, target_writer):
         target_writer.write(b"PROXY UNKNOWN\r\n")

@@ -20,8 +20,9 @@ _SCHEMES = {
     "socks5": ("SOCKS5", True),
     "socks5h": ("SOCKS5", True),
 }
-# HTTP's refusals (tinyproxy answers a wrong password with 401), and SOCKS5's "not allowed by ruleset".
-_REFUSAL_CODES = (401, 403, 407, 2)
+# HTTP's refusals (tinyproxy answers a wrong password with 401), SOCKS5's "not allowed by ruleset", and
+# SOCKS4's wrong user id. Its other codes also stand for an unreachable target or identd.
+_REFUSAL_CODES = (401, 403, 407, 2, 93)
 _SOCKS_REFUSALS = ("Username and password", "No acceptable authentication")  # These errors have no code.
 _HTTP_RESPONSE_PATTERN = re.compile(rb"HTTP/\S+ +((\d{3})[^\r\n]*+).*?\n\r?\n", re.DOTALL)
 _MAX_RESPONSE_BYTES = 2**16
