@@ -25,3 +25,4 @@ an F32 delta errs by only 6e-8 of the base. The tests follow the one in the last
 
 **A regression.** The fix's tester showed that the refusal also hit a running mean whose values are all positive. A mean is subtracted, so only its absolute error matters, and `running_mean` and `moving_mean` are now exempt (`test_positive_running_mean_may_approach_zero`).
 Exempting every name that ends in `mean` let a divisor named `square_mean` become 0 (the next test).
+The next tester found that one zero in a variance, as for a constant channel, turned the check off for the whole tensor. It now applies to the positive values of any tensor without a negative one (the same test).

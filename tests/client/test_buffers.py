@@ -206,8 +206,9 @@ def test_positive_running_mean_may_approach_zero(config, name):
     assert encode_change(WeightChange({name: value - base}, None, False), model, manifest)
 
 
-def test_mean_of_squares_is_not_rounded_to_zero(config):
-    base = np.ones(2, get_dtype("BF16"))
+@pytest.mark.parametrize("values", [[1, 1], [0, 1]])
+def test_mean_of_squares_is_not_rounded_to_zero(config, values):
+    base = np.array(values, get_dtype("BF16"))
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"square_mean": base})))
     manifest = msgspec.structs.replace(config.manifest, model_metadata={BUFFER_NAMES_KEY: '["square_mean"]'})
     with pytest.raises(InputError, match="buffer_values"):

@@ -156,12 +156,12 @@ def _recover_buffer_value(
         if array.shape == base.shape and np.array_equal((array - base).astype(delta.dtype), delta):
             return array.copy()
     value: npt.NDArray[Any] = base + delta.astype(base.dtype)
-    # A positive statistic other than a running mean may be a divisor: limit its relative error to 1/8.
+    # A non-negative statistic other than a running mean may be a divisor: limit its relative error to 1/8.
     if (
         delta.itemsize == 2
         and not name.endswith((*RUNNING_MEAN_SUFFIXES, ".mean", "/mean"))
-        and (base > 0).all()
-        and (abs(value) < 4 * np.spacing(abs(delta)))[delta < 0].any()
+        and (base >= 0).all()
+        and (abs(value) < 4 * np.spacing(abs(delta)))[(delta < 0) & (base > 0)].any()
     ):
         raise InputError(
             f"buffer {name!r} has shrunk too far to be recovered from its {delta.dtype} delta; pass its "
