@@ -28,3 +28,6 @@ A model that followed the runbook on several machines found that `bodega up`, wh
 A copy whose servers had all been removed since still could not start: only a ledger admits servers, and the current voters were empty. Once every one of them reports an empty log,
 `force-recovery` now adds the returned servers to the operator's topology and `up` offers it to the processes; the restored ledger then replaces it like any lost topology.
 That needs `--accept-data-loss`, because unmounted volumes look empty too (`test_restore_of_a_copy_whose_servers_were_all_removed_needs_the_override`).
+
+A model testing that found that the added servers' gateways sometimes stayed, so those servers never counted as removed, and a later copy of them could not be restored. `up` and the ledger's leader both merge the lost topology,
+and the second merge took the added servers' retiring registries for restored ones. It now gives the first one's result (`test_repeated_merge_of_a_lost_topology_keeps_no_gateway_of_an_added_server`).

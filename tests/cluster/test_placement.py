@@ -214,6 +214,14 @@ def test_ledger_of_six_machines_shares_processes_only_if_the_shards_need_them(sh
     assert len({voters[0] for voters in shard_voters}) == len(shard_voters) == (shard_count or 31)
 
 
+def test_repeated_merge_of_a_lost_topology_keeps_no_gateway_of_an_added_server():
+    restored = create_topology(3)
+    grown = add_active_servers(restored, describe_server("added"))
+    assert "added-gateway" in grown.processes
+    merged = merge_lost_topology(restored, grown)
+    assert merge_lost_topology(merged, grown) == merged
+
+
 def test_restore_undoes_the_addition_of_a_server_but_not_the_replacement_of_an_aggregator():
     restored = create_topology(3)
     successor = Machine("successor", "successor.test", roles=(ProcessRole.AGGREGATOR,))

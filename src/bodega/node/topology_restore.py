@@ -137,9 +137,12 @@ def merge_lost_topology(restored: Topology, lost: Topology) -> Topology:
     processes = {
         name: process for name, process in restored.processes.items() if process.node in restored_nodes
     }
+    # After an interrupted merge, `restored` already has the added servers' retiring registries.
+    active_nodes = {p.node for name, p in processes.items() if name not in restored.retiring_processes}
     for name, process in lost.processes.items():
         if process.node in restored_nodes:
-            is_kept = name in processes or process.role == ProcessRole.GATEWAY
+            is_active_gateway = process.role == ProcessRole.GATEWAY and process.node in active_nodes
+            is_kept = name in processes or is_active_gateway
         else:
             is_kept = process.node not in lost_nodes or process.role == ProcessRole.REGISTRY
         if is_kept:
