@@ -10,3 +10,6 @@
 **Tests.** `tests/cluster/test_monitoring.py` and `tests/cluster/test_diagnosis.py`, with given reports of the processes. **Cost.** One metric.
 
 A model testing the fix found two more cases: two of three stores that hang, and an exhausted disk quota, which the free space does not show. `status` now reports both as outages. A disk without free inodes counts too, although small updates may still fit.
+
+The next tester left a quota with room for the probe's 512 bytes but not for an update, and `status` was healthy again. A store now also reports a write that failed for lack of space, until it completes an update or 15 s have passed
+(`test_receipt_follows_a_successful_sync`). Such a quota shows only while a member uploads.

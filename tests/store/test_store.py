@@ -121,8 +121,11 @@ def test_receipt_follows_a_successful_sync(tmp_path, element_count):
         for _ in range(2):
             with pytest.raises(RequestRefusedError, match="No space left"):
                 await send_chunks(cluster, "update.1.b", data)
+        metric_names = ("lacks_update_space", "is_refusing_updates")
+        assert all(cluster.get_metric("store-0", name) for name in metric_names)
         disk.is_sync_failing = False
         assert await send_chunks(cluster, "update.1.b", data)
+        assert not any(cluster.get_metric("store-0", name) for name in metric_names)
         await restart_with_faulty_disk(cluster)
         assert cluster.get_metric("store-0", "blob_count") == 2
 

@@ -67,7 +67,7 @@ _SERVICE_PROBLEMS = {  # By the metric that is not 0 while the problem lasts.
     ),
     "is_refusing_updates": Problem(
         "Refusing updates",
-        "Free or add disk space, add a node, or give up retained versions with `bodega model forget`. "
+        "Add disk space, disk quota or a node, or give up retained versions with `bodega model forget`. "
         "If many updates are not aggregated, check the aggregators.",
     ),
     "lost_version_count": Problem(

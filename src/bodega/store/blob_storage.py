@@ -33,6 +33,7 @@ _COMPACTION_LIVE_FRACTION = 0.25
 _LOAD_RETRY_SECONDS = 1.0
 _MAX_UNSENT_CHUNKS = 64
 _MAX_RECENT_BYTES = 32 * 2**20
+_SPACE_ERROR_SECONDS = 15.0  # Longer than the pause between a member's attempts to upload.
 
 
 @dataclasses.dataclass(slots=True)
@@ -58,6 +59,7 @@ class BlobStorage:
         self.index = BlobIndex()
         self.partial_uploads: dict[tuple[BlobKey, int], PartialUpload] = {}  # By key and size.
         self.free_byte_count = 0  # Less what admitted uploads will still write.
+        self._space_error_time: float | None = None  # Of a failed write since the last complete update.
         self.corrupt_blob_count = 0
         self.withdrawn_blob_count = 0
         self.suspect_files: dict[Path, SuspectFile] = {}
@@ -104,10 +106,14 @@ class BlobStorage:
             try:
                 next_offset = await write
             except OSError as error:
+                if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                    self._space_error_time = asyncio.get_running_loop().time()
                 message = f"the update store cannot write {info.name}: {error.strerror}"
                 raise RequestRefusedError(message, retry_after_seconds=1.0) from error.with_traceback(None)
             finally:
                 self._unsynced_blobs.pop(info.key, None)
+            if info.session_id is not None and next_offset in (None, info.byte_count):
+                self._space_error_time = None
             return info.byte_count if next_offset is None else next_offset
 
         if info.byte_count <= MAX_BLOB_CHUNK_BYTES:
@@ -116,6 +122,14 @@ class BlobStorage:
             self._start_upload(info, min_free_bytes)
         return finish_write(
             self._append_to_file(info, offset, data, min(min_free_bytes, self._get_reserved_bytes()))
+        )
+
+    @property
+    def has_recent_space_error(self) -> bool:
+        """`free_byte_count` does not reflect a disk quota, which only a failed write reveals."""
+        error_time = self._space_error_time
+        return (
+            error_time is not None and asyncio.get_running_loop().time() - error_time < _SPACE_ERROR_SECONDS
         )
 
     def has_started(self, info: BlobInfo) -> bool:

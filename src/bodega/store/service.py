@@ -74,12 +74,17 @@ class StoreService:
         }
 
     def get_metrics(self) -> dict[str, float]:
+        has_space_error = self._storage.has_recent_space_error
         return {
             "is_synchronized": float(self._collector.pass_count > 0),  # Until then, nothing is known missing.
             "has_caught_up": float(self._repairer.has_caught_up),
             "has_lost_ledger_contact": float(self._collector.has_lost_ledger_contact),
-            "is_refusing_updates": float(self._is_loaded and self._admission.is_refusing_updates),
-            "lacks_update_space": float(self._is_loaded and self._admission.lacks_update_space),
+            "is_refusing_updates": float(
+                self._is_loaded and (has_space_error or self._admission.is_refusing_updates)
+            ),
+            "lacks_update_space": float(
+                self._is_loaded and (has_space_error or self._admission.lacks_update_space)
+            ),
             "blob_count": len(self._index.blobs),
             "stored_bytes": self._index.member_byte_counts.total(),
             "partial_upload_count": len(self._storage.partial_uploads),
