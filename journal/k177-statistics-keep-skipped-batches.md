@@ -5,17 +5,18 @@ A model comparing the guide with the promises found it. A skipped step's records
 **Cause.** The forward pass updates the statistics, before anyone knows whether a step follows.
 
 **Fix.** `iter_steps` and `train_task` copy BatchNorm's buffers before each step's batches, and restore them if the step trains nothing (`integrations/running_statistics.py`).
+A TorchScript layer keeps only the name of its class, so it is recognized if that contains `BatchNorm`.
 
 **Attempt that failed.** Restoring them when the loop's generator is closed. After `break`, a variable may hold it until the trainer has recalibrated the statistics, which was then undone. Restoring at the submission would do the same.
 
 **What remains** (`tests/integrations/test_known_gaps.py`).
 
 - A step that applies only some of its batches keeps the statistics of all. Restoring them would stop all updates in a loop that skips a batch in every step.
-- An iteration of `iter_steps` that ends by `break` or an exception keeps its batches, for that reason. A TorchScript layer is not recognized.
+- An iteration of `iter_steps` that ends by `break` or an exception keeps its batches, for that reason.
 - A loop over `iter_batches` may mark a batch as untrained after later forward passes, and need not show its model to the client.
 
 Other buffers are left alone: a loop may decide by a counter or a mean loss whether to skip, and would then skip for ever.
 
-**Tests.** `test_statistics_have_only_the_batches_of_applied_steps`, for both connectors.
+**Tests.** `test_statistics_have_only_the_batches_of_applied_steps`, for both connectors, and `test_statistics_of_a_scripted_layer_have_only_the_batches_of_applied_steps`.
 
 **Cost.** Three small copies per BatchNorm layer and step.

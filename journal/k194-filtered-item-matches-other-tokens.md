@@ -14,3 +14,6 @@ An item that equals the padding or a separator was lost in the same way.
 **Tests.** `test_filtered_item_is_left_out_although_its_tokens_occur_in_the_batch` and `test_filter_is_exact_for_items_with_few_distinct_tokens`.
 
 **Cost.** One more call of a collator that packs, flattens or reorders, or one per item if the items are tuples. For 16 items of 100 to 400 tokens on a shared machine, padding took 3.6 ms instead of 2.9 ms, flattening 5.4 ms instead of 1.8 ms, and packing 9.3 ms instead of 5.6 ms.
+
+**Further variants.** A model testing collators that mask at random found that one that is not repeatable also hides an item that it replaces by a filler or a copy, and one that it filters if the batch has enough padding and no attention mask.
+`DataCollatorForLanguageModeling(seed=...)` creates its generator in its first call, so its first batch is not repeatable: a filter around it is then refused or unnoticed. No fix was tried; `tests/integrations/test_known_gaps.py` has the three variants.

@@ -31,6 +31,7 @@ That is tested by collating again with the same random numbers, from the global 
 
 - `value if value > 0 else 0.0` is both a placeholder for a bad record and a correct clamp. A tokenizer that maps an empty text to one token is likewise a filter with a filler row.
   The two programs are the same function, so no fix exists. Such an item counts, unless the attention mask shows that its row is empty.
+- If fillers replace all items of a batch, and no attention mask shows that its rows are empty, the items count even if they are tokenized. No fix was tried.
 - A packer that tokenizes, shuffles and drops tokens loses records. No text is known to have as many tokens as another, so neither probe keeps the batch. That is not a proof that no fix exists.
 - A collator that creates a generator in each call, and returns a size that its items do not determine, is refused. One that keeps tokens between calls can return the same batches.
   One that drops a fixed number of random items is accepted, and they are done: in 194 of 200 batches of four. A second call shows nothing about the first, since its random numbers cannot be repeated. A generator that is created once works.

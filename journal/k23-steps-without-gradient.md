@@ -40,3 +40,18 @@ Only `batch.mark_trained()` or `batch.mark_untrained()` can say whether that was
 Nothing ran on a GPU.
 
 A loop that drops rows and passes the others twice had its equal masks taken for those of the dropped rows; the match now allows for the repetition. If the row count then equals the batch's, the rows are not compared, since that would wait for the device in every step.
+
+**Inputs that equal a dropped row.** A test that failed at random showed that a dropped row was done if its tokens equaled a mask. So was one whose first token equaled a class label, as token 1 at the start of every row does.
+Every input had been matched against the tokens. If all inputs of a call are fields of the same rows, only the widest inputs that match those rows now count (`test_dropped_row_is_not_done_if_its_tokens_equal_another_input`).
+
+The old and the new comparison ran on 50,000 random iterations, two thirds of them with 3 or 10 distinct tokens so that values coincide.
+
+| Iterations | Became exact | Were exact, and are no longer |
+|---|---|---|
+| 12,965 that drop rows | 3,668 | 2, which also repeat the other rows |
+| 37,035 that drop none | 0 | 137: in 50 a row is taken as missing, and in 87 the result is unknown |
+
+In those 137, the loop passes its first field for only some rows, or passes only that field beside random integers, and a coincidence had covered the other rows. Such a false result also occurs in 586 others, before and after.
+Three other rules misjudged loops that pass all fields of all rows: comparing the inputs in pairs, narrowing each match to the common rows, and keeping only the input with the fewest matches.
+Dropped rows are still done if the model's first input has equal rows, as a mask or a label does, and is passed twice or equals another input (`tests/integrations/test_known_gaps.py`).
+For 4 batches of 256 rows, a comparison took 25 ms instead of 21 ms in one run of an earlier version of the rule. Most steps need none.

@@ -133,6 +133,53 @@ def test_flattened_tokens_may_be_masked_with_a_private_generator():
     assert collate_batch(collate_texts, ["first", "second", "third"], [0, 1, 2]).indexes == [0, 1, 2]
 
 
+def mask_and_label_items(items):
+    ids = pad_items(items)["input_ids"]
+    labels = torch.tensor([float(item["label"]) for item in items])
+    return {"input_ids": ids.masked_fill((torch.rand(ids.shape) < 0.5) & (ids > 0), 4), "labels": labels}
+
+
+def create_labeled_items(create_label=int):
+    return [{"input_ids": [10 * length] * length, "label": create_label(length)} for length in (1, 2, 6)]
+
+
+@pytest.mark.parametrize("create_label", [int, float, str, np.int64, torch.tensor])
+def test_labeled_item_counts_if_all_of_its_tokens_are_masked(create_label):
+    for seed in range(20):
+        torch.manual_seed(seed)
+        mask_and_label_items(create_labeled_items(create_label))
+        expected_state = torch.get_rng_state()
+        torch.manual_seed(seed)
+        batch = collate_batch(mask_and_label_items, create_labeled_items(create_label), [0, 1, 2])
+        assert batch.indexes == [0, 1, 2]
+        assert torch.get_rng_state().equal(expected_state)
+
+
+def test_labeled_item_that_a_filler_row_replaces_is_left_out_beside_masked_items():
+    def collate_items(items):
+        return mask_and_label_items(
+            [item | {"input_ids": [0]} if len(item["input_ids"]) == 2 else item for item in items]
+        )
+
+    torch.manual_seed(0)
+    for _ in range(20):
+        assert collate_batch(collate_items, create_labeled_items(), [0, 1, 2]).indexes == [0, 2]
+
+
+def test_record_whose_only_token_is_masked_is_trained_once(counting_run):
+    torch.manual_seed(0)
+    with counting_run.create_client() as client:
+        load_weights(task := next(client.iter_tasks()), model := CountingModel())
+        dataset = TaskDataset(task, lambda row: {"input_ids": [10 + row["id"]], "label": row["id"]})
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        for (batch,) in iter_steps(dataset, optimizer, batch_size=5, collate_fn=mask_and_label_items):
+            model(batch["labels"].long())["loss"].backward()
+            optimizer.step()
+        submit_weights(task, model)
+        train_remaining_records(client)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
+
+
 def train_first_task(client, collate_ids, **options):
     """Return the counts of trained and of declined records."""
     dataset, optimizer = start_task(task := next(client.iter_tasks()), model := CountingModel())

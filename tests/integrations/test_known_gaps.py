@@ -18,7 +18,7 @@ import bodega
 from bodega.integrations.collation import collate_batch
 from bodega.integrations.pytorch import TaskDataset, iter_steps, load_weights, submit_weights
 from tests.integrations.counting import RECORD_COUNT
-from tests.integrations.counting_model import NormalizingModel
+from tests.integrations.counting_model import CountingModel, NormalizingModel
 from tests.integrations.known_gap import check_gap, expect_gap
 from tests.integrations.test_plain_loops import (
     Learner,
@@ -164,10 +164,11 @@ def skip_batches_of_a_plain_loop(task, model):
         batch.mark_untrained()
 
 
-def skip_steps_with_a_scripted_layer(task, model):
-    model.normalization = torch.jit.script(model.normalization)
-    for (ids,) in iter_steps(*start_task(task, model), batch_size=5):
-        model(ids)
+def raise_before_the_step(task, model):
+    with contextlib.suppress(torch.OutOfMemoryError):
+        for (ids,) in iter_steps(*start_task(task, model), batch_size=5):
+            model(ids)
+            raise torch.OutOfMemoryError
 
 
 @pytest.mark.parametrize(
@@ -176,7 +177,7 @@ def skip_steps_with_a_scripted_layer(task, model):
         skip_one_batch_of_a_step,
         break_before_the_step,
         skip_batches_of_a_plain_loop,
-        skip_steps_with_a_scripted_layer,
+        raise_before_the_step,
     ],
 )
 def test_statistics_do_not_keep_skipped_batches(client, train_task):
@@ -221,6 +222,28 @@ def test_quoted_item_is_left_out_by_a_filter_that_is_not_repeatable():
 
     batch = collate_batch(collate_items, [[5, 6, 7], [0]], [0, 1])
     check_gap(batch.indexes == [0], f"indexes={batch.indexes}")
+
+
+@pytest.mark.parametrize("replacements", [[], [[0]], [[5] * 30]], ids=["padding", "filler", "copy"])
+def test_filtered_item_is_left_out_by_a_masking_collator_that_is_not_repeatable(replacements):
+    mask_indexes = itertools.cycle(range(29))
+
+    def collate_items(items):
+        rows = [row for item in items for row in ([item] if len(item) > 2 else replacements)]
+        ids = torch.tensor([row + [0] * (64 - len(row)) for row in rows])
+        return ids.index_fill(1, torch.tensor(next(mask_indexes)), 4)
+
+    with contextlib.suppress(bodega.InputError):
+        batch = collate_batch(collate_items, [[5] * 30, [8, 9]], [0, 1])
+        check_gap(batch.indexes == [0], f"indexes={batch.indexes}")
+
+
+def test_only_item_is_left_out_if_a_filler_without_an_attention_mask_replaces_it():
+    def collate_items(items):
+        return torch.tensor([item if len(item) == 3 else [0] * 3 for item in items])
+
+    batch = collate_batch(collate_items, [[8, 9]], [0])
+    check_gap(batch.indexes == [], f"indexes={batch.indexes}")
 
 
 def test_packer_with_a_small_remainder_is_refused_at_its_first_batch():
@@ -309,6 +332,20 @@ def test_last_record_is_trained_if_drop_last_leaves_only_its_absent_windows(coun
 
 def test_dropped_rows_are_not_done_if_the_others_are_repeated_up_to_the_batch_size(counting_run, client):
     check_done_count(counting_run, lambda: submit_repeated_rows(client, batch_size=2))
+
+
+def test_dropped_rows_are_not_done_if_the_first_input_is_a_repeated_mask(counting_run, client):
+    def submit_update():
+        load_weights(task := next(client.iter_tasks()), model := CountingModel())
+        model.forward = lambda _, ids: CountingModel.forward(model, ids)
+        dataset = TaskDataset(task, lambda row: (torch.ones(4).long(), torch.full([4], row["id"])))
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        for (batch,) in iter_steps(dataset, optimizer, batch_size=3):
+            (model(*(rows[1:].repeat(2, 1) for rows in batch))["loss"] / 8).backward()
+            optimizer.step()
+        return submit_weights(task, model)
+
+    check_done_count(counting_run, submit_update)
 
 
 def test_records_that_only_a_copy_of_the_model_has_trained_are_not_done(counting_run, client):

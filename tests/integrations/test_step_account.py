@@ -782,11 +782,9 @@ def submit_repeated_rows(client, batch_size):
     """Drop the first row of each batch, and pass the others twice with their equal masks."""
 
     def encode_row(row):
-        # Without the offset, record 1's tokens would equal every mask, and so be among the inputs.
-        return {"input_ids": torch.full([4], row["id"] + 100), "attention_mask": torch.ones(4).long()}
+        return {"input_ids": torch.full([4], row["id"]), "attention_mask": torch.ones(4).long()}
 
     load_weights(task := next(client.iter_tasks()), model := CountingModel())
-    model.forward = lambda input_ids, attention_mask: CountingModel.forward(model, input_ids - 100)
     optimizer = torch.optim.SGD(model.parameters(), lr=1)
     for (batch,) in iter_steps(
         TaskDataset(task, encode_row), optimizer, batch_size=batch_size, drop_last=True
@@ -800,6 +798,45 @@ def submit_repeated_rows(client, batch_size):
 def test_dropped_rows_are_not_done_if_the_others_are_repeated(counting_run):
     with counting_run.create_client() as client:
         assert submit_repeated_rows(client, 3).record_count == sum(counting_run.fetch_counts()) == 30
+
+
+@pytest.mark.parametrize("repeat_count", [1, 2])
+@pytest.mark.parametrize("other_input", [{"attention_mask": torch.ones(2).long()}, {"labels": 1}])
+def test_dropped_row_is_not_done_if_its_tokens_equal_another_input(counting_run, other_input, repeat_count):
+    with counting_run.create_client([1, 2, 3]) as client:
+        load_weights(task := next(client.iter_tasks()), model := CountingModel())
+        model.forward = lambda input_ids, **_: CountingModel.forward(model, input_ids[:, -1])
+        # Each row starts with token 1, which is also the label.
+        dataset = TaskDataset(task, lambda row: {"input_ids": torch.tensor([1, row["id"]]), **other_input})
+        optimizer = torch.optim.SGD(model.parameters(), lr=1)
+        for (batch,) in iter_steps(dataset, optimizer, batch_size=3):
+            is_kept = batch["input_ids"][:, -1] != 1
+            inputs = {name: torch.cat([rows[is_kept]] * repeat_count) for name, rows in batch.items()}
+            (model(**inputs)["loss"] / repeat_count).backward()
+            optimizer.step()
+        assert submit_weights(task, model).record_count == sum(counting_run.fetch_counts()) == 2
+
+
+def test_rows_of_a_batch_may_be_split_among_the_arguments_of_a_call(counting_run, loop):
+    loop.model.forward = lambda *parts: CountingModel.forward(loop.model, torch.cat(parts))
+    for (ids,) in iter_steps(loop.dataset, loop.optimizer, batch_size=9):
+        loop.model(*ids.chunk(3))["loss"].backward()
+        loop.optimizer.step()
+    assert loop.submit_and_finish() == RECORD_COUNT
+    assert counting_run.fetch_counts() == ONCE_EACH
+
+
+@pytest.mark.parametrize("loop", [NormalizingModel], indirect=True)
+def test_statistics_of_a_scripted_layer_have_only_the_batches_of_applied_steps(loop):
+    layer = loop.model.normalization = torch.jit.script(loop.model.normalization)
+    trained_ids = []
+    for step_index, (ids,) in enumerate(loop.iter_steps(1)):
+        loop.compute_loss(ids).backward()
+        if step_index % 2:
+            loop.optimizer.step()
+            trained_ids += ids.tolist()
+    assert layer.num_batches_tracked == 4
+    assert float(layer.running_mean) == pytest.approx(sum(trained_ids) / len(trained_ids))
 
 
 def train_with_local_parameter(loop):

@@ -68,6 +68,18 @@ def replace_tokens(item: Any) -> Any:
     return [token ^ (token >= 0) for token in item] if _is_token_list(item) else None
 
 
+def replace_scalars(item: Any) -> Any:
+    """Return a copy of `item` with other numbers and strings, one of which may be its class label."""
+    if isinstance(item, MutableMapping):
+        item = copy.copy(item)
+        for name, field in list(item.items()):
+            if isinstance(field, str):
+                item[name] = f"{field} a"
+            elif isinstance(field, int | float | np.number | torch.Tensor) and not np.ndim(field):
+                item[name] = field + 1
+    return item
+
+
 class _Unreadable:
     """Replaces a value of an unknown type, so that a collator that reads the value fails."""
 

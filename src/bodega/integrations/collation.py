@@ -19,6 +19,7 @@ from bodega.integrations.batch_fields import (
     find_tokens,
     iter_fields,
     replace_other_fields,
+    replace_scalars,
     replace_tokens,
 )
 from bodega.integrations.model_tensors import hash_tensors
@@ -33,6 +34,7 @@ _MIN_ITEM_SIZE = 32
 _MIN_COPY_COUNT = 8
 
 _REPEAT_COUNT = 8
+_MAX_MASK_SAMPLE_COUNT = 16
 
 
 class CollatedBatch(NamedTuple):
@@ -120,6 +122,7 @@ class _CollatorProbe:
             position for position in suspects if position in kept and self._ignores_item(position, digest)
         }
         if len(absent) < len(kept) or (batch_tokens is not None and not token_count):
+            absent = {position for position in absent if not self._is_fully_masked(position, data)}
             kept = [position for position in kept if position not in absent]
         # A packer that keeps its remainder returns the same batch periodically, but not twice in a row.
         if any(self._compute_digest(self._items) != digest for _ in range(2)):
@@ -243,6 +246,39 @@ class _CollatorProbe:
         return changed_digest == compute_array_digest(item) or (
             changed_digest != compute_array_digest(replace_tokens(changed))
         )
+
+    def _is_fully_masked(self, position: int, data: Any) -> bool:
+        """Return whether the item has a row and a label in `data`, and only random masks hide its tokens."""
+        rows, copy_count = _list_unpadded_rows(data), len(self._items) + 1
+        if (
+            not 0 < len(rows) < copy_count
+            or not (label_fields := self._find_changed_fields(position, replace_scalars))
+            or _count_rows(self.try_collator([self._items[position]] * copy_count)) != copy_count
+        ):
+            return False
+        tokens = [ids for ids in map(find_tokens, self._items) if ids is not None]
+        if not any(row.size and all(_compute_agreement(row, ids) < 1 for ids in tokens) for row in rows):
+            return False
+        with contextlib.ExitStack() as cleanup, contextlib.suppress(Exception):
+            cleanup.callback(save_random_state(self._generators))
+            for _ in range(_MAX_MASK_SAMPLE_COUNT):
+                probe = _CollatorProbe(self._collate_items, self._items)
+                if token_fields := probe._find_changed_fields(position, replace_tokens):
+                    # An item that was dropped at random would now change further fields.
+                    other_label_fields = probe._find_changed_fields(position, replace_scalars)
+                    return token_fields == {0} and other_label_fields == label_fields
+                # Unlike a probe's calls, this one advances the generators.
+                self._collate_items(copy_containers(self._items, copies_arrays=True))
+        return False
+
+    def _find_changed_fields(self, position: int, replace_values: Callable[[Any], Any]) -> set[int]:
+        """Return the indexes of the batch's fields that change if `replace_values` is applied to the item."""
+        changed_items = self._replace_items([position], replace_values(self._items[position]))
+        fields, changed_fields = (
+            set(enumerate(map(_serialize_batch, iter_fields(self.try_collator(items)))))
+            for items in (self._items, changed_items)
+        )
+        return {index for index, _ in fields - changed_fields}
 
     def _accepts_alone(self, item: Any, token_count: int) -> bool:
         """Return whether the collator uses the item alone, or copies of it that have `token_count` tokens."""

@@ -132,7 +132,8 @@ class ModelCalls:
 
     def _find_missing_rows_in(self, column: _Column) -> set[Row] | None:
         inputs = [rows for call in self._covered_calls for rows in call.inputs]
-        matches = [match for rows in inputs for match in _match_rows(rows, column)]
+        columns = list(_iter_columns(self.batches))
+        matches = [match for call in self._covered_calls for match in _match_inputs(call, column, columns)]
         missing = {
             (position, index) for position, count in enumerate(self._row_counts) for index in range(count)
         }
@@ -143,8 +144,7 @@ class ModelCalls:
         if self._has_other_input or not all(map(missing.isdisjoint, matches)):
             return None
         all_fields = [_encode_rows(tensor) for data in self.batches for tensor in list_row_tensors(data)]
-        # Labels may omit a first token.
-        all_fields += [_Rows(field.keys[:, 1:], None) for field in all_fields if field is not None]
+        all_fields += _omit_first_tokens(all_fields)
         has_known_inputs = all(all(_match_rows(rows, all_fields)) for rows in inputs)
         if not has_known_inputs or any(
             self._needs_rows(call, rows, missing) for call in self._covered_calls for rows in call.inputs
@@ -221,6 +221,11 @@ def _iter_columns(batches: list[Any]) -> Iterator[_Column]:
         ]
 
 
+def _omit_first_tokens(fields: list[_Rows | None]) -> list[_Rows | None]:
+    """Return the labels that a loop may slice from `fields`."""
+    return [field and _Rows(field.keys[:, 1:], None) for field in fields]
+
+
 def _encode_rows(tensor: torch.Tensor) -> _Rows | None:
     """The result stays on the tensor's device, and is small for an image."""
     if type(tensor) is not torch.Tensor or torch._C._are_functorch_transforms_active():
@@ -244,3 +249,39 @@ def _match_rows(rows: _Rows | None, fields: list[_Rows | None]) -> list[list[Row
             for index, key in enumerate(field.keys[:, :width].numpy(force=True)):
                 rows_by_key.setdefault(key.tobytes(), []).append((position, index))
     return [rows_by_key.get(key.tobytes(), []) for key in rows.keys.numpy(force=True)]
+
+
+def _match_inputs(call: _Call, column: _Column, columns: list[_Column]) -> list[list[Row]]:
+    """Return the matches of the call's inputs in `column`, which is one of `columns`.
+
+    If all inputs are fields of the same rows, a mask or label that equals another row's tokens is no match.
+    """
+    inputs = [
+        (rows.keys.shape[1], matches)
+        for rows in call.inputs
+        if rows and any(matches := _match_rows(rows, column))
+    ]
+    if any(other != inputs[0] for other in inputs[1:]) and (common_rows := _find_common_rows(call, columns)):
+        aligned_inputs = [
+            (width, matches)
+            for width, matches in inputs
+            if not any(map(set.isdisjoint, common_rows, matches))
+        ]
+        # A label may equal the first token of every row.
+        max_width = max((width for width, _ in aligned_inputs), default=0)
+        inputs = [(width, matches) for width, matches in aligned_inputs if width == max_width] or inputs
+    return [match for _, matches in inputs for match in matches]
+
+
+def _find_common_rows(call: _Call, columns: list[_Column]) -> list[set[Row]]:
+    """Return for each index the rows that have the values of all inputs, or [] if the inputs do not align."""
+    if len(call.inputs) >= 2 * len(columns):  # Each field may be split among several inputs.
+        return []
+    columns = [*columns, *map(_omit_first_tokens, columns)]
+    candidates: list[list[set[Row]]] = []
+    for rows in call.inputs:
+        column_matches = [matches for column in columns if all(matches := _match_rows(rows, column))]
+        candidates.append([set().union(*matches) for matches in zip(*column_matches, strict=True)])
+    if len(set(map(len, candidates))) > 1:
+        return []
+    return [set.intersection(*row_sets) for row_sets in zip(*candidates, strict=True)]

@@ -11,7 +11,7 @@ class RunningStatistics:
         self._snapshots: dict[torch.nn.Module, dict[str, torch.Tensor]] = {
             module: {}
             for module in (() if model is None else model.modules())
-            if isinstance(module, _BatchNorm) and module.num_batches_tracked is not None
+            if _is_batch_norm(module) and getattr(module, _COUNTER_NAME, None) is not None
         }
 
     def save_snapshot(self) -> None:
@@ -25,6 +25,12 @@ class RunningStatistics:
     def restore_snapshot(self) -> None:
         """Change only the layers that have counted a batch since `save_snapshot`."""
         for layer, snapshot in self._snapshots.items():
-            if int(layer.get_buffer(_COUNTER_NAME)) > int(snapshot[_COUNTER_NAME]):
+            if int(getattr(layer, _COUNTER_NAME)) > int(snapshot[_COUNTER_NAME]):
                 for name, value in snapshot.items():
-                    layer.get_buffer(name).data.copy_(value)
+                    getattr(layer, name).data.copy_(value)
+
+
+def _is_batch_norm(module: torch.nn.Module) -> bool:
+    if isinstance(module, torch.jit.ScriptModule):  # It keeps only the name of its class.
+        return "BatchNorm" in getattr(module, "original_name", "")
+    return isinstance(module, _BatchNorm)
