@@ -22,9 +22,9 @@ def wait_for_problem(cluster, text):
     wait_until(lambda: any(text in problem.description for problem in get_status(cluster).problems))
 
 
-def test_restore_from_before_a_growth_needs_the_override_if_the_added_servers_are_gone(
-    start_new_cluster, tmp_path
-):
+@pytest.fixture
+def restored_cluster(start_new_cluster, tmp_path):
+    """One server runs from its image of before a growth to three, and reaches neither of the others."""
     cluster = start_new_cluster(**OPTIONS, node_count=1, settings=FAST_SETTINGS)
     train_texts(cluster, "first", TEXTS[:100])
     stop_cluster(cluster)
@@ -37,6 +37,33 @@ def test_restore_from_before_a_growth_needs_the_override_if_the_added_servers_ar
 
     start_cluster(cluster)
     wait_for_problem(cluster, "was restored from a copy")
+    return cluster
+
+
+def test_commands_do_not_trust_a_ledger_that_may_continue_an_old_image(restored_cluster, tmp_path):
+    path, output_path = restored_cluster.path, tmp_path / "model.safetensors"
+    commands = [
+        ("model", "export", path, "--output", output_path),
+        ("model", "list", path),
+        ("model", "updates", path),
+        ("model", "forget", path, "--version", 0),
+        ("model", "skip-lost-updates", path),
+        ("member", "list", path),
+        ("member", "revoke", path, "first"),
+        ("member", "revoke", path, "--resend"),
+    ]
+    for command in commands:
+        assert "may continue an old disk" in run_command(*command, expected_exit_code=1).stderr
+    assert not output_path.exists()
+    assert restored_cluster.get_member("first").revoked
+    run_command("node", "force-recovery", path, "--accept-data-loss")
+    wait_until(lambda: get_status(restored_cluster).is_healthy)  # So the ledger has the revocation.
+    for command in commands:
+        run_command(*command)
+
+
+def test_restore_from_before_a_growth_needs_the_override_if_the_added_servers_are_gone(restored_cluster):
+    cluster = restored_cluster
     assert "lacks topology" in run_command("node", "add", cluster.path, expected_exit_code=1).stderr
     run_command("node", "force-recovery", cluster.path, "--accept-data-loss")
     wait_until(lambda: get_status(cluster).is_healthy)

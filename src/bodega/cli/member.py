@@ -1,6 +1,7 @@
 """`bodega member`."""
 
 import asyncio
+import shlex
 import time
 from pathlib import Path
 
@@ -10,9 +11,10 @@ from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, json_option, output_option, print_json, print_progress
 from bodega.cluster import invitations, revocation
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.history_check import check_ledger_history
 from bodega.cluster.members import escape_name, fetch_member_reports
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import ConflictError, InputError
 from bodega.runtime.config_file import read_config_file
 
 _ROW_FORMAT = "{:>12}  {:<15}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
@@ -98,12 +100,25 @@ def revoke_member(
     else:
         cluster.check_started()
         asyncio.run(revocation.deliver_revocations(cluster))
+        _check_revocation_delivery(cluster)
         print_progress("The ledger has every revocation.")
         return
     if is_delivered:
+        _check_revocation_delivery(cluster)
         print_progress(f"Revoked {name!r}.")
     else:
         print_progress(f"Revoked {name!r} in every node's configuration; `bodega up` will tell the ledger.")
+
+
+def _check_revocation_delivery(cluster: ClusterDirectory) -> None:
+    """Call after the delivery, which the check must neither delay nor prevent."""
+    try:
+        asyncio.run(check_ledger_history(cluster))
+    except ConflictError as error:
+        raise ConflictError(
+            f"the revocation is recorded but may not be in effect ({error}); "
+            f"run `bodega member revoke {shlex.quote(str(cluster.path))} --resend` once that is resolved"
+        ) from error
 
 
 @manage_members.command("list")
@@ -111,6 +126,7 @@ def revoke_member(
 @json_option
 def list_members(cluster: ClusterDirectory, as_json: bool) -> None:
     """Print each member's state and totals. The totals need the ledger, and are otherwise unknown."""
+    asyncio.run(check_ledger_history(cluster))
     reports = asyncio.run(fetch_member_reports(cluster))
     if as_json:
         print_json(reports)

@@ -11,6 +11,7 @@ from bodega.cli.options import json_option, output_option, print_json, print_pro
 from bodega.client.blocking_client import download_model
 from bodega.client.model_export import ExportedModel, export_model
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.history_check import check_ledger_history
 from bodega.cluster.initial_version import check_initial_version
 from bodega.cluster.lost_updates import discard_updates, find_lost_updates
 from bodega.cluster.members import escape_name
@@ -28,6 +29,11 @@ _LEDGER_TIMEOUT_SECONDS = 10.0
 _allow_incomplete_option = click.option(
     "--allow-incomplete", is_flag=True, help="If aggregation has stalled, write a version that lacks updates."
 )
+
+
+def _check_ledger(cluster: ClusterDirectory) -> None:
+    cluster.check_started()
+    asyncio.run(check_ledger_history(cluster))
 
 
 @click.group("model")
@@ -51,7 +57,7 @@ def export_as_operator(
 
     If the run trains a PEFT adapter and FILE is an existing directory, write the files that PEFT loads.
     """
-    cluster.check_started()
+    _check_ledger(cluster)
 
     async def export_version() -> ExportedModel:
         metadata = cluster.read_config().plan.manifest.model_metadata
@@ -86,7 +92,7 @@ def _print_exported_model(model: ExportedModel) -> None:
 @json_option
 def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
     """Print the versions that can be exported. Each has the updates 1 to its last, but no skipped one."""
-    cluster.check_started()
+    _check_ledger(cluster)
 
     async def fetch_versions() -> list[dict[str, int]]:
         async with cluster.connect_as_operator() as router:
@@ -117,7 +123,7 @@ def list_versions(cluster: ClusterDirectory, as_json: bool) -> None:
 @click.option("--version", type=click.IntRange(0, 2**48), required=True, help="Any but the newest.")
 def forget_version(cluster: ClusterDirectory, version: int) -> None:
     """Delete a retained version permanently, or acknowledge that it is lost."""
-    cluster.check_started()
+    _check_ledger(cluster)
 
     async def send_request() -> None:
         async with cluster.connect_as_operator() as router:
@@ -136,7 +142,7 @@ def list_updates(
     cluster: ClusterDirectory, member_name: str | None, after_number: int, as_json: bool
 ) -> None:
     """Print the accepted updates in the order of aggregation."""
-    cluster.check_started()
+    _check_ledger(cluster)
 
     async def print_updates() -> None:
         reports = iter_update_reports(cluster, after_number, member_name)
@@ -178,7 +184,7 @@ def set_norm_limits(cluster: ClusterDirectory, as_json: bool, **options: float |
     for kind, limit in changes.items():
         if not limit > 0:
             raise InputError(f"{kind.option_name}={limit} must be above 0")
-    cluster.check_started()
+    _check_ledger(cluster)
 
     async def send_changes() -> dict[LimitKind, float]:
         async with cluster.connect_as_operator() as router:
@@ -202,7 +208,7 @@ def skip_lost_updates(cluster: ClusterDirectory, accept_data_loss: bool) -> None
     Their records stay done, so the model will lack them permanently. Every store must answer: start one
     whose disk is lost with an empty disk, or remove its node.
     """
-    cluster.check_started()
+    _check_ledger(cluster)
     asyncio.run(_skip_lost_updates(cluster, accept_data_loss))
 
 
