@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
@@ -10,8 +11,10 @@ from bodega.client.pipeline import freed_tags as overflow_lookups
 from bodega.client.pipeline.backlog import Backlog
 from bodega.client.session import Session
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, ReadOverflowFilter, TagState
+from bodega.protocol.tags import compute_shards
 from bodega.shard import freed_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
+from bodega.transport.member_router import MemberRouter
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 
 SHARED_TEXTS = create_texts(300, "shared")
@@ -150,6 +153,53 @@ async def test_one_slow_search_covers_many_pages_of_freed_tags(harness, monkeypa
             await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == 300, 30)
             await holder.close()
             await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 300, 30)
+
+
+async def count_takeovers_beside_slow_shard(harness, monkeypatch, slow_request_type, freed_count):
+    """Overflow shard 0, then free `freed_count` tags of shard 1. Return how many are claimed 30 s later."""
+    call_leader, has_slow_call = MemberRouter.call_leader, asyncio.Event()
+
+    async def call_slowly(router, request, *arguments, **options):
+        if isinstance(request, slow_request_type) and request.shard == 0:
+            has_slow_call.set()
+            await asyncio.sleep(4)
+        return await call_leader(router, request, *arguments, **options)
+
+    if slow_request_type is ReadOverflowFilter:
+        monkeypatch.setattr(overflow_lookups, "_MAX_UNFILTERED_RECORD_COUNT", 0)
+    monkeypatch.setattr(overflow_lookups, "MAX_CLAIM_TAGS", 50)
+    monkeypatch.setattr(MemberRouter, "call_leader", call_slowly)
+    shards = compute_shards(compute_simulated_tags(SHARED_TEXTS), 2)
+    slow_texts = list(itertools.compress(SHARED_TEXTS, shards == 0))
+    freed_texts = list(itertools.compress(SHARED_TEXTS, shards == 1))[:freed_count]
+    async with contextlib.AsyncExitStack() as clients:
+        holders = []
+        for texts in (slow_texts[:50], slow_texts[50:], freed_texts[::2], freed_texts[1::2]):
+            holders.append(await clients.enter_async_context(harness.create_client(texts)))
+            await harness.train_task(await anext(holders[-1].iter_tasks(len(texts))))
+        survivor = harness.create_client(create_texts(3000, "own") + SHARED_TEXTS)
+        await anext((await clients.enter_async_context(survivor)).iter_tasks(100))
+        await asyncio.gather(*(holder.close() for holder in holders[:2]))
+        await has_slow_call.wait()
+        await asyncio.gather(*(holder.close() for holder in holders[2:]))
+        await asyncio.sleep(30)
+        return list(await harness.look_up_texts(survivor, freed_texts)).count(TagState.CONTESTED)
+
+
+@pytest.mark.parametrize("slow_request_type", [ReadOverflowFilter, LookUpTags])
+@simulate(shard_count=2, settings={"shard": {"max_retained_freed_tags": 5}})
+async def test_slow_overflow_lookup_delays_no_takeover_of_listed_tags(
+    harness, monkeypatch, slow_request_type
+):
+    assert await count_takeovers_beside_slow_shard(harness, monkeypatch, slow_request_type, 5) == 5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K251: overflow lookups run one shard at a time"
+)
+@simulate(shard_count=2, settings={"shard": {"max_retained_freed_tags": 5}})
+async def test_slow_overflow_lookup_delays_no_other_overflowed_shard(harness, monkeypatch):
+    assert await count_takeovers_beside_slow_shard(harness, monkeypatch, ReadOverflowFilter, 50) == 50
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K206: equal fingerprints count as a takeover")

@@ -40,6 +40,12 @@ def test_busy_client_takes_over_only_the_freed_records_that_dropped_off_the_list
     assert TagState.UNCLAIMED not in get_states_after_overflow(10, 0.5)
 
 
+def test_lookups_that_start_during_the_search_find_the_freed_records(monkeypatch):
+    monkeypatch.setattr(freed_tags, "_MAX_PENDING_RECORD_COUNT", 2)
+    monkeypatch.setattr(freed_tags, "MAX_CLAIM_TAGS", 2)
+    assert TagState.UNCLAIMED not in get_states_after_overflow(10, 0.5)
+
+
 def test_takeover_after_an_overflow_meets_its_deadline_with_hundreds_of_lookups(monkeypatch):
     """One record stands for a full request, which takes 0.15 s."""
     call_leader = MemberRouter.call_leader

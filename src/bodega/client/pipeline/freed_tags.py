@@ -14,8 +14,9 @@ from bodega.runtime.tasks import run_subtask, unwrap_exception_group
 from bodega.transport.member_router import MemberRouter
 
 _PREFIX_BITS = 21
-_LOOKUP_TIMEOUT_SECONDS = 5.0  # The searches of the other shards wait meanwhile.
+_LOOKUP_TIMEOUT_SECONDS = 5.0  # The lookups of the other shards wait meanwhile.
 _MAX_UNFILTERED_RECORD_COUNT = FILTER_BYTES // TAG_BYTES  # More tags are larger than the filter.
+_MAX_PENDING_RECORD_COUNT = 2**19  # 12 MiB of entries. Only a saturated filter matches more.
 _CONCURRENT_PAGE_COUNT = 4  # 2 s on a link of 1 Mbit/s.
 
 
@@ -37,8 +38,13 @@ def create_fingerprint_matcher(data: bytes | bytearray) -> EntryMatcher:
     return match_entries
 
 
-async def fetch_overflowed_fingerprints(router: MemberRouter, backlog: Backlog, shard: int) -> bytes:
-    """Return the fingerprints of the queued records that may have overflowed the list of freed tags."""
+async def fetch_overflowed_fingerprints(
+    router: MemberRouter, backlog: Backlog, shard: int, search_lock: asyncio.Lock
+) -> bytes:
+    """Return the fingerprints of the queued records that may have overflowed the list of freed tags.
+
+    Every shard's searches need `search_lock`, so a call holds it only beyond _MAX_PENDING_RECORD_COUNT.
+    """
     overflow_filter = None
     if backlog.counts[[Stage.UNIQUE, Stage.SHARED], shard].sum() > _MAX_UNFILTERED_RECORD_COUNT:
         overflow_filter = await run_subtask(_fetch_overflow_filter(router, shard))
@@ -52,16 +58,17 @@ async def fetch_overflowed_fingerprints(router: MemberRouter, backlog: Backlog, 
         return compute_fingerprints(tags).take(freed_indexes).tobytes()
 
     parts, pending_entries = [], np.zeros(0, ENTRY_DTYPE)
-    for entries in backlog.iter_unasked_entries(shard):
-        if overflow_filter:
-            entries = entries.compress(match_filter(overflow_filter, entries["tag"]))
-        pending_entries = np.concatenate([pending_entries, entries])
-        while len(pending_entries) >= MAX_CLAIM_TAGS:
-            parts.append(await look_up_entries(pending_entries[:MAX_CLAIM_TAGS]))
-            pending_entries = pending_entries[MAX_CLAIM_TAGS:]
-        await backlog.pause_search(shard)
-    if len(pending_entries):
-        parts.append(await look_up_entries(pending_entries))
+    async with search_lock:
+        for entries in backlog.iter_unasked_entries(shard):
+            if overflow_filter:
+                entries = entries.compress(match_filter(overflow_filter, entries["tag"]))
+            pending_entries = np.concatenate([pending_entries, entries])
+            while len(pending_entries) > _MAX_PENDING_RECORD_COUNT:
+                parts.append(await look_up_entries(pending_entries[:MAX_CLAIM_TAGS]))
+                pending_entries = pending_entries[MAX_CLAIM_TAGS:]
+            await backlog.pause_search(shard)
+    for start in range(0, len(pending_entries), MAX_CLAIM_TAGS):
+        parts.append(await look_up_entries(pending_entries[start : start + MAX_CLAIM_TAGS]))
     return b"".join(parts)
 
 

@@ -255,8 +255,9 @@ class ClaimWatcher:
                 if shard in repeats:
                     repeats.pop(shard).cancel()
                 try:
-                    async with self._search_lock:
-                        fingerprints = await fetch_overflowed_fingerprints(self._router, backlog, shard)
+                    fingerprints = await fetch_overflowed_fingerprints(
+                        self._router, backlog, shard, self._search_lock
+                    )
                 except RetryableError:
                     self._overflowed_shards.add(shard)
                     continue
