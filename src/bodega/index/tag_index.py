@@ -120,11 +120,18 @@ class TagIndex:
         Without `includes_memtable`, lookups cover only the runs: the caller keeps its own table of
         `list_unflushed_tags`.
         """
+        self.start_lookups(includes_memtable)
+        await self.load_small_filters()
+        await self.hash_memtable()
+
+    def start_lookups(self, includes_memtable: bool) -> None:
+        """The first step of `enable_lookups`. The other two may run concurrently."""
         self._are_lookups_enabled = True
         self._is_memtable_hashed = includes_memtable
         self._store.keep_filters(True)
+
+    async def load_small_filters(self) -> None:
         await self._store.load_filters()
-        await self._hash_memtable()
 
     def disable_lookups(self) -> None:
         """Free the memory that lookups need. Pending and later lookups raise NotLeaderError."""
@@ -165,7 +172,7 @@ class TagIndex:
         The reads of other lookups never queue behind those with `is_bulk`.
         """
         if self._is_memtable_hashed:
-            await self._hash_memtable()
+            await self.hash_memtable()
         if not self._store.run_set.is_loaded:
             # Such a lookup may read a line per tag and run. Several at once would starve the filter loader.
             async with self._mapped_filter_lock:
@@ -294,7 +301,7 @@ class TagIndex:
             return combine_registrants(values, recent)
         return np.maximum(values, recent, out=values)
 
-    async def _hash_memtable(self) -> None:
+    async def hash_memtable(self) -> None:
         """Complete the hash table in slices. A flush and a resize both empty it."""
         async with self._hash_lock:
             if self._is_memtable_hashed:

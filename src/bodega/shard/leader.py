@@ -137,15 +137,18 @@ class ShardLeader:
         """Large shards queue: their loads together would delay heartbeats beyond the election timeout."""
         done, registrants = self._storage.done, self._storage.registrants
         tag_count = self._state.open_tag_count + done.unflushed_tag_count + registrants.unflushed_tag_count
-        self._context.leader_loads.add_item(admitted := asyncio.Event(), None, tag_count)
-        try:
-            await admitted.wait()
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(done.enable_lookups(includes_memtable=False))
-                tasks.create_task(registrants.enable_lookups())
-                await self.claim_table.restore_claims()  # Nothing is applied: only this leader proposes.
-        finally:
-            self._context.leader_loads.remove_item(admitted)
+        async with asyncio.TaskGroup() as reads:  # A read may hang, so the next shard does not wait for it.
+            self._context.leader_loads.add_item(admitted := asyncio.Event(), None, tag_count)
+            try:
+                await admitted.wait()
+                for index in (done, registrants):
+                    index.start_lookups(includes_memtable=index is registrants)
+                    reads.create_task(index.load_small_filters())
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(registrants.hash_memtable())
+                    await self.claim_table.restore_claims()  # Nothing is applied: only this leader proposes.
+            finally:
+                self._context.leader_loads.remove_item(admitted)
 
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)
