@@ -17,11 +17,25 @@ Otherwise a log of 0.3.0 is *adopted*. Once every voter holds a [marker](k2-old-
 From then on a voter's adopted log without markers is moved aside, since its terms and indexes could match by chance.
 The saved control state names its run too, and another run's topology is ignored. Key services are left out, because their usage is meant to carry over.
 
-**What remains.** Both runs are from 0.3.0 or earlier, no shard of the foreign registry has a checkpoint (one is saved after 60 idle seconds), and the data
-appears before this release has run on all voters, or on a learner. Such data holds nothing that the configuration could verify. Comparing it with the peers' logs was not tried:
-they may have compacted the entries that it has, and its first entries may be uncommitted ones of its own run.
+**Data without a checkpoint.** A shard saves one when it stops, and after 60 idle seconds. Two consecutive runs of each of 0.1.0, 0.2.0 and 0.3.0, with three servers and one update, showed what else `data/` offers:
 
-**Tests.** `tests/node/test_run_identity.py`, and the tests of adopted logs in `tests/raft/test_branches.py`.
+| Candidate | Result |
+|---|---|
+| Run id, receipt key | In no file. The ledger's entries hold no receipts. |
+| Ledger's database | No saved state before 2 MiB of log. |
+| Topology | Equal after `init --previous-run`. |
+| Digest of version 0 | Equal with the same initial model, and a registry's configuration has no digest. |
+| First timeline id | Differs, but 0.1.0 has none, and one may be uncommitted. |
+| Commands with the same index and term | Differ at index 3 in all 81 pairs of logs from different runs, and in none of the 54 pairs from one run. |
+
+The last is Raft's log matching property, which also holds for uncommitted entries. So a poll's answer now has the terms and command hashes of an adopted log's first 64 entries.
+A recovering replica ignores the answers and entries of a peer that conflicts. It cannot tell which log is foreign, so it waits, and `status` names both.
+With one server's data from the previous run of 0.3.0 and its checkpoints deleted, `model export` wrote the previous run's model. Now no group elects a leader, with the data of each release. Once that `data/` is moved away, the model is the run's own and the audit passes.
+
+**What remains.** Both runs are from 0.3.0 or earlier, no shard of the foreign registry has a checkpoint, the data appears before this release has run on all voters or on a learner, and a group has nothing to compare:
+all its replicas are foreign, one side has compacted its log (beyond 64 MiB), or no early command has the same index and term in both. In the last case, the logs look like those of one run whose first leader committed nothing.
+
+**Tests.** `tests/node/test_run_identity.py`, `tests/raft/test_foreign_logs.py`, `test_upgrade_waits_until_the_data_of_another_run_is_moved_away`, and the tests of adopted logs in `tests/raft/test_branches.py`.
 
 **Cost.** A new field in `cluster.toml`, `node.toml` and `metadata`, and one entry per group at the upgrade. A server that is restored from its own run's image
-of before the upgrade also moves its logs aside, copies them from its peers, and is reported until they are deleted.
+of before the upgrade also moves its logs aside, copies them from its peers, and is reported until they are deleted. A poll's answer has a new field of under 1 KiB. One foreign log stops its group at the upgrade until the operator removes it.

@@ -155,6 +155,10 @@ class LineageRequest(Message, tag=16):
     nonce: int
 
 
+# The term and the command's hash of a log's first entries, as far as a release up to 0.3.0 wrote them.
+EntryDigests: TypeAlias = tuple[tuple[int, int], ...]
+
+
 class PollResponse(TermMessage, tag=7):
     nonce: int
     position: LogPosition
@@ -163,6 +167,7 @@ class PollResponse(TermMessage, tag=7):
     is_lineage_confirmed: bool  # The request's lineage is the latest that the sender knows.
     damage: Damage | None
     commit_index: int = 0
+    adopted_digests: EntryDigests = ()
 
     @property
     def branch(self) -> Branch:

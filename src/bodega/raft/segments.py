@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.consensus.log import Log
-from bodega.raft.messages import Entry, LogBase, WriteBatch
+from bodega.raft.messages import Entry, EntryDigests, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
@@ -37,6 +37,7 @@ _BUFFER_BYTES = 1 << 20
 # A small frame that grows the file is followed by this many zeros. The next ones overwrite them, so their
 # syncs need not write the inode.
 _GROWTH_BYTES = 1 << 16
+_MAX_DIGEST_COUNT = 64
 
 
 class LogMetadata(msgspec.Struct, frozen=True):
@@ -77,6 +78,7 @@ class SegmentStore:
         # A killed process may have replaced the metadata without a sync. Nothing may act on it before one.
         disk.sync_directory(directory)
         self.metadata = read_checked_file(directory / METADATA_NAME, LogMetadata, FORMAT_VERSION)
+        self.adopted_digests: EntryDigests = ()  # Set by `load_log`, unless the log is compacted.
         self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
         self._next_number = self._segment = self.metadata.first_segment
         self._descriptor: int | None = None
@@ -152,6 +154,11 @@ class SegmentStore:
         log.append_entries(batch.entries[max(0, log.base.index + 1 - batch.first_index) :])
         log.written_index = log.durable_index = log.last_index
         log.evict_entries(self._settings.entry_cache_bytes)
+        is_comparable = self.metadata.is_adopted and not log.base.index and not log.membership.markers
+        if is_comparable and batch.first_index <= len(self.adopted_digests) + 1:
+            entries = batch.entries[: max(0, _MAX_DIGEST_COUNT + 1 - batch.first_index)]
+            digests = ((entry.term, xxhash.xxh32_intdigest(entry.command or b"")) for entry in entries)
+            self.adopted_digests = (*self.adopted_digests[: batch.first_index - 1], *digests)
 
     def _parse_frame(self, data: bytes, offset: int) -> tuple[int, memoryview] | None:
         """Return the number and body of the frame at `offset`, or None if it is invalid."""

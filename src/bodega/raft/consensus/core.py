@@ -286,6 +286,8 @@ class RaftCore(ReplicaState):
     def _check_sender(self, peer: str, message: AnyMessage) -> bool:
         """Return whether the sender's branch allows `message` to be handled."""
         match message:
+            case AppendRequest() if self.recovery is not None and peer in self.recovery.foreign_peers:
+                return False
             case AppendRequest():
                 leader = peer, message.term
                 if message.branch is None:
@@ -552,6 +554,7 @@ class RaftCore(ReplicaState):
             is_confirmed,
             None if recovery is None else recovery.damage,
             self.branch.commit_index,
+            self.adopted_digests,
         )
         self.send_message(peer, response)
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from bodega.raft.consensus.branches import (
     has_diverged,
     have_conflicting_commits,
+    have_conflicting_entries,
     is_superseded,
     lacks_committed_marker,
     lacks_voter_change,
@@ -57,6 +58,7 @@ class Recovery:
         self.damage = damage
         self.ignored_peers: tuple[str, ...] = ()
         self.peer_branches: dict[str, Branch] = {}  # The latest that each peer has sent.
+        self.foreign_peers: set[str] = set()  # Their logs and this one are from different runs.
         self._state = state
         self._name = state.name
         self._log = state.log
@@ -90,6 +92,11 @@ class Recovery:
 
     def handle_poll_response(self, peer: str, answer: PollResponse) -> None:
         """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
+        if have_conflicting_entries(answer.adopted_digests, self._state.adopted_digests):
+            self.foreign_peers.add(peer)
+            self._answers.pop(peer, None)
+            return
+        self.foreign_peers.discard(peer)
         known = self._answers.get(peer)
         self._silent_ticks[peer] = 0
         if answer.position == (0, 0):

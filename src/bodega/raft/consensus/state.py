@@ -6,7 +6,15 @@ from bodega.protocol.errors import InvariantError
 from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.consensus.fence import RestartFence
 from bodega.raft.consensus.log import Log
-from bodega.raft.messages import AnyMessage, AppendResponse, Branch, LogSlice, VoteRequest, VoteResponse
+from bodega.raft.messages import (
+    AnyMessage,
+    AppendResponse,
+    Branch,
+    EntryDigests,
+    LogSlice,
+    VoteRequest,
+    VoteResponse,
+)
 from bodega.raft.settings import RaftSettings
 
 _WRITE_SAMPLE_COUNT = 8
@@ -39,6 +47,7 @@ class ReplicaState:
         self.has_polled_witnesses = True  # Each has answered or failed once.
         self.is_recovery_forced = False  # By the operator, and no leader has recorded that yet.
         self.is_log_adopted = False  # A release that stored no run id created the log.
+        self.adopted_digests: EntryDigests = ()
         self.is_state_machine_open = False
         self.is_retiring = False
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.

@@ -79,6 +79,7 @@ class ReplicaSupervisor:
             context.name, self._log, term, context.settings, context.random, marks.load_mark(), damage
         )
         core.is_log_adopted = store.metadata.is_adopted
+        core.adopted_digests = store.adopted_digests
         self.replica = Replica(context, store, marks, core)
         self.configure_core()
         if damage is None:
@@ -180,6 +181,7 @@ class ReplicaSupervisor:
             is_catching_up=core.is_catching_up,
             lagging_peers=() if core.leader is None else core.leader.list_lagging_peers(),
             waiting_for=awaited_peers,
+            foreign_peers=() if core.recovery is None else tuple(sorted(core.recovery.foreign_peers)),
             is_unrepairable=phase is Phase.UNREPAIRABLE,
             may_be_intact=damage is not None and damage.is_io_error,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
