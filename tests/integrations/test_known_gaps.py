@@ -2,7 +2,6 @@
 
 # ruff: noqa: E402
 import contextlib
-import copy
 import itertools
 import random
 
@@ -344,19 +343,5 @@ def test_dropped_rows_are_not_done_if_the_first_input_is_a_repeated_mask(countin
             (model(*(rows[1:].repeat(2, 1) for rows in batch))["loss"] / 8).backward()
             optimizer.step()
         return submit_weights(task, model)
-
-    check_done_count(counting_run, submit_update)
-
-
-def test_records_that_only_a_copy_of_the_model_has_trained_are_not_done(counting_run, client):
-    def submit_update():
-        loop, head = Loop(client), torch.nn.Parameter(torch.ones(1))
-        initial_counts = loop.model.counts.detach().clone()
-        for model, indexes in [(copy.deepcopy(loop.model), range(5)), (loop.model, range(5, RECORD_COUNT))]:
-            optimizer = torch.optim.SGD([model.counts, head], lr=1)
-            for (ids,) in iter_steps(loop.dataset, optimizer, batch_size=5, sampler=indexes):
-                (model(ids)["loss"] + head.sum()).backward()
-                optimizer.step()
-        return loop.task.submit({"counts": (model.counts.detach() - initial_counts).numpy()})
 
     check_done_count(counting_run, submit_update)

@@ -44,17 +44,17 @@ class CheckpointDetector:
         if len(self._predecessors) >= _MAX_STATE_COUNT:
             self._predecessors.popitem(last=False)
         first_predecessor = self._predecessors.setdefault(combine_digests(tensor_digests), predecessor)
-        return first_predecessor != predecessor and not self._is_initial(tensor_digests)
+        return first_predecessor != predecessor and not self.is_initial(tensor_digests)
 
     def is_known(self, tensor_digests: list[bytes]) -> bool:
-        return combine_digests(tensor_digests) in self._predecessors and not self._is_initial(tensor_digests)
+        return combine_digests(tensor_digests) in self._predecessors and not self.is_initial(tensor_digests)
 
     def is_loaded(self, tensor_digests: list[bytes]) -> bool:
-        return self._loaded_tensor_digests.issuperset(tensor_digests) and not self._is_initial(tensor_digests)
+        return self._loaded_tensor_digests.issuperset(tensor_digests) and not self.is_initial(tensor_digests)
 
     def list_model_ids(self) -> set[int]:
         """Return the ids of the parameters of the models of `load_weights`."""
         return {id(parameter) for getter in self._parameter_getters for parameter in getter().list_live()}
 
-    def _is_initial(self, tensor_digests: list[bytes]) -> bool:
+    def is_initial(self, tensor_digests: list[bytes]) -> bool:
         return self._initial_tensor_digests.issuperset(tensor_digests)

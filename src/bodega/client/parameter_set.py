@@ -32,6 +32,10 @@ class ParameterSet:
     def __init__(self, parameters: Iterable[Any]) -> None:
         self._references = [weakref.ref(parameter) for parameter in parameters]
 
+    def list_all(self) -> list[Any]:
+        """Return None for each parameter that has been freed."""
+        return [reference() for reference in self._references]
+
     def list_live(self) -> list[Any]:
         return [parameter for reference in self._references if (parameter := reference()) is not None]
 

@@ -10,6 +10,7 @@ from bodega.client.change_sample import ChangeSample
 from bodega.client.checkpoint_detector import CheckpointDetector
 from bodega.client.optimizer_steps import add_step_listener, get_context_id
 from bodega.client.parameter_set import ParameterSet, combine_digests
+from bodega.client.weight_lineage import WeightLineage
 from bodega.protocol.errors import InputError
 
 _StepChain: TypeAlias = "tuple[int, _StepChain] | None"  # A step's number, and the steps before it.
@@ -41,6 +42,7 @@ class _WeightHistory:
         self.parameters = ParameterSet(parameters)
         self.value_count: int = sum(parameter.numel() for parameter in parameters)
         self.last_step_number = 0
+        self.tensor_digests: list[bytes] = []  # As last observed.
         self._cleared_step_count = 0
         self._checkpoints = checkpoints
         self._task_chains = task_chains
@@ -60,7 +62,7 @@ class _WeightHistory:
     def observe_weights(self, step_number: int | None = None) -> bool:
         """Return whether the weights have changed. `step_number` is that of a step that has just run."""
         live_parameters = self.parameters.list_live()
-        tensor_digests = self.parameters.compute_tensor_digests()
+        self.tensor_digests = tensor_digests = self.parameters.compute_tensor_digests()
         previous_digest, self._digest = self._digest, combine_digests(tensor_digests)
         if self.overlaps_task_model:  # A checkpoint may lack the optimizer's other parameters.
             mask = (id(parameter) in self._model_ids for parameter in live_parameters)
@@ -147,6 +149,7 @@ class StepLog:
         self.open_batch_count = 0
         self.checkpoints = CheckpointDetector()
         self._update_id = update_id
+        self._lineage = WeightLineage(self.checkpoints)
         self._histories: list[_WeightHistory] = []
         self._task_chains: dict[bytes, _StepChain] = {}  # The chain of each state, in any history.
         self._histories_by_ids: dict[tuple[int, ...], _WeightHistory] = {}
@@ -170,11 +173,14 @@ class StepLog:
         history = self._get_history(parameters)
         history.is_stepped_by_reader |= get_context_id() == self.context_id
         self._has_unmarked_change |= history.observe_weights()
+        self._lineage.record_state(history.parameters, history.tensor_digests)
 
     def finish_step(self, parameters: list[Any], has_gradient: bool) -> None:
-        if self._get_history(parameters).observe_weights(self._step_count):
+        history = self._get_history(parameters)
+        if history.observe_weights(self._step_count):
             self._changing_steps.add(self._step_count)
             self._has_unmarked_change = True
+        self._lineage.record_state(history.parameters, history.tensor_digests, self._step_count)
         if has_gradient:
             self._last_step_with_gradient = self._step_count
 
@@ -191,6 +197,11 @@ class StepLog:
         ]
         is_step_result = [history.observe_delta(float_arrays, is_delta_zero) for history in self._histories]
         self.check_steps()
+        self._check_missing_steps(
+            self._lineage.find_steps_missing_from_delta(
+                float_arrays, self._list_sole_steps(), self._discarded_step_count
+            )
+        )
         if any(is_step_result) and self._lacks_marked_steps():
             self._refuse(_MISSING_STEPS_CAUSE)
         # Another thread's steps may be another model's. After its own, the reader may submit a zero delta.
@@ -259,7 +270,9 @@ class StepLog:
 
         def restore_steps() -> bool:
             self.observe_weights()
-            if present_steps != {number for number in self._list_present_steps() if number <= step_count}:
+            steps = {number for number in self._list_present_steps() if number <= step_count}
+            # A new optimizer with a part of the model takes the restored weights for a checkpoint.
+            if present_steps not in (steps, steps - {_CHECKPOINT_STEP}):
                 return False
             self._discarded_step_count, self._marked_step_count = saved_counts
             self._batch_steps, self._marked_steps, self._dataset_steps = saved_steps
@@ -302,8 +315,26 @@ class StepLog:
             self._refuse(
                 "the weights contain steps from before the task's records were reset by load_weights"
             )
+        if submitted_parameters:
+            traced_steps, missing_steps = self._lineage.trace_model(
+                submitted_parameters, self._list_sole_steps()
+            )
+            self._check_missing_steps(missing_steps)
+            present_steps |= traced_steps
         if any(map(present_steps.isdisjoint, self._list_credited_steps())):
             self._refuse(_MISSING_STEPS_CAUSE)
+
+    def _check_missing_steps(self, missing_steps: set[int]) -> None:
+        """Raise InputError if all steps of a record are missing."""
+        if any(all(number in missing_steps for number in steps) for steps in self._list_record_steps()):
+            self._refuse(_MISSING_STEPS_CAUSE)
+
+    def _list_sole_steps(self) -> set[int]:
+        """Return each step that is the only one of a record. Any other may be an outer optimizer's."""
+        return {steps.start for steps in self._list_record_steps() if len(steps) == 1}
+
+    def _list_record_steps(self) -> set[range]:
+        return {*self._marked_steps.values(), *self._list_credited_steps()}
 
     def _has_checkpoint(self, histories: list[_WeightHistory], parameters: ParameterSet | None) -> bool:
         """Return whether the update comes from a checkpoint. `parameters` are the submitted model's."""

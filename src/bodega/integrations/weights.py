@@ -117,12 +117,12 @@ def _check_steps(task: Task, model: torch.nn.Module, has_changed: bool) -> None:
     if (records := get_records(task)).is_sealed:
         return
     records.steps.observe_weights()
-    records.steps.check_steps(ParameterSet(list_trainable_parameters(model)))
     if not has_changed and records.steps.has_changed_weights():
         raise InputError(
             f"the model still has the initial weights of task {task.update_id}, although optimizer steps "
             f"have trained {task.record_count} records; submit the model whose parameters the optimizer has"
         )
+    records.steps.check_steps(ParameterSet(list_trainable_parameters(model)))
 
 
 def _list_tensors_as_named(model: torch.nn.Module, run_names: Collection[str]) -> NamedTensors:
