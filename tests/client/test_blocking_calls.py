@@ -4,12 +4,14 @@ import asyncio
 import gzip
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
 import bodega
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.sources import changes
+from bodega.client.step_log import StepLog
 from tests.client.real_processes import expect_trained_once, list_sessions
 from tests.cluster.commands import wait_until
 
@@ -140,3 +142,19 @@ def test_verdict_is_repeated_after_the_client_has_closed(create_member):
             await unsubmitted_task.submit(delta)
 
     asyncio.run(submit_twice())
+
+
+def test_interrupt_while_a_batch_is_finished_does_not_drop_it_from_the_update(create_member):
+    with bodega.Client(*create_member("a", range(20))) as client:
+        batches = (task := next(client.iter_tasks())).iter_batches(5)
+        texts = next(batches).texts + (batch := next(batches)).texts
+        delta = compute_fake_delta(client.credentials.fake_trainer_seed, texts)
+        with (
+            mock.patch.object(StepLog, "close_batch", side_effect=KeyboardInterrupt),
+            pytest.raises(KeyboardInterrupt),
+        ):
+            next(batches)
+        with pytest.raises(bodega.InputError, match="5 records"):
+            task.submit(delta)
+        batch.mark_trained()
+        assert task.submit(delta).record_count == 10

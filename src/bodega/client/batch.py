@@ -283,13 +283,13 @@ class TaskRecords:
     def finish_batch(self, batch: Batch) -> None:
         """Record that the loop body of a batch that was cut with `auto_mark` has finished."""
         if not self.is_sealed:
-            self._unfinished_batches.remove(batch)
             self._prepare_mark()
             if steps := self.steps.close_batch(self._get_initial_step_count(batch.task_indexes.start)):
                 unmarked = (index for index in batch.task_indexes if self._marks[index] == Mark.UNFINISHED)
                 self.steps.credit_records(unmarked, steps)
             if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if steps else _FINISH_TABLE):
                 self.report_progress()
+            self._unfinished_batches.remove(batch)  # Last, so that KeyboardInterrupt leaves it ambiguous.
 
     def check_unambiguous(self, has_optimizer: Callable[[], bool], has_lost_lease: bool) -> None:
         """Raise InputError unless it is known, for each record, whether the delta contains it."""
