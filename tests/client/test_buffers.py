@@ -215,6 +215,13 @@ def test_mean_of_squares_is_not_rounded_to_zero(config, values):
         encode_change(WeightChange({"square_mean": -base}, None, False), model, manifest)
 
 
+def test_entry_of_a_pruning_mask_may_become_zero(config):
+    base, name = np.array([0, 1], np.float16), "variational.mask"
+    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({name: base})))
+    manifest = msgspec.structs.replace(config.manifest, model_metadata={BUFFER_NAMES_KEY: f'["{name}"]'})
+    assert encode_change(WeightChange({name: -base}, None, False), model, manifest)
+
+
 def test_list_of_every_float_is_refused_in_an_earlier_run_although_one_is_constant(config):
     delta = {"weight": np.ones(2), "frozen": np.zeros(1)}
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors(delta)))

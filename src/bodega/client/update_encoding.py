@@ -1,5 +1,6 @@
 """Turns a trainer's delta into the bytes of an update."""
 
+import re
 import secrets
 from collections.abc import Collection, Mapping
 from types import NoneType
@@ -160,7 +161,8 @@ def _recover_buffer_value(
     if (
         delta.itemsize == 2
         and not name.endswith((*RUNNING_MEAN_SUFFIXES, ".mean", "/mean"))
-        and (base >= 0).all()
+        # Any other buffer that has a zero, such as a pruning mask, is no divisor.
+        and (base >= 0 if re.search("(var|std|square)[^./]*$", name) else base > 0).all()
         and (abs(value) < 4 * np.spacing(abs(delta)))[(delta < 0) & (base > 0)].any()
     ):
         raise InputError(
