@@ -20,3 +20,5 @@ Other buffers are left alone: a loop may decide by a counter or a mean loss whet
 **Tests.** `test_statistics_have_only_the_batches_of_applied_steps`, for both connectors, and `test_statistics_of_a_scripted_layer_have_only_the_batches_of_applied_steps`.
 
 **Cost.** Three small copies per BatchNorm layer and step.
+
+A model testing the fix for TorchScript found that a skipped step raised `AttributeError` if the layer had a child module with buffers, as after `prepare_qat`. Dotted names are now resolved (`test_skipped_step_restores_a_batch_norm_whose_child_module_has_buffers`).

@@ -55,3 +55,6 @@ In those 137, the loop passes its first field for only some rows, or passes only
 Three other rules misjudged loops that pass all fields of all rows: comparing the inputs in pairs, narrowing each match to the common rows, and keeping only the input with the fewest matches.
 Dropped rows are still done if the model's first input has equal rows, as a mask or a label does, and is passed twice or equals another input (`tests/integrations/test_known_gaps.py`).
 For 4 batches of 256 rows, a comparison took 25 ms instead of 21 ms in one run of an earlier version of the rule. Most steps need none.
+
+A model testing the alignment of a call's inputs found it quadratic in loops that call the model twice. With 4,096 rows, three such loops took 3,285, 1,140 and 1,833 ms per step instead of 694, 37 and 70.
+Equal rows now share a set, and they take 412, 538 and 535 ms (single runs on shared cores).

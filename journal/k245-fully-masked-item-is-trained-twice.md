@@ -22,3 +22,6 @@ With the fix, all 601 batches that had left out a kept item are exact, and no ot
 **Tests.** `test_labeled_item_counts_if_all_of_its_tokens_are_masked` and `test_record_whose_only_token_is_masked_is_trained_once`.
 
 **Cost.** For an item whose tokens the batch ignores: two more calls of the collator, about seven if the item is masked, and 51 for a filler row that keeps its label. The 4,000 batches took 48 s instead of 37 s.
+
+**A regression.** A model testing the fix found that an item's index was taken for its label if a filler replaced the item at random: 200 records were done and 167 trained. An empty row now never counts as masked, and labels that are vectors are changed too
+(`test_index_of_an_item_that_a_filler_replaces_at_random_is_no_label`). `torch.uint32` labels cannot be changed that way; with them, a collator that shuffles, masks and drops at random had a dropped item counted in 2 of 30 batches, and in none before.

@@ -166,6 +166,29 @@ def test_labeled_item_that_a_filler_row_replaces_is_left_out_beside_masked_items
         assert collate_batch(collate_items, create_labeled_items(), [0, 1, 2]).indexes == [0, 2]
 
 
+@pytest.mark.parametrize("has_labels", [False, True])
+def test_index_of_an_item_that_a_filler_replaces_at_random_is_no_label(has_labels):
+    def collate_items(items):
+        filler = {"input_ids": [0] * 12, "labels": [0.0, 0.0]}
+        rows = [item if random.random() > 0.3 else filler for item in items]
+        ids = torch.tensor([row["input_ids"] for row in rows])
+        batch = {
+            "input_ids": ids.masked_fill((torch.rand(ids.shape) < 0.15) & (ids > 0), 4),
+            "attention_mask": (ids > 0).long(),
+            "indexes": torch.tensor([item["index"] for item in items]),
+        }
+        return batch | ({"labels": torch.tensor([row["labels"] for row in rows])} if has_labels else {})
+
+    for seed in range(10):
+        random.seed(seed)
+        torch.manual_seed(seed)
+        items = [
+            {"input_ids": [10 * index + 10] * 12, "labels": [0.5, 1.0], "index": index} for index in range(6)
+        ]
+        batch = collate_batch(collate_items, items, list(range(6)))
+        assert batch.indexes == batch.data["attention_mask"].any(1).nonzero().flatten().tolist()
+
+
 def test_record_whose_only_token_is_masked_is_trained_once(counting_run):
     torch.manual_seed(0)
     with counting_run.create_client() as client:

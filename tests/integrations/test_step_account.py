@@ -839,6 +839,15 @@ def test_statistics_of_a_scripted_layer_have_only_the_batches_of_applied_steps(l
     assert float(layer.running_mean) == pytest.approx(sum(trained_ids) / len(trained_ids))
 
 
+@pytest.mark.parametrize("loop", [NormalizingModel], indirect=True)
+def test_skipped_step_restores_a_batch_norm_whose_child_module_has_buffers(loop):
+    loop.model.normalization.observer = torch.nn.Identity()
+    loop.model.normalization.observer.register_buffer("scale", torch.ones(1), persistent=False)
+    for (ids,) in loop.iter_steps(1):
+        loop.compute_loss(ids)
+    assert loop.model.normalization.num_batches_tracked == 0
+
+
 def train_with_local_parameter(loop):
     """Return the delta after each step."""
     loop.initial_counts = loop.model.counts.detach().clone()

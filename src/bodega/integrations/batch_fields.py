@@ -1,5 +1,6 @@
 """Finds and replaces the tokens in a member's items and batches, whatever their containers."""
 
+import contextlib
 import copy
 import functools
 from collections.abc import Iterator, Mapping, MutableMapping
@@ -69,14 +70,18 @@ def replace_tokens(item: Any) -> Any:
 
 
 def replace_scalars(item: Any) -> Any:
-    """Return a copy of `item` with other numbers and strings, one of which may be its class label."""
+    """Return a copy of `item` with other values in the fields without tokens, which may have its label."""
+
+    def replace_value(value: Any) -> Any:
+        with contextlib.suppress(Exception):
+            return f"{value} a" if isinstance(value, str) else value + 1
+        return value
+
     if isinstance(item, MutableMapping):
         item = copy.copy(item)
         for name, field in list(item.items()):
-            if isinstance(field, str):
-                item[name] = f"{field} a"
-            elif isinstance(field, int | float | np.number | torch.Tensor) and not np.ndim(field):
-                item[name] = field + 1
+            if not str(name).endswith("mask") and replace_tokens(field) is None:
+                item[name] = tree_map(replace_value, field)
     return item
 
 

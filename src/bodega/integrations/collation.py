@@ -252,6 +252,7 @@ class _CollatorProbe:
         rows, copy_count = _list_unpadded_rows(data), len(self._items) + 1
         if (
             not 0 < len(rows) < copy_count
+            or (len(rows) == len(self._items) and not rows[position].size)
             or not (label_fields := self._find_changed_fields(position, replace_scalars))
             or _count_rows(self.try_collator([self._items[position]] * copy_count)) != copy_count
         ):

@@ -281,7 +281,16 @@ def _find_common_rows(call: _Call, columns: list[_Column]) -> list[set[Row]]:
     candidates: list[list[set[Row]]] = []
     for rows in call.inputs:
         column_matches = [matches for column in columns if all(matches := _match_rows(rows, column))]
-        candidates.append([set().union(*matches) for matches in zip(*column_matches, strict=True)])
+        candidates.append(list(_merge_matches(column_matches)))
     if len(set(map(len, candidates))) > 1:
         return []
-    return [set.intersection(*row_sets) for row_sets in zip(*candidates, strict=True)]
+    return [set.intersection(*sorted(row_sets, key=len)) for row_sets in zip(*candidates, strict=True)]
+
+
+def _merge_matches(column_matches: list[list[list[Row]]]) -> Iterator[set[Row]]:
+    """Yield each input row's matches in any column. Equal rows share a set, which keeps the cost linear."""
+    unions: dict[tuple[int, ...], set[Row]] = {}
+    for matches in zip(*column_matches, strict=True):
+        if (key := tuple(map(id, matches))) not in unions:
+            unions[key] = set().union(*matches)
+        yield unions[key]

@@ -1,5 +1,7 @@
 """Removes the batches of a skipped step from BatchNorm's statistics, which the forward pass updates."""
 
+import operator
+
 import torch
 from torch.nn.modules.batchnorm import _BatchNorm
 
@@ -27,7 +29,8 @@ class RunningStatistics:
         for layer, snapshot in self._snapshots.items():
             if int(getattr(layer, _COUNTER_NAME)) > int(snapshot[_COUNTER_NAME]):
                 for name, value in snapshot.items():
-                    getattr(layer, name).data.copy_(value)
+                    # A scripted layer has no `get_buffer`, and a child module's buffer has a dotted name.
+                    operator.attrgetter(name)(layer).data.copy_(value)
 
 
 def _is_batch_norm(module: torch.nn.Module) -> bool:
