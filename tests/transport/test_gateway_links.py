@@ -6,8 +6,10 @@ import itertools
 import math
 import random
 
+import msgspec
 import pytest
 
+from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import OutcomeUnknownError, RetryableError, SessionExpiredError
 from bodega.protocol.health_messages import Defect, HealthReport, Ping
 from bodega.protocol.identity import Peer, Role
@@ -21,6 +23,7 @@ from bodega.runtime.environment import Runtime
 from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
+from bodega.transport.blobs import BlobReader
 from bodega.transport.framing import HEADER, FrameKind, encode_frame
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.server import RpcServer
@@ -301,6 +304,27 @@ def test_pause_in_a_slow_transfer_repeats_no_chunk(start_seconds, pause_seconds)
         (channel,) = (channel for channel in deployment.throttles if channel.incomplete_byte_count)
         deployment.throttles[channel].resume_time = deployment.loop.time() + pause_seconds
         assert await download < 3.1
+
+    check_deployment(run_scenario)
+
+
+def test_read_that_continues_on_the_previous_gateway_is_not_hedged():
+    async def run_scenario(deployment):
+        router, deployment.bytes_per_second = deployment.router, MEGABIT_BYTES / 3
+        processes = router.topology.processes | {
+            "other": ProcessInfo("other", "other", ProcessRole.STORE, "other:1")
+        }
+        router.update_topology(msgspec.structs.replace(router.topology, version=2, processes=processes))
+        await deployment.open_standbys()
+        await deployment.download_chunks(1)  # Opens the bulk connection.
+        location, first_link = BlobLocation("blob", b"", ("store", "other")), deployment.links.current
+        read = asyncio.create_task(BlobReader(router).read_prefix(location, MAX_BLOB_CHUNK_BYTES))
+        await asyncio.sleep(3)
+        deployment.drop_connections([first_link.channels[False]])
+        await router.call_gateway(Ping())
+        assert deployment.links.current is not first_link
+        await read
+        assert deployment._count_received_bytes() < 2.1 * MAX_BLOB_CHUNK_BYTES
 
     check_deployment(run_scenario)
 

@@ -223,8 +223,9 @@ class BlobReader:
                 await asyncio.wait(calls, timeout=self._hedge_delay_seconds)
                 if read.done():
                     return store, read.result()
-                channels = router.gateways.current.channels.values()
-                if all(channel.slow_transfer_time < wait_start_time for channel in channels):
+                # After a gateway change, the read continues on the previous gateway's channel.
+                channels = (channel for link in router.gateways.links for channel in link.channels.values())
+                if all(channel.transfer_due_time < wait_start_time for channel in channels):
                     break
             replicas = [*receipt_stores, *router.topology.get_blob_stores(request.blob_name, receipt_stores)]
             for replica in self._rank_stores(name for name in dict.fromkeys(replicas) if name != store):

@@ -491,6 +491,9 @@ class GatewayLinks:
                 and not link.ping.done()
                 and now - link.ping_time >= CALL_TIMEOUT_SECONDS
             ):
+                if any(_has_transfer(channel, now) for channel in link.channels.values()):
+                    self._schedule_maintenance()  # The ping may be queued behind that chunk.
+                    continue
                 link.ping.cancel()
                 self._health.record_failure(link.name)
                 if not link.is_in_handshake:
