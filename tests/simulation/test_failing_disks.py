@@ -90,3 +90,30 @@ def test_exhausted_quota_and_hung_reads_are_reported_while_they_last(attribute, 
         await cluster.wait_until(lambda: not store.server.get_status().metrics[metric_name], 20)
 
     check_scenario(scenario, SHAPE)
+
+
+@pytest.mark.parametrize("is_single_sync", [False, True])
+@pytest.mark.parametrize("sync_seconds", [8.0, 13.0])
+def test_sync_metric_shows_very_slow_syncs_but_not_a_single_one(sync_seconds, is_single_sync):
+    async def scenario(cluster, member):
+        store = cluster.servers[f"{cluster.nodes[0]}-store"]
+        measure_sync_seconds = store.disk.measure_sync_seconds
+        durations = iter([sync_seconds] * (1 if is_single_sync else 2))
+
+        def measure_slow_sync(directory):
+            with mock.patch.object(store.disk, "sync_seconds", next(durations, 0.0)):
+                return measure_sync_seconds(directory)
+
+        await asyncio.sleep(3)
+        values = []
+        with mock.patch.object(store.disk, "measure_sync_seconds", measure_slow_sync):
+            for _ in range(300):
+                await asyncio.sleep(0.1)
+                values.append(store.server.get_status().metrics["disk_sync_seconds"])
+        if is_single_sync:
+            assert max(values) == 0
+        else:
+            assert values[160] >= 1
+            assert values[-1] == 0
+
+    check_scenario(scenario, SHAPE)

@@ -96,6 +96,7 @@ class SelfCheck:
         self._sync_samples: collections.deque[float] = collections.deque(
             [0.0], maxlen=_METRIC_WINDOW_INTERVALS
         )
+        self._sync_end_times = collections.deque([self._loop.time()], maxlen=_SYNC_SAMPLE_COUNT)
         self._probe_start_time = math.inf  # Of the running probe.
 
     async def run(self) -> None:
@@ -133,6 +134,7 @@ class SelfCheck:
                 waited_seconds = 0.0
                 while not (await asyncio.wait([probe], timeout=_SLOW_SYNC_SECONDS))[0]:
                     waited_seconds += _SLOW_SYNC_SECONDS
+                    self._update_sync_metric(waited_seconds)
                     if waited_seconds >= _HUNG_SYNC_SECONDS:
                         self.metrics["is_disk_failing"] = 1.0
                     if slow_seconds + waited_seconds >= _SLOW_DISK_SECONDS:
@@ -142,7 +144,8 @@ class SelfCheck:
             self._probe_start_time = math.inf
             self.metrics["is_disk_failing"] = float(probe.result() is None)
             self._sync_samples.append(sync_seconds := probe.result() or 0.0)
-            self.metrics["disk_sync_seconds"] = min(list(self._sync_samples)[-_SYNC_SAMPLE_COUNT:])
+            self._sync_end_times.append(self._loop.time())
+            self._update_sync_metric()
             slow_seconds = slow_seconds + sync_seconds if sync_seconds >= _SLOW_SYNC_SECONDS else 0.0
             is_read_waiting = disk.pending_read_count and disk.completed_read_count == completed_read_count
             hung_probe_count = hung_probe_count + 1 if is_read_waiting and not slow_seconds else 0
@@ -155,6 +158,18 @@ class SelfCheck:
                 latch.record_sample(self._loop.time(), f"{disk.pending_read_count} reads of blobs hang")
             else:
                 latch.record_sample(self._loop.time(), None)
+
+    def _update_sync_metric(self, running_seconds: float = 0.0) -> None:
+        """Report the fastest of the last probes in the metric window, but never a single probe.
+
+        `running_seconds` is a lower bound for the duration of the running probe.
+        """
+        min_end_time = self._loop.time() - _METRIC_WINDOW_INTERVALS * BATCH_INTERVAL_SECONDS
+        recent_count = sum(end_time >= min_end_time for end_time in self._sync_end_times)
+        sync_seconds = min(list(self._sync_samples)[-max(2, recent_count) :])
+        if recent_count < 2:
+            sync_seconds = max(sync_seconds, min(self._sync_samples[-1], running_seconds))
+        self.metrics["disk_sync_seconds"] = sync_seconds
 
     def _measure_sync_seconds(self) -> float | None:
         """Return None if the disk fails."""
