@@ -17,7 +17,7 @@ _MAX_PRINTED_FINDING_COUNT = 50
 def run_audit(cluster: ClusterDirectory, as_json: bool) -> None:
     """Check that replicas agree, and that done tags, accepted updates and model versions match.
 
-    It reads every replica whole. A stopped cluster on this host is started for the audit and stopped again.
+    It reads every replica whole. A stopped cluster on this host is audited on a temporary copy of its data.
     """
     report = run_until_signalled(audit_cluster(cluster))
     if as_json:

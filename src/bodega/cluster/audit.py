@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Iterable
 import msgspec
 import numpy as np
 
+from bodega.cluster.audit_copy import AuditCopy
 from bodega.cluster.audit_start import run_for_audit
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.forks import describe_forks
@@ -53,7 +54,7 @@ class AuditReport(msgspec.Struct):
 
 
 async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
-    """A cluster that is local and wholly stopped is started, and stopped again."""
+    """A cluster that is local and wholly stopped is started on a temporary copy, and stopped again."""
     report = AuditReport()
     is_stopped = cluster.is_stopped()
     if not is_stopped and cluster.is_idle(cluster.read_topology()):
@@ -63,6 +64,7 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
         )
     async with contextlib.AsyncExitStack() as cleanup:
         if is_stopped:
+            cluster = AuditCopy(cluster)
             report.findings += await cleanup.enter_async_context(run_for_audit(cluster))
         async with cluster.connect_as_operator() as router:
             await _Audit(router, report).run(has_just_started=is_stopped)
@@ -70,6 +72,11 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
                 await check_initial_version(cluster, router)
             except BodegaError as error:
                 report.findings.append(f"the initial model is not confirmed: {error}")
+    if is_stopped and report.findings:
+        report.notes.append(
+            "the audit ran on a temporary copy, so nothing was repaired; "
+            "to repair the stored data, run `bodega up` and audit again"
+        )
     report.passed = not report.findings
     return report
 

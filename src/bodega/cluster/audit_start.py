@@ -1,4 +1,4 @@
-"""Runs a stopped cluster's registries and stores for an audit.
+"""Runs a stopped cluster's registries and stores for an audit, on a temporary copy of their state.
 
 The directory may be a backup, which has the addresses and certificates of the real run. No member may reach
 it, since the run would never get the updates that it accepts.
@@ -6,9 +6,11 @@ it, since the run would never get the updates that it accepts.
 
 import asyncio
 import contextlib
+import os
 import socket
 from collections.abc import AsyncIterator
 
+from bodega.cluster.audit_copy import AuditCopy, delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initial_version import check_initial_copies
 from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_cluster, wait_until_serving
@@ -26,11 +28,11 @@ _START_TIMEOUT_SECONDS = 60.0
 
 
 @contextlib.asynccontextmanager
-async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
+async def run_for_audit(cluster: AuditCopy) -> AsyncIterator[list[str]]:
     """Yield the findings of the start."""
     _check_release(cluster)
     check_initial_copies(cluster)
-    with hold_start_lock(cluster, is_exclusive=True), contextlib.ExitStack() as cleanup:
+    with hold_start_lock(cluster, is_exclusive=True) as lock_descriptor, contextlib.ExitStack() as cleanup:
         for process in cluster.list_local_processes():  # Another copy may have only some of the ports.
             _reserve_address(process.address).close()
         # A gateway that is started from another copy of the directory would forward to this one. The
@@ -40,12 +42,18 @@ async def run_for_audit(cluster: ClusterDirectory) -> AsyncIterator[list[str]]:
             for process in cluster.list_local_processes()
             if process.role == ProcessRole.GATEWAY
         ]
+        cleanup.callback(delete_audit_copies, cluster)
+        findings = await cluster.copy_state()
+        # If the audit is killed, the processes exit at the pipe's EOF, and hold the start lock until then.
+        read_descriptor, write_descriptor = os.pipe()
+        cleanup.callback(os.close, read_descriptor)
+        cleanup.callback(os.close, write_descriptor)
         cleanup.callback(stop_cluster, cluster)
-        yield await _start_for_audit(cluster, reservations)
+        yield findings + await _start_for_audit(cluster, [*reservations, lock_descriptor], read_descriptor)
 
 
 def _check_release(cluster: ClusterDirectory) -> None:
-    """Raise InputError if a start would convert the data, which the earlier release then cannot open."""
+    """Raise InputError if no start has converted the data of an earlier release."""
     run_ids = set()
     for process in cluster.list_local_processes():
         if process.role == ProcessRole.STORE:
@@ -54,7 +62,7 @@ def _check_release(cluster: ClusterDirectory) -> None:
                 run_ids.add(read_store_run_id(directory))
     if run_ids - {None} == {""}:
         raise InputError(
-            f"{cluster.path} holds data of release 0.3.0 or earlier, which could not open it after this "
+            f"{cluster.path} holds data of release 0.3.0 or earlier, which must be converted before an "
             "audit. Nothing was changed. Run `bodega up --detach` first, which converts it; "
             "to keep a backup for a rollback, do that with a copy."
         )
@@ -70,7 +78,7 @@ def _reserve_address(address: str) -> socket.socket:
         ) from error
 
 
-async def _start_for_audit(cluster: ClusterDirectory, reservations: list[int]) -> list[str]:
+async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_descriptor: int) -> list[str]:
     async def wait_for_groups(process_names: list[str]) -> None:
         await wait_until_serving(
             cluster,
@@ -88,7 +96,10 @@ async def _start_for_audit(cluster: ClusterDirectory, reservations: list[int]) -
             cluster,
             processes,
             wait_for_groups,
-            lambda process: process.spawn(inherited_descriptors=reservations),
+            lambda process: process.spawn(
+                inherited_descriptors=[*descriptors, pipe_descriptor],
+                extra_arguments=[cluster.copy_id, str(pipe_descriptor)],
+            ),
         )
     except OutcomeUnknownError as error:
         findings.append(str(error))

@@ -7,6 +7,7 @@ import logging
 import os
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 
+from bodega.cluster.audit_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.recovery import reconcile_topology
 from bodega.cluster.revocation import deliver_revocations
@@ -160,8 +161,11 @@ async def launch_cluster(
 
 
 @contextlib.contextmanager
-def hold_start_lock(cluster: ClusterDirectory, is_exclusive: bool = False) -> Iterator[None]:
-    """Commands that start processes share this lock. An audit, which stops them again, holds it alone."""
+def hold_start_lock(cluster: ClusterDirectory, is_exclusive: bool = False) -> Iterator[int]:
+    """Commands that start processes share this lock. An audit, which stops them again, holds it alone.
+
+    Yield the lock's descriptor.
+    """
     cluster.read_config()  # It explains a directory that is no cluster's.
     cluster.nodes_path.mkdir(mode=0o700, exist_ok=True)
     with contextlib.ExitStack() as cleanup:
@@ -172,7 +176,8 @@ def hold_start_lock(cluster: ClusterDirectory, is_exclusive: bool = False) -> It
         except BlockingIOError:
             holder = "another command is starting" if is_exclusive else "`bodega audit` is checking"
             raise InputError(f"{holder} the stopped cluster in {cluster.path}; wait until it ends") from None
-        yield
+        delete_audit_copies(cluster)  # A killed audit leaves them.
+        yield descriptor
 
 
 async def supervise_cluster(cluster: ClusterDirectory) -> None:

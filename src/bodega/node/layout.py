@@ -28,6 +28,11 @@ def get_group_directory(node_directory: Path, process_name: str, group: str) -> 
     return get_data_directory(node_directory, process_name) / GROUPS_DIRECTORY_NAME / group
 
 
+def get_audit_directory(node_directory: Path, copy_id: str) -> Path:
+    """It replaces `node_directory` in the data and control paths. `data` may be a volume of its own."""
+    return node_directory / "data" / f".audit-{copy_id}"
+
+
 def get_log_path(node_directory: Path, process_name: str) -> Path:
     return node_directory / "logs" / f"{process_name}.log"
 

@@ -1,4 +1,7 @@
-"""The operating system's side of a server process: `python -m bodega.node.process NODE_DIR PROCESS_NAME`."""
+"""The operating system's side of a server process: `python -m bodega.node.process NODE_DIR PROCESS_NAME`.
+
+An audit adds `COPY_ID PIPE_DESCRIPTOR`: the process runs on that copy of its state until the pipe is closed.
+"""
 
 import asyncio
 import contextlib
@@ -8,13 +11,14 @@ import pkgutil
 import resource
 import signal
 import sys
+import threading
 from pathlib import Path
 
 import uvloop
 from pythonjsonlogger.msgspec import MsgspecFormatter
 
 from bodega.node.garbage_collector import run_garbage_collector
-from bodega.node.layout import get_pid_path
+from bodega.node.layout import get_audit_directory, get_pid_path
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
 from bodega.node.process_config import read_process_config
@@ -32,7 +36,15 @@ _HANDOVER_TIMEOUT_SECONDS = 1.0
 _MAX_THREAD_COUNT = 256  # Started on demand. A log sync must never queue behind merges and disk reads.
 
 
-async def serve_until_terminated(node_directory: Path, process_name: str) -> None:
+def exit_on_pipe_close(descriptor: int) -> None:
+    """Whatever a process confirmed after its audit's death would be deleted with the copy."""
+    os.read(descriptor, 1)
+    os._exit(1)
+
+
+async def serve_until_terminated(
+    node_directory: Path, process_name: str, audit_directory: Path | None = None
+) -> None:
     def record_expiry_time(identity: TlsIdentity) -> None:
         server.certificate_metrics["certificate_expiry_unix_time"] = read_expiry_time(identity).timestamp()
 
@@ -52,7 +64,9 @@ async def serve_until_terminated(node_directory: Path, process_name: str) -> Non
     asyncio.get_running_loop().set_default_executor(LoopExecutor(_MAX_THREAD_COUNT))
     config = read_process_config(node_directory, process_name)
     network = TlsNetwork(bind_to_run(config), Role.NODE)
-    server = ServerProcess(node_directory, config, process_name, create_network_runtime(network))
+    server = ServerProcess(
+        node_directory, config, process_name, create_network_runtime(network), audit_directory
+    )
     server.rpc_server.requires_alpn = bool(config.tls.node_name_suffix)
     if config.requires_run_id:  # A run that release 0.3.0 created has certificates without the qualifier.
         server.rpc_server.required_run_qualifier = config.tls.node_name_suffix
@@ -91,9 +105,13 @@ def main() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, ())  # The parent may have blocked signals.
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    audit_directory = None
+    if sys.argv[3:]:
+        audit_directory = get_audit_directory(node_directory, sys.argv[3])
+        threading.Thread(target=exit_on_pipe_close, args=[int(sys.argv[4])], daemon=True).start()
     try:
         lock_pid_file(get_pid_path(node_directory, process_name))
-        uvloop.run(serve_until_terminated(node_directory, process_name))
+        uvloop.run(serve_until_terminated(node_directory, process_name, audit_directory))
     except* BodegaError as errors:
         error = list_leaf_errors(errors)[0]
         print(error, file=sys.stderr)  # The launcher shows the last line to the operator.

@@ -46,7 +46,14 @@ _SERVICE_CLASSES = {
 class ServerProcess:
     """Construct it on the event loop."""
 
-    def __init__(self, node_directory: Path, config: NodeConfig, process_name: str, runtime: Runtime) -> None:
+    def __init__(
+        self,
+        node_directory: Path,
+        config: NodeConfig,
+        process_name: str,
+        runtime: Runtime,
+        audit_directory: Path | None = None,
+    ) -> None:
         info = config.topology.processes.get(process_name)
         if info is None or info.node != config.name:
             raise InputError(f"node {config.name} has no process named {process_name!r}")
@@ -55,8 +62,8 @@ class ServerProcess:
         self._loop = asyncio.get_running_loop()
         self._start_time = self._loop.time()
         self.certificate_metrics: dict[str, float] = {}
-        self._control_path = get_control_path(node_directory, process_name)
-        data_directory = get_data_directory(node_directory, process_name)
+        self._control_path = get_control_path(audit_directory or node_directory, process_name)
+        data_directory = get_data_directory(audit_directory or node_directory, process_name)
         for directory in (self._control_path.parent, data_directory.parent, data_directory):
             directory.mkdir(mode=0o700, exist_ok=True)
             runtime.disk.sync_directory(directory.parent)

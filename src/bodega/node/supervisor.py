@@ -72,13 +72,15 @@ class LocalProcess:
         environment: Mapping[str, str] | None = None,
         cpus: Collection[int] | None = None,
         inherited_descriptors: Collection[int] = (),
+        extra_arguments: Iterable[str] = (),
     ) -> int:
         """Start it in its own session, with `environment` added to this process's; return its pid."""
         self.log_path.parent.mkdir(mode=0o700, exist_ok=True)
         self.rotate_log()
+        arguments = [str(self.node_directory), self.name, *extra_arguments]
         with open(os.open(self.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as log_file:
             process = subprocess.Popen(
-                [*_PYTHON_COMMAND, "-m", "bodega.node.process", str(self.node_directory), self.name],
+                [*_PYTHON_COMMAND, "-m", "bodega.node.process", *arguments],
                 env={**_DEFAULT_ENVIRONMENT, **os.environ, **(environment or {})},
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,

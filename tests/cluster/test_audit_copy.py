@@ -1,0 +1,95 @@
+"""The audit of a stopped cluster must not change its history."""
+
+import errno
+import shutil
+import subprocess
+import sys
+from unittest import mock
+
+import msgspec
+import psutil
+import pytest
+
+from bodega.cluster import audit
+from bodega.cluster.launcher import stop_cluster
+from bodega.node.supervisor import _is_alive
+from bodega.runtime.disk import Disk
+from tests.cluster.commands import check_model, run_command, train_texts, wait_until
+from tests.cluster.test_audit import get_group_directory, run_audit
+
+TEXTS = [f"record {number}" for number in range(200)]
+PAUSED_AUDIT_SCRIPT = """
+import time
+from bodega.cli.main import main
+from bodega.cluster import audit
+audit._Audit.run = lambda *arguments, **options: print("started", flush=True) or time.sleep(120)
+main()
+"""
+
+
+def read_state_files(cluster):
+    paths = [*cluster.nodes_path.glob("*/data/**/*"), *cluster.nodes_path.glob("*/run/*.control")]
+    return {path: hash(path.read_bytes()) for path in [cluster.config_path, *paths] if path.is_file()}
+
+
+@pytest.fixture
+def stopped_cluster(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1)
+    train_texts(cluster, "library", TEXTS)
+    stop_cluster(cluster)
+    return cluster
+
+
+def test_audit_changes_no_state_file(stopped_cluster, monkeypatch):
+    run_checks = audit._Audit.run
+
+    async def learn_newer_topology(self, **options):
+        await run_checks(self, **options)
+        topology = self._router.topology
+        self._router.update_topology(msgspec.structs.replace(topology, version=topology.version + 1))
+
+    monkeypatch.setattr(audit._Audit, "run", learn_newer_topology)
+    expected_files = read_state_files(stopped_cluster)
+    assert run_audit(stopped_cluster, 0)["done_tag_count"] == len(TEXTS)
+    assert read_state_files(stopped_cluster) == expected_files
+
+
+def test_killed_audit_leaves_no_process_and_no_change(stopped_cluster):
+    cluster = stopped_cluster
+    expected_files = read_state_files(cluster)
+    with subprocess.Popen(
+        [sys.executable, "-c", PAUSED_AUDIT_SCRIPT, "audit", cluster.path], stdout=subprocess.PIPE
+    ) as command:
+        assert command.stdout.readline() == b"started\n"
+        children = psutil.Process(command.pid).children()
+        command.kill()
+    assert len(children) == 6
+    wait_until(lambda: not any(map(_is_alive, children)), 30)
+    files = read_state_files(cluster)
+    assert {path: files.get(path) for path in expected_files} == expected_files
+    run_command("up", cluster.path, "--detach")
+    assert not list(cluster.nodes_path.glob("*/data/.audit-*"))
+    check_model(cluster, TEXTS)
+
+
+def test_lack_of_space_is_refused_and_an_unreadable_file_is_a_finding(stopped_cluster):
+    expected_files = read_state_files(stopped_cluster)
+    for patch in (
+        mock.patch.object(Disk, "get_free_bytes", return_value=2**20),
+        mock.patch.object(shutil, "copyfile", side_effect=OSError(errno.EDQUOT, "Disk quota exceeded")),
+    ):
+        with patch:
+            assert "temporary copy" in run_command("audit", stopped_cluster.path, expected_exit_code=2).stderr
+        assert read_state_files(stopped_cluster) == expected_files
+
+    segment_path = min(get_group_directory(stopped_cluster, "server-1", "shard-0").glob("log/*.segment"))
+    copy_file = shutil.copyfile
+
+    def copy_readable_file(source, destination):
+        if source == segment_path:
+            raise OSError(errno.EIO, "Input/output error")
+        copy_file(source, destination)
+
+    with mock.patch.object(shutil, "copyfile", copy_readable_file):
+        assert f"cannot copy {segment_path}: Input/output error" in run_audit(stopped_cluster, 1)["findings"]
+    assert read_state_files(stopped_cluster) == expected_files
