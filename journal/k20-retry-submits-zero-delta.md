@@ -42,5 +42,26 @@ A further tester found four faults around optimizers that also hold a parameter 
 a reset before `submit` and a trained copy were refused. The sample and the comparisons now use the model's parameters.
 The tester of that change found wrong copies, deltas and rollbacks that it let through. Those are refused now; the tests are at the end of `test_step_account.py`.
 
-That tester's fuzzer combines training, retries, rollbacks, edits and copies of the model. Of 2,735 programs, 483 still end in a wrong update that passes the client's checks. They have not all been triaged. Many submit a zero or scaled delta, and some cover no record, so nothing is sent. Others submit the exact delta from before a second optimizer.
-At least five were refused before that change: mostly, a model and its copy train different records.
+That tester's fuzzer combines training, retries, rollbacks, edits and copies of the model. Of 2,735 programs, 483 ended in a wrong update that passed the client's checks.
+
+## Several optimizers and copies of the model
+
+**Cause.** Each optimizer had its own history, and a step counted as present if any history had it. So a step on one copy excused another copy's update, and a second optimizer's steps excused a delta from before them.
+
+**Fix.** `client/weight_lineage.py` records each step's input and result per tensor, and traces an update back by value. A record is missing if all of its steps have changed the model or a copy, and none is in the trace.
+The trace ends at an unknown value, and at a step that is not some record's only one. Either may apply all earlier steps, as an average or an outer optimizer does. `submit_weights` now also checks explicit marks in this way.
+
+**Measured.** A new generator with an exact oracle ran 5,761 programs on both versions. Wrong updates that are accepted fell from 1,118 to 740, and correct ones that are refused from 182 to 32. No verdict became wrong.
+Of the 740, 594 submit a zero delta, 76 a scaled one, and 66 have an edit or a merge. The other 4 are among the variants below and K241.
+A second corpus has 1,916 combinations of techniques on a dense model, such as EMA, Lookahead, outer optimizers, unfreezing, master weights, retries, and clipped or noisy deltas. Nine are newly accepted, and 178 are refused as before.
+Two are newly refused: they train only the head on 20 records, and then discard the head's change.
+
+**What remains.** Each has an expected failure in `tests/integrations/test_weight_lineage.py`.
+
+- An edit follows a rollback, a discarded attempt or training on a copy. A loop that restores the initial weights and adds its clipped delta makes the same calls, and is correct.
+- `task.submit` gets a zero delta after steps. Rounding can give one too.
+- A copy of a discarded attempt's weights is submitted after a retry on another copy.
+- The last optimizer has a part of the model, an earlier optimizer's steps were rolled back, and the model is reset before `task.submit`.
+
+**Cost.** On one CPU core, a step took 0.50 to 0.55 ms instead of 0.36 to 0.47 ms with 8 tensors, and 9.7 to 14.3 ms instead of 8.0 to 8.9 ms with 400. After 500 steps of 400 tensors, the checks at `submit` took 0.45 s instead of 0.02 s.
+Each step copies another sample of the weights to the CPU. Steps beyond 262,144 tensor results in a task are not traced.

@@ -148,23 +148,40 @@ def linear_task(start_new_cluster, tmp_path):
     save_initial_model(torch.nn.Linear(2, 1), tmp_path / "initial.safetensors")
     cluster = start_new_cluster(node_count=1, shard_count=1, model_path=tmp_path / "initial.safetensors")
     credentials = cluster.add_member("member", tmp_path / "member.toml")
-    with bodega.Client(credentials, bodega.Texts(list("12")), tmp_path / "state") as client:
+    with bodega.Client(credentials, bodega.Texts(list("123")), tmp_path / "state") as client:
         yield next(client.iter_tasks())
+
+
+def evaluate_baseline(task, model):
+    state = copy.deepcopy(model.state_dict())
+    load_weights(task, model)
+    model.load_state_dict(state)
 
 
 def test_part_of_the_model_may_be_trained_after_a_baseline_evaluation(linear_task):
     load_weights(linear_task, model := torch.nn.Linear(2, 1))
     dataset = TaskDataset(linear_task, lambda row: torch.full([2], float(row["text"])))
     for index, parameters in enumerate([model.parameters(), [model.bias]]):
-        state = copy.deepcopy(model.state_dict())
-        load_weights(linear_task, model)
-        model.load_state_dict(state)
+        evaluate_baseline(linear_task, model)
         optimizer = torch.optim.SGD(parameters, lr=0.01)
         dataset.expect_mark()
         model(dataset[index]).sum().backward()
         optimizer.step()
         dataset.mark_trained([index])
     assert submit_weights(linear_task, model).record_count == 2
+
+
+@expect_gap
+def test_earlier_optimizer_may_continue_after_a_baseline_evaluation(linear_task):
+    load_weights(linear_task, model := torch.nn.Linear(2, 1))
+    optimizers = [torch.optim.SGD(parameters, lr=0.01) for parameters in ([model.bias], model.parameters())]
+    for index, batch in enumerate(linear_task.iter_batches(1)):
+        if index == 2:
+            evaluate_baseline(linear_task, model)
+        model(torch.full([2], float(batch.texts[0]))).sum().backward()
+        optimizers[index % 2].step()
+    record_count = submit_weights(linear_task, model).record_count
+    check_gap(record_count == 3, f"{record_count} of 3 trained records are done")
 
 
 def edit_restored_checkpoint(loop):
@@ -221,3 +238,32 @@ def test_edited_copy_is_accepted_after_optimizers_with_different_parameters(loop
     except bodega.InputError as error:
         check_gap("the weights lack optimizer steps" not in str(error), str(error))
         raise
+
+
+@expect_gap
+@pytest.mark.parametrize("loop", [True], ids=["marks"], indirect=True)
+def test_checkpoint_of_a_discarded_attempt_is_refused_after_a_retry_on_a_copy(loop):
+    checkpoint = copy.deepcopy(loop.train_phase(loop.model))
+    model = loop.train_phase(copy.deepcopy(loop.train_phase(loop.model)))
+    load_weights(loop.task, model)
+    loop.train_phase(model)
+    with contextlib.suppress(bodega.InputError):
+        result = submit_model(loop, checkpoint)
+        check_gap(not result.accepted, "10 records are done and untrained")
+
+
+@expect_gap
+def test_rollback_is_refused_if_the_last_optimizer_has_a_part_of_the_model(linear_task):
+    load_weights(linear_task, model := torch.nn.Linear(2, 1))
+    state = copy.deepcopy(model.state_dict())
+    parameter_lists = [[model.weight], list(model.parameters()), [model.bias]]
+    for index, batch in enumerate(linear_task.iter_batches(1, auto_mark=False)):
+        model(torch.full([2], float(batch.texts[0]))).sum().backward()
+        torch.optim.SGD(parameter_lists[index], lr=0.01).step()
+        batch.mark_trained()
+        if index == 0:
+            model.load_state_dict(state)
+    delta = {name: (tensor - state[name]).numpy() for name, tensor in model.state_dict().items()}
+    model.load_state_dict(state)
+    with contextlib.suppress(bodega.InputError):
+        check_gap(not linear_task.submit(delta).accepted, "1 record is done and untrained")

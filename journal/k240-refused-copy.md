@@ -1,0 +1,12 @@
+# K240: A correct copy of the model was refused
+
+A model testing the connectors with generated loops found it. `submit_weights` refused a copy of a model that two optimizers with different parameters had trained, and a copy on which training had continued.
+
+**Cause.** A copy was credited with the steps of only one optimizer's history.
+
+**Fix.** The steps that `client/weight_lineage.py` traces from the submitted values back to the initial ones count as present ([K20](k20-retry-submits-zero-delta.md), which has the cost). Of 182 refused correct programs, 150 are now accepted.
+
+**What remains.** An edit, a retry or several steps per batch end the trace, so such a copy may still be refused. So is a model that only an outer optimizer steps. Nothing is sent.
+Judging a copy like its original was rejected: it would accept edited rollbacks that are refused now.
+
+**Tests.** In `tests/integrations/test_weight_lineage.py`: `test_training_may_continue_on_a_copy`, and the expected failure `test_edited_copy_is_accepted_after_optimizers_with_different_parameters`.
