@@ -345,6 +345,22 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K232: Chunks that were queued for a hung store timed out in turn](k232-queued-chunks-time-out-in-turn.md)
 - [K233: A store whose reads hung reported no defect](k233-hung-reads-unreported.md)
 - [K234: `model export` blamed a serving ledger for a stalled aggregator](k234-export-blames-ledger.md)
+- [K235: `enroll` advised a token that `member invite` refused](k235-advice-for-an-old-token.md)
+- [K236: the log blamed the lease for a rejected update](k236-wrong-reason-for-a-closed-session.md)
+- [K237: `submit` denied an accepted update once the client had closed](k237-verdict-after-close.md)
+- [K238: an old record index that was copied over the open one gave wrong texts](k238-overwritten-record-index.md)
+- [K239: a SOCKS4 proxy's refusal was retried for ever](k239-socks4-refusal.md)
+- [K240: A correct copy of the model was refused](k240-refused-copy.md)
+- [K241: Marks were lost after a baseline evaluation](k241-marks-after-baseline-evaluation.md)
+- [K245: An item whose tokens were all masked was trained twice](k245-fully-masked-item-is-trained-twice.md)
+- [K250: the operator's commands trusted a forked ledger](k250-commands-trust-a-forked-ledger.md)
+- [K251: one shard's overflow lookup delayed the other shards' takeovers](k251-overflow-lookup-delays-other-shards.md)
+- [K252: one hung read blocked the loads of a process's other shards](k252-hung-read-blocks-leader-loads.md)
+- [K255: the audit of a backup forked it](k255-audit-forks-a-backup.md)
+- [K258: very slow syncs left `bodega_disk_sync_seconds` healthy](k258-very-slow-syncs.md)
+- [K259: Ctrl-C between two batches had one trained twice](k259-interrupt-between-batches.md)
+- [K260: Ctrl-C inside the account of steps leaves it unusable](k260-interrupted-step-account.md)
+- [K261: a deleted `client.lock` keeps other clients out](k261-deleted-lock-file.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)

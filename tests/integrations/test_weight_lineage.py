@@ -4,6 +4,7 @@
 import contextlib
 import copy
 import itertools
+from unittest import mock
 
 import pytest
 
@@ -14,6 +15,7 @@ require_modules("torch", "accelerate")
 import torch
 
 import bodega
+from bodega.client.checkpoint_detector import CheckpointDetector
 from bodega.integrations.pytorch import (
     TaskDataset,
     iter_steps,
@@ -267,3 +269,17 @@ def test_rollback_is_refused_if_the_last_optimizer_has_a_part_of_the_model(linea
     model.load_state_dict(state)
     with contextlib.suppress(bodega.InputError):
         check_gap(not linear_task.submit(delta).accepted, "1 record is done and untrained")
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="K260: the interrupted state has no chain of steps")
+def test_interrupt_while_the_weights_are_observed_ends_in_a_verdict_or_a_clear_error(counting_run):
+    with counting_run.create_client() as client:
+        loop = PhasedLoop(next(client.iter_tasks()), has_explicit_marks=False)
+        loop.train_phase(loop.model).counts.data.mul_(2)
+        with (
+            mock.patch.object(CheckpointDetector, "record_state", side_effect=KeyboardInterrupt),
+            pytest.raises(KeyboardInterrupt),
+        ):
+            submit_model(loop, loop.model)
+        with contextlib.suppress(bodega.InputError):
+            assert submit_model(loop, loop.model).record_count == 10

@@ -15,6 +15,7 @@ import pytest
 from bodega.client.sources.options import SourceOptions
 from bodega.client.state_directory import lock_state_directory
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
+from bodega.protocol.errors import InputError
 from tests.sources.corpus_support import MANIFEST, SMALL_SETTINGS, FakeTagger, check_corpus, write_json_lines
 
 TEXTS = [f"record {index}" for index in range(1500)]
@@ -106,3 +107,14 @@ def test_concurrent_clients_of_one_process_tag_each_record_once(tmp_path):
     with ThreadPoolExecutor(3) as executor:
         list(executor.map(lambda _: tag_with_peers(tmp_path, barrier, counts), range(3)))
     assert sum(counts.get() for _ in range(3)) == len(TEXTS)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="K261: the slot looks free, but its cache is locked"
+)
+def test_second_client_starts_after_the_first_ones_lock_file_was_deleted(tmp_path):
+    write_json_lines(tmp_path / "a.jsonl", TEXTS)
+    with open_slot(tmp_path, FakeTagger()):
+        (tmp_path / "state/client.lock").unlink()
+        with open_slot(tmp_path, FakeTagger()) as corpus:
+            check_corpus(corpus, TEXTS)

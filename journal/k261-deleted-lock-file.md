@@ -1,0 +1,7 @@
+# K261: a deleted `client.lock` keeps other clients out
+
+A model testing the client deleted that file under a running client. Other clients of the state directory were refused until the first had exited.
+
+**Cause.** They take the slot, whose new lock file is free, and then find its tag cache locked.
+
+**Open; no fix was tried.** The refusal names the running client's directory, and comes before any harm. `test_second_client_starts_after_the_first_ones_lock_file_was_deleted` is expected to fail.
