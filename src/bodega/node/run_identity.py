@@ -32,8 +32,9 @@ def create_foreign_data_error(data_directory: Path, stored_run_id: str, config: 
 
 def read_store_run_id(data_directory: Path) -> str | None:
     """Return "" if only releases up to 0.3.0 have opened the store, and None without evidence."""
+    path = data_directory / FORMAT_FILE_NAME
     with contextlib.suppress(FileNotFoundError, CorruptionError):
-        if text := read_checked_file(data_directory / FORMAT_FILE_NAME, str, STORE_FORMAT_VERSION):
+        if text := read_checked_file(path, str, STORE_FORMAT_VERSION, oldest_version=1):
             return "" if text == _RELEASED_FORMAT_TEXT else text
     return None
 

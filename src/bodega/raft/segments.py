@@ -28,7 +28,7 @@ from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Version 1 has no run id and no branch markers.
 METADATA_NAME = "metadata"
 _HEADER = struct.Struct("<8sQIQ")
 _SUFFIX = ".segment"
@@ -50,6 +50,10 @@ class LogMetadata(msgspec.Struct, frozen=True):
     is_installing: bool = False
     run_id: str = ""
     is_adopted: bool = False  # A release up to 0.3.0 created the log, so `run_id` is assumed.
+
+
+def read_metadata(directory: Path) -> LogMetadata:
+    return read_checked_file(directory / METADATA_NAME, LogMetadata, FORMAT_VERSION, oldest_version=1)
 
 
 class FrameLocation(NamedTuple):
@@ -77,7 +81,7 @@ class SegmentStore:
             self.write_metadata(LogMetadata(secrets.token_bytes(8), run_id=run_id))
         # A killed process may have replaced the metadata without a sync. Nothing may act on it before one.
         disk.sync_directory(directory)
-        self.metadata = read_checked_file(directory / METADATA_NAME, LogMetadata, FORMAT_VERSION)
+        self.metadata = read_metadata(directory)
         self.adopted_digests: EntryDigests = ()  # Set by `load_log`, unless the log is compacted.
         self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
         self._next_number = self._segment = self.metadata.first_segment
@@ -91,7 +95,7 @@ class SegmentStore:
         self._partial_block = b""
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(WriteBatch)
-        if run_id and not self.metadata.run_id:
+        if run_id and not self.metadata.run_id:  # Stores FORMAT_VERSION before any other write.
             self.write_metadata(replace(self.metadata, run_id=run_id, is_adopted=True))
 
     def rewrite_last_segment(self) -> None:
@@ -134,7 +138,7 @@ class SegmentStore:
         """Raise CorruptionError unless the metadata and all recorded frames can still be loaded."""
         number, end_number = self.metadata.first_segment, self._next_number
         try:
-            read_checked_file(self._directory / METADATA_NAME, LogMetadata, FORMAT_VERSION)
+            read_metadata(self._directory)
         except FileNotFoundError:
             raise CorruptionError(f"{self._directory} has no {METADATA_NAME} file") from None
         for segment in self._list_segments():

@@ -19,12 +19,13 @@ import msgspec
 
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.raft.messages import Damage, Entry, Membership, WriteBatch
-from bodega.raft.segments import FORMAT_VERSION, METADATA_NAME, LogMetadata, SegmentStore
+from bodega.raft.segments import METADATA_NAME, LogMetadata, SegmentStore, read_metadata
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 
 DIVERGED_INFIX = ".diverged-"
+_REPAIR_FORMAT_VERSION = 1
 
 
 def bootstrap_replica(disk: Disk, directory: Path, voters: Sequence[str], run_id: str = "") -> None:
@@ -63,7 +64,7 @@ class ReplicaDirectory:
         self._repair_path = path / "repair"
 
     def read_run_id(self) -> str:
-        return read_checked_file(self.log_path / METADATA_NAME, LogMetadata, FORMAT_VERSION).run_id
+        return read_metadata(self.log_path).run_id
 
     def open_store(self, settings: RaftSettings) -> SegmentStore:
         has_state = self.state_path.exists() and any(self.state_path.iterdir())
@@ -98,7 +99,7 @@ class ReplicaDirectory:
 
     def read_damage(self) -> Damage | None:
         try:
-            return read_checked_file(self._repair_path, Damage, FORMAT_VERSION)
+            return read_checked_file(self._repair_path, Damage, _REPAIR_FORMAT_VERSION)
         except FileNotFoundError:
             return None
         except CorruptionError:
@@ -111,7 +112,7 @@ class ReplicaDirectory:
         """
         if not self._repair_path.exists():
             delete_directory(self.damaged_path)
-            write_checked_file(self._disk, self._repair_path, damage, FORMAT_VERSION)
+            write_checked_file(self._disk, self._repair_path, damage, _REPAIR_FORMAT_VERSION)
         self.damaged_path.mkdir(exist_ok=True)
         self._disk.sync_directory(self.path)  # Otherwise the moves could outlive their destination.
         for path in (self.log_path, self.state_path):

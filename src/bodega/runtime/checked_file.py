@@ -73,6 +73,8 @@ def verify_checked_file(path: Path) -> None:
         raise CorruptionError(f"{path} does not match its checksum")
 
 
-def read_checked_file(path: Path, value_type: type[ValueT], format_version: int) -> ValueT:
+def read_checked_file(
+    path: Path, value_type: type[ValueT], format_version: int, oldest_version: int | None = None
+) -> ValueT:
     """Raise FileNotFoundError, CorruptionError or FormatVersionError if `path` cannot be used."""
-    return decode_checked_value(path.read_bytes(), value_type, format_version, str(path))
+    return decode_checked_value(path.read_bytes(), value_type, format_version, str(path), oldest_version)

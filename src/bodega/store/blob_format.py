@@ -19,7 +19,7 @@ import xxhash
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.store_messages import BlobKey
 
-STORE_FORMAT_VERSION = 1
+STORE_FORMAT_VERSION = 2  # Version 1 has no run id, and two norms per record.
 FORMAT_FILE_NAME = "format"
 CHECKSUM_BYTES = 8
 # Of a lost file, sector or inode. Others, such as EMFILE, say nothing of the copy.

@@ -438,7 +438,7 @@ class BlobStorage:
         self._directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         format_path = self._directory.parent / blob_format.FORMAT_FILE_NAME
         try:
-            read_checked_file(format_path, str, STORE_FORMAT_VERSION)
+            read_checked_file(format_path, str, STORE_FORMAT_VERSION, oldest_version=1)
         except (FileNotFoundError, CorruptionError):
             write_checked_file(self._disk, format_path, "", STORE_FORMAT_VERSION)
         self._directory.mkdir(mode=0o700, exist_ok=True)
