@@ -10,6 +10,10 @@ It still reopens the data, in the end every 32 s, because SQLite reports a faile
 
 A model testing the fix found that `status` then advised `force-recovery` for intact data whose read errors had just ended. Following that lost an update. It now says to wait for the reopening first.
 
-**Test.** `test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forced` in `tests/raft/test_reopening.py`.
+**Beside a dead voter.** A model testing that advice lost 5 of 10 updates. With a silent voter the replica never reaches `Phase.UNREPAIRABLE`, so it reopened nothing, and after the override it copied a lagging log.
+Now an override makes it reopen the data once, if that may be ahead of every remaining log. The override stays in force until the replica sees a new commit, so one command also suffices for permanent damage.
+Counting the ignored voter as damaged was tried first: with permanent damage, the override then never succeeded.
+
+**Tests.** `test_majority_with_malformed_state_stays_unrepairable_until_recovery_is_forced` and the `test_override_*` tests in `tests/raft/test_reopening.py`.
 
 **Cost.** None known. A `force-recovery` that arrives during a reopening must be repeated.

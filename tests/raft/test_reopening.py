@@ -106,3 +106,48 @@ async def test_cancelled_opening_of_an_index_waits_for_the_thread_that_deletes_l
     may_finish.set()
     await asyncio.wait([task])
     assert not finished_tasks
+
+
+async def force_recovery_beside_dead_voter(cluster, monkeypatch, is_permanent):
+    """Only a's quarantined data and the dead voter b hold the last command."""
+    await cluster.check_convergence()
+    await cluster.stop_host("c")
+    await cluster.commit_command(b"only on a and b")
+    await cluster.stop_host("b")
+    failing_names = inject_read_errors(cluster, monkeypatch, "a")
+    cluster.start_host("c")
+    await wait_until(lambda: all(cluster.get_status(name).waiting_for == ("b",) for name in "ac"))
+    if not is_permanent:
+        failing_names.clear()
+    for name in "ca":
+        cluster.hosts[name].force_recovery(GROUP, ["b"], accepts_data_loss=True)
+    await cluster.commit_command(b"after the override")
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_override_keeps_quarantined_entries_unless_the_damage_is_permanent(
+    tmp_path, monkeypatch, is_permanent
+):
+    async def check_recovery():
+        async with HostCluster(tmp_path, retry_seconds=1.0, tick_seconds=0.1) as cluster:
+            await force_recovery_beside_dead_voter(cluster, monkeypatch, is_permanent)
+            segments = (tmp_path / "c" / GROUP / "log").glob("*.segment")
+            assert any(b"only on a and b" in path.read_bytes() for path in segments) != is_permanent
+            if is_permanent:
+                cluster.acknowledged.pop(-2)
+            await cluster.check_convergence("ac")
+            assert (tmp_path / "a" / GROUP / "damaged" / "state" / "a").exists() == is_permanent
+
+    run_in_virtual_time(check_recovery())
+
+
+def test_override_does_not_apply_to_a_later_repair(tmp_path, monkeypatch):
+    async def check_recovery():
+        async with HostCluster(tmp_path, retry_seconds=1.0, tick_seconds=0.1) as cluster:
+            await force_recovery_beside_dead_voter(cluster, monkeypatch, is_permanent=False)
+            await cluster.commit_command(b"before the second fault")
+            cluster.hosts["a"].report_corruption(GROUP, CorruptionError("injected corruption"))
+            await asyncio.sleep(60)
+            assert cluster.get_status("a").waiting_for == ("b",)
+
+    run_in_virtual_time(check_recovery())

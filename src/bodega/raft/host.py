@@ -19,7 +19,7 @@ from bodega.protocol.errors import InputError, NotFoundError, check_format_versi
 from bodega.raft.consensus.failure_domains import FailureDomains
 from bodega.raft.driver.context import ReplicaContext, SnapshotLink
 from bodega.raft.driver.leadership_return import LeadershipReturn
-from bodega.raft.driver.replica import Replica
+from bodega.raft.driver.replica import RecoveryOverride, Replica
 from bodega.raft.driver.supervisor import ReplicaSupervisor
 from bodega.raft.interface import StateMachine, StateMachineOpener
 from bodega.raft.messages import AnyMessage, Branch, BranchNotice, Heartbeat
@@ -293,13 +293,9 @@ class ReplicaHost:
         self, group: str, ignored_peers: Sequence[str], accepts_data_loss: bool = False
     ) -> None:
         """Recover without `ignored_peers`. If this disk is old, entries that only they hold are lost."""
-        replica = self._get_replica(group)
-        if replica is None:
+        if self._get_replica(group) is None:
             raise NotFoundError(f"{self._name} runs no replica of {group=}")
-        replica.core.is_recovery_forced |= accepts_data_loss
-        if replica.core.recovery is not None:
-            logger.warning("group %s: recovering without %s by operator override", group, list(ignored_peers))
-            replica.core.recovery.ignored_peers += tuple(ignored_peers)
+        self._supervisors[group].force_recovery(RecoveryOverride(tuple(ignored_peers), accepts_data_loss))
 
     def receive_payload(self, payload: bytes) -> None:
         """Raises FormatVersionError or InputError, with no effect, if `payload` cannot be read."""

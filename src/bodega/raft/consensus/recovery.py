@@ -149,6 +149,13 @@ class Recovery:
             return RecoveryStatus(Phase.COPYING, (self._state.leader_name or donor,))
         return RecoveryStatus(Phase.CAUGHT_UP)
 
+    def is_damaged_log_ahead(self, ignored_peers: tuple[str, ...]) -> bool:
+        """Tell whether the quarantined log may end after every log outside `ignored_peers`."""
+        if self.damage is None:
+            return False
+        positions = [answer.position for peer, answer in self._answers.items() if peer not in ignored_peers]
+        return self.damage.position is None or self.damage.position > max([self._log.position, *positions])
+
     def request_entries(self, donor: str) -> None:
         state, log = self._state, self._log
         if (

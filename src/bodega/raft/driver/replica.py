@@ -4,7 +4,7 @@ import asyncio
 import logging
 import sys
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from bodega.protocol.errors import CorruptionError, OutcomeUnknownError
 from bodega.raft.consensus.core import RaftCore
@@ -27,15 +27,26 @@ ResultT = TypeVar("ResultT")
 _IDLE_FLUSH_TICKS = 10  # An idle replica asks this often whether a checkpoint is due.
 
 
+class RecoveryOverride(NamedTuple):
+    ignored_peers: tuple[str, ...]
+    accepts_data_loss: bool
+
+
 class Replica:
     def __init__(
-        self, context: ReplicaContext, store: SegmentStore, marks: MarkStore, core: RaftCore
+        self,
+        context: ReplicaContext,
+        store: SegmentStore,
+        marks: MarkStore,
+        core: RaftCore,
+        may_be_intact: bool,
     ) -> None:
         self.core = core
         self._initial_last_index = core.log.last_index
         self._context = context
         self._store = store
         self._marks = marks
+        self._may_be_intact = may_be_intact  # damaged/ holds data that was quarantined after an I/O error.
         self._store_lock = asyncio.Lock()  # For everything but the writer.
         self._writer = LogWriter(store, core, context.request_flush, self.stop)
         self._runner: StateMachineRunner | None = None
@@ -93,6 +104,23 @@ class Replica:
             self._failure.set_result(error)
             if self._runner is not None:
                 self._runner.suspend()
+
+    def apply_override(self, override: RecoveryOverride) -> None:
+        self.core.is_recovery_forced |= override.accepts_data_loss
+        if self.core.recovery is not None:
+            group, peers = self._context.group, override.ignored_peers
+            logger.warning("group %s: recovering without %s by operator override", group, list(peers))
+            self.core.recovery.ignored_peers += peers
+
+    def needs_quarantined_data(self, override: RecoveryOverride) -> bool:
+        """Tell whether `override` may skip entries in damaged/, although it does not name this replica."""
+        recovery = self.core.recovery
+        return (
+            self._may_be_intact
+            and recovery is not None
+            and self.core.name not in (*recovery.ignored_peers, *override.ignored_peers)
+            and recovery.is_damaged_log_ahead(override.ignored_peers)
+        )
 
     def handle_message(self, peer: str, message: AnyMessage) -> None:
         if not self._is_active:
@@ -250,10 +278,8 @@ class Replica:
 
         def needs_own_data() -> bool:
             phase, voters = recovery.get_status()
-            return may_be_intact and phase is Phase.UNREPAIRABLE and self.core.name in voters
+            return self._may_be_intact and phase is Phase.UNREPAIRABLE and self.core.name in voters
 
-        is_io_error = recovery.damage is not None and recovery.damage.is_io_error
-        may_be_intact = is_io_error and await run_blocking(directory.has_quarantined_data)
         if (delay_seconds := reopen_time - asyncio.get_running_loop().time()) > 0:
             await self._recovery_progress.wait_until(
                 lambda: has_recovered() or is_blocked_by_damaged_data(), delay_seconds
@@ -267,6 +293,7 @@ class Replica:
             logger.warning(
                 "group %s: deleting %s to free space for the repair", group, directory.damaged_path
             )
+            self._may_be_intact = False
             await self._run_with_retries(delete_directory, directory.damaged_path)
         await self._recovery_progress.wait_until(has_recovered)
         await self._run_with_retries(directory.finish_repair, bool(recovery.ignored_peers))

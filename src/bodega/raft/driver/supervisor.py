@@ -13,7 +13,7 @@ from bodega.raft.consensus.mark import HighWaterMark
 from bodega.raft.consensus.recovery import Phase
 from bodega.raft.driver.context import ReplicaContext
 from bodega.raft.driver.mark_store import MarkStore
-from bodega.raft.driver.replica import Replica
+from bodega.raft.driver.replica import RecoveryOverride, Replica
 from bodega.raft.errors import RepairImpossibleError, SnapshotSpaceError, SupersededLogError, is_damage_error
 from bodega.raft.messages import Damage
 from bodega.raft.status import ReplicaStatus, Role
@@ -41,6 +41,8 @@ class ReplicaSupervisor:
         self._damage_count = 0
         self._has_io_error = False  # Since the log was last opened.
         self._last_damage: str | None = None
+        # It caused a reopening. It applies to the reopened data and, if that fails, to the next repair.
+        self._deferred_override: RecoveryOverride | None = None
 
     async def run(self) -> None:
         """Run until cancelled. Only FormatVersionError escapes.
@@ -74,14 +76,19 @@ class ReplicaSupervisor:
             self._has_io_error = False
         self._log, term = await run_blocking(store.load_log)
         damage = await run_blocking(directory.read_damage)
+        is_io_error = damage is not None and damage.is_io_error
+        may_be_intact = is_io_error and await run_blocking(directory.has_quarantined_data)
         marks = await run_blocking(MarkStore, context.disk, directory.path)
         core = RaftCore(
             context.name, self._log, term, context.settings, context.random, marks.load_mark(), damage
         )
         core.is_log_adopted = store.metadata.is_adopted
         core.adopted_digests = store.adopted_digests
-        self.replica = Replica(context, store, marks, core)
+        self.replica = Replica(context, store, marks, core, may_be_intact)
         self.configure_core()
+        if self._deferred_override is not None:
+            self.replica.apply_override(self._deferred_override)
+        initial_position = self._log.position
         if damage is None:
             self._error = None
         try:
@@ -92,6 +99,20 @@ class ReplicaSupervisor:
             logger.error("group %s: moved the diverged data to %s", context.group, path)
         finally:
             self.replica = None
+            commit_position = core.log.get_term(core.commit_index), core.commit_index
+            if core.recovery is None and commit_position > initial_position:
+                self._deferred_override = None  # The group has resumed.
+
+    def force_recovery(self, override: RecoveryOverride) -> None:
+        """Apply `override`, after one reopening of quarantined data that it would skip."""
+        if self.replica is None:
+            return
+        if self._deferred_override is None and self.replica.needs_quarantined_data(override):
+            self._deferred_override = override
+            path = self._context.directory.damaged_path
+            self.replica.stop(RepairImpossibleError(f"the override may skip entries, so {path} is reopened"))
+        else:
+            self.replica.apply_override(override)
 
     def configure_core(self) -> None:
         if self.replica is not None:
