@@ -35,6 +35,7 @@ def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, 
                 )
                 break
     yield from _describe_foreign_logs(topology, poll)
+    yield from _describe_adopted_forks(topology, poll)
     if names := [
         name for name, status in poll.statuses.items() if status.metrics.get("diverged_replica_count")
     ]:
@@ -52,6 +53,16 @@ def _describe_foreign_logs(topology: Topology, poll: StatusPoll) -> Iterator[tup
             yield (
                 f"{group} has logs of different runs: on {name}, and on {', '.join(status.foreign_peers)}.",
                 "Stop each node whose data is not from this run, move its whole data/ away, and start it.",
+            )
+
+
+def _describe_adopted_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, str]]:
+    for group in topology.replicas:
+        if names := {name for replica in poll.get_replicas(group) for name in replica.status.forked_replicas}:
+            yield (
+                f"{group} has two histories: the log on {', '.join(sorted(names))} lacks entries that a "
+                "majority committed before the upgrade. One is from a copy that was audited or started.",
+                "Stop each node that was restored from such a copy, move its whole data/ away, and start it.",
             )
 
 

@@ -159,6 +159,14 @@ class LineageRequest(Message, tag=16):
 EntryDigests: TypeAlias = tuple[tuple[int, int], ...]
 
 
+class LogSummary(msgspec.Struct, frozen=True, array_like=True):
+    """Describes a log that a release up to 0.3.0 created; see consensus/adopted_logs.py."""
+
+    term_ends: tuple[LogPosition, ...]  # The last entry of each recent term, oldest first. Never empty.
+    accepted_positions: tuple[LogPosition, ...]  # Per term, the last entry that was written during it.
+    first_marker_index: int | None
+
+
 class PollResponse(TermMessage, tag=7):
     nonce: int
     position: LogPosition
@@ -168,6 +176,7 @@ class PollResponse(TermMessage, tag=7):
     damage: Damage | None
     commit_index: int = 0
     adopted_digests: EntryDigests = ()
+    log_summary: LogSummary | None = None
 
     @property
     def branch(self) -> Branch:

@@ -83,6 +83,8 @@ class SegmentStore:
         disk.sync_directory(directory)
         self.metadata = read_metadata(directory)
         self.adopted_digests: EntryDigests = ()  # Set by `load_log`, unless the log is compacted.
+        # By term, the last index that was written during that term. Set by `load_log`.
+        self.accepted_indexes: dict[int, int] = {}
         self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
         self._next_number = self._segment = self.metadata.first_segment
         self._descriptor: int | None = None
@@ -158,6 +160,8 @@ class SegmentStore:
         log.append_entries(batch.entries[max(0, log.base.index + 1 - batch.first_index) :])
         log.written_index = log.durable_index = log.last_index
         log.evict_entries(self._settings.entry_cache_bytes)
+        if batch.entries[-1].term == batch.term:
+            self.accepted_indexes[batch.term] = batch.first_index + len(batch.entries) - 1
         is_comparable = self.metadata.is_adopted and not log.base.index and not log.membership.markers
         if is_comparable and batch.first_index <= len(self.adopted_digests) + 1:
             entries = batch.entries[: max(0, _MAX_DIGEST_COUNT + 1 - batch.first_index)]

@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from bodega.protocol.errors import InvariantError
+from bodega.raft.consensus.adopted_logs import list_skipped_positions
 from bodega.raft.consensus.branches import have_conflicting_commits, is_superseded, lacks_committed_marker
 from bodega.raft.consensus.leader import Leader
 from bodega.raft.consensus.log import Log
@@ -298,9 +299,16 @@ class RaftCore(ReplicaState):
                     self._checked_leader, self._acknowledgement = leader, None
             case VoteRequest() | FetchResponse() | BranchNotice():
                 return self._check_branch(peer, message.branch)
-            case PollResponse():
+            case PollResponse() if not self._may_be_upgraded_copy(message):
                 self._check_branch(peer, message.branch)  # `Recovery` discounts the answer.
         return True
+
+    def _may_be_upgraded_copy(self, response: PollResponse) -> bool:
+        """Tell whether the sender was upgraded without entries of this log, and has yet to recover."""
+        if self.log.membership.markers or not (response.is_recovering and response.membership.is_upgraded):
+            return False
+        summary, own_summary = response.log_summary, self.build_log_summary()
+        return bool(summary and own_summary and list_skipped_positions(summary, own_summary))
 
     def _check_branch(self, peer: str, branch: Branch) -> bool:
         """Return whether `branch` may replace entries. Raise SupersededLogError if it replaces this log."""
@@ -555,6 +563,7 @@ class RaftCore(ReplicaState):
             None if recovery is None else recovery.damage,
             self.branch.commit_index,
             self.adopted_digests,
+            self.build_log_summary(),
         )
         self.send_message(peer, response)
 

@@ -11,13 +11,16 @@ from bodega.raft.messages import (
     AppendResponse,
     Branch,
     EntryDigests,
+    LogPosition,
     LogSlice,
+    LogSummary,
     VoteRequest,
     VoteResponse,
 )
 from bodega.raft.settings import RaftSettings
 
 _WRITE_SAMPLE_COUNT = 8
+_MAX_SUMMARY_TERM_COUNT = 64
 
 
 class ReplicaState:
@@ -48,6 +51,7 @@ class ReplicaState:
         self.is_recovery_forced = False  # By the operator, and no leader has recorded that yet.
         self.is_log_adopted = False  # A release that stored no run id created the log.
         self.adopted_digests: EntryDigests = ()
+        self.accepted_positions: tuple[LogPosition, ...] = ()  # Of an adopted log without markers.
         self.is_state_machine_open = False
         self.is_retiring = False
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
@@ -77,6 +81,18 @@ class ReplicaState:
     def get_branch(self, is_recovering: bool = False) -> Branch:
         commit_index = max(self.commit_index, self.log.committed_membership_index)
         return Branch(self.log.membership, commit_index, is_recovering)
+
+    def build_log_summary(self) -> LogSummary | None:
+        """Return None unless `is_log_adopted`."""
+        if not self.is_log_adopted:
+            return None
+        log, term_ends = self.log, [self.log.position]
+        while term_ends[-1][0] > log.base.term and len(term_ends) < _MAX_SUMMARY_TERM_COUNT:
+            index = log.find_possible_match(log.last_index, term_ends[-1][0] - 1)
+            term_ends.append((log.get_term(index), index))
+        markers = log.membership.markers
+        accepted_positions = self.accepted_positions[-_MAX_SUMMARY_TERM_COUNT:]
+        return LogSummary(tuple(term_ends[::-1]), accepted_positions, markers[0].index if markers else None)
 
     def send_message(self, peer: str, message: AnyMessage) -> None:
         """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""

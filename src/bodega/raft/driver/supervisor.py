@@ -84,6 +84,8 @@ class ReplicaSupervisor:
         )
         core.is_log_adopted = store.metadata.is_adopted
         core.adopted_digests = store.adopted_digests
+        if core.is_log_adopted and not self._log.membership.markers:
+            core.accepted_positions = tuple(store.accepted_indexes.items())
         self.replica = Replica(context, store, marks, core, may_be_intact)
         self.configure_core()
         if self._deferred_override is not None:
@@ -203,6 +205,7 @@ class ReplicaSupervisor:
             lagging_peers=() if core.leader is None else core.leader.list_lagging_peers(),
             waiting_for=awaited_peers,
             foreign_peers=() if core.recovery is None else tuple(sorted(core.recovery.foreign_peers)),
+            forked_replicas=() if core.recovery is None else core.recovery.list_forked_replicas(),
             is_unrepairable=phase is Phase.UNREPAIRABLE,
             may_be_intact=damage is not None and damage.is_io_error,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
