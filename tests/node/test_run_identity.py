@@ -17,6 +17,7 @@ from bodega.node.process_config import read_process_config
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import InputError
 from bodega.protocol.topology import ControlState
+from bodega.raft.segments import FORMAT_VERSION
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
@@ -62,7 +63,7 @@ def test_data_of_the_previous_run_is_refused_and_an_empty_directory_is_not(node_
 def remove_run_ids(node_directory):
     """Rewrite the files that name the run as release 0.3.0 wrote them."""
     for path in node_directory.glob("data/*/groups/*/log/metadata"):
-        metadata = read_checked_file(path, dict, 1)
+        metadata = read_checked_file(path, dict, FORMAT_VERSION)
         write_checked_file(Disk(), path, {"marker": metadata["marker"]}, 1)
     (store_directory := layout.get_data_directory(node_directory, STORE)).mkdir(exist_ok=True)
     write_checked_file(Disk(), store_directory / "format", "bodega update store", 1)
