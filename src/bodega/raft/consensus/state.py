@@ -90,9 +90,10 @@ class ReplicaState:
         while term_ends[-1][0] > log.base.term and len(term_ends) < _MAX_SUMMARY_TERM_COUNT:
             index = log.find_possible_match(log.last_index, term_ends[-1][0] - 1)
             term_ends.append((log.get_term(index), index))
-        markers = log.membership.markers
+        commit_index = self.get_branch().commit_index
+        marker_index = next((m.index for m in log.membership.markers if m.index <= commit_index), None)
         accepted_positions = self.accepted_positions[-_MAX_SUMMARY_TERM_COUNT:]
-        return LogSummary(tuple(term_ends[::-1]), accepted_positions, markers[0].index if markers else None)
+        return LogSummary(tuple(term_ends[::-1]), accepted_positions, marker_index)
 
     def send_message(self, peer: str, message: AnyMessage) -> None:
         """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""
