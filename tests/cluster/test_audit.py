@@ -174,3 +174,10 @@ def test_a_backup_neither_audits_nor_follows_the_running_cluster(start_new_clust
     shutil.rmtree(backup.get_node_directory("aggregator"))
     assert "no process runs from" in run_command("audit", backup.path, expected_exit_code=2).output
     assert backup.read_topology() == topology
+
+
+def test_a_store_without_data_is_a_finding(start_new_cluster):
+    cluster = start_new_cluster(tag_scheme="shared-key", shard_count=1)
+    stop_cluster(cluster)
+    shutil.rmtree(layout.get_data_directory(cluster.get_node_directory("server-2"), "server-2-store"))
+    assert "server-2-store had no data" in run_audit(cluster, 1)["findings"]

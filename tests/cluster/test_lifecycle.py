@@ -85,12 +85,17 @@ def test_a_busy_port_is_named_and_nothing_keeps_running(create_cluster, command)
 
 def test_a_copied_directory_does_not_report_the_originals_health(start_new_cluster, tmp_path):
     cluster = start_new_cluster(node_count=1, tag_scheme="shared-key")
+    run_command("member", "add", cluster.path, "library", "--output", tmp_path / "library.toml")
     copy_path = shutil.copytree(cluster.path, tmp_path / "the copy", ignore=shutil.ignore_patterns("data"))
     report = run_command("status", copy_path, expected_exit_code=1).stdout
     assert "another copy of this directory serves" in report
     assert "cannot listen on" in run_command("up", copy_path, "--detach", expected_exit_code=2).stderr
     assert not any(get_pids(ClusterDirectory(copy_path)).values())
+    assert (
+        "another copy" in run_command("member", "revoke", copy_path, "library", expected_exit_code=1).stderr
+    )
     run_command("down", cluster.path)
+    run_command("member", "revoke", copy_path, "library")
     assert (
         f"`bodega up '{copy_path}' --detach`" in run_command("status", copy_path, expected_exit_code=1).stdout
     )

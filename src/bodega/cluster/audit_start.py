@@ -87,7 +87,7 @@ async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_desc
             lambda observation: are_groups_serving(observation.poll, observation.status.groups),
         )
 
-    findings = []
+    findings = [f"{name} had no data" for name in _list_empty_stores(cluster)]
     stored_replicas = _list_stored_replicas(cluster)
     processes = [process for process in cluster.list_local_processes() if process.role in DATA_ROLES]
     override = asyncio.create_task(ignore_stopped_witnesses(cluster))
@@ -111,6 +111,18 @@ async def _start_for_audit(cluster: AuditCopy, descriptors: list[int], pipe_desc
         for group, voters in topology.replicas.items()
         for name in voters
         if group not in topology.retiring_replicas and (group, name) not in stored_replicas
+    ]
+
+
+def _list_empty_stores(cluster: ClusterDirectory) -> list[str]:
+    """A store that has ever started has a `format` file, even without blobs."""
+    return [
+        process.name
+        for process in cluster.list_local_processes()
+        if process.name in cluster.read_topology().active_stores
+        and not any(
+            layout.get_data_directory(cluster.get_node_directory(process.node), process.name).glob("*")
+        )
     ]
 
 

@@ -9,9 +9,16 @@ import msgspec
 from bodega.cluster.directory import ClusterDirectory, Member
 from bodega.node.control import load_control_state
 from bodega.node.layout import get_config_path, get_control_path
+from bodega.node.status_poll import StatusPoll
 from bodega.node.supervisor import update_node_config
 from bodega.protocol.config import Credentials, NodeConfig
-from bodega.protocol.errors import AccessDeniedError, InputError, OutcomeUnknownError, RetryableError
+from bodega.protocol.errors import (
+    AccessDeniedError,
+    ConflictError,
+    InputError,
+    OutcomeUnknownError,
+    RetryableError,
+)
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.config_file import read_config_file
@@ -48,7 +55,7 @@ async def revoke_member(cluster: ClusterDirectory, name: str) -> bool:
                 "while it has a session, or revoke it by its name in `bodega member list` or by --credentials"
             )
     except RetryableError as error:
-        _defer_revocation(cluster, cluster.get_member(name).name, error)
+        await _defer_revocation(cluster, cluster.get_member(name).name, error)
         return False
     return True
 
@@ -61,13 +68,23 @@ async def revoke_credentials(cluster: ClusterDirectory, credentials: Credentials
         cluster.check_started()
         await deliver_revocations(cluster)
     except RetryableError as error:
-        _defer_revocation(cluster, credentials.name, error)
+        await _defer_revocation(cluster, credentials.name, error)
         return False
     return True
 
 
-def _defer_revocation(cluster: ClusterDirectory, name: str, error: RetryableError) -> None:
+async def _defer_revocation(cluster: ClusterDirectory, name: str, error: RetryableError) -> None:
     write_revocations_to_nodes(cluster)
+    if cluster.is_stopped():
+        async with cluster.connect_as_operator() as router:
+            await (poll := StatusPoll()).ask_processes(
+                router, router.topology.processes, _LEDGER_TIMEOUT_SECONDS
+            )
+            if poll.statuses and cluster.is_stopped():
+                raise ConflictError(
+                    f"the revocation of {name!r} is recorded only in {cluster.path}, and another copy of "
+                    "this directory serves; repeat the command on that copy"
+                )
     if not all(map(cluster.is_local, cluster.read_topology().processes.values())):
         raise OutcomeUnknownError(
             f"the revocation of {name!r} is recorded but not yet in effect ({error}); "

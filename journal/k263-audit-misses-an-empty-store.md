@@ -1,0 +1,9 @@
+# K263: `audit` passed a backup that lacked a store
+
+A model testing the operator's tools deleted one store's directory in a backup.
+
+**Cause.** The audit reported replicas without data, but the store fetched its blobs from its peers unnoticed.
+
+**Fix.** An active store without files is a finding. A truncated last segment is none: it looks like a third copy that was still being written, and the audit checks the other copies.
+
+**Test.** `test_a_store_without_data_is_a_finding`. **Cost.** None.
