@@ -61,6 +61,21 @@ def test_group_waits_until_the_forked_log_is_removed(tmp_path, tail):
     run_in_virtual_time(check_upgrade())
 
 
+@pytest.mark.parametrize("tail_of_b", [CONTINUATION, []])
+def test_log_with_another_command_in_the_same_term_does_not_recover(tmp_path, tail_of_b):
+    async def check_upgrade():
+        prefix = [WriteBatch(2, 3, [Entry(2, b"before the backup")] * 100)]
+        tails = [
+            prefix + [WriteBatch(batch.term, 103, batch.entries) for batch in tail]
+            for tail in (CONTINUATION, tail_of_b, [WriteBatch(3, 3, [Entry(3), Entry(3, b"audit")])])
+        ]
+        async with start_upgraded_cluster(tmp_path, tails) as cluster:
+            assert cluster.get_status("c").role == "recovering"
+            assert "a" in cluster.get_status("c").foreign_peers
+
+    run_in_virtual_time(check_upgrade())
+
+
 @pytest.mark.parametrize(
     "tails",
     [

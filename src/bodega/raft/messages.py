@@ -165,6 +165,7 @@ class LogSummary(msgspec.Struct, frozen=True, array_like=True):
     term_ends: tuple[LogPosition, ...]  # The last entry of each recent term, oldest first. Never empty.
     accepted_positions: tuple[LogPosition, ...]  # Per term, the last entry that was written during it.
     first_marker_index: int | None  # None until that marker is committed.
+    first_commands: tuple[tuple[LogPosition, int], ...]  # Per term, its first command's position and hash.
 
 
 class PollResponse(TermMessage, tag=7):

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.consensus.log import Log
-from bodega.raft.messages import Entry, EntryDigests, LogBase, WriteBatch
+from bodega.raft.messages import Entry, EntryDigests, LogBase, LogPosition, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
@@ -85,6 +85,7 @@ class SegmentStore:
         self.adopted_digests: EntryDigests = ()  # Set by `load_log`, unless the log is compacted.
         # By term, the last index that was written during that term. Set by `load_log`.
         self.accepted_indexes: dict[int, int] = {}
+        self.first_commands: dict[int, tuple[LogPosition, int]] = {}  # By term, the position and hash.
         self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
         self._next_number = self._segment = self.metadata.first_segment
         self._descriptor: int | None = None
@@ -162,6 +163,9 @@ class SegmentStore:
         log.evict_entries(self._settings.entry_cache_bytes)
         if batch.entries[-1].term == batch.term:
             self.accepted_indexes[batch.term] = batch.first_index + len(batch.entries) - 1
+        for index, entry in enumerate(batch.entries, batch.first_index):
+            if entry.command is not None and entry.term not in self.first_commands:
+                self.first_commands[entry.term] = (entry.term, index), xxhash.xxh32_intdigest(entry.command)
         is_comparable = self.metadata.is_adopted and not log.base.index and not log.membership.markers
         if is_comparable and batch.first_index <= len(self.adopted_digests) + 1:
             entries = batch.entries[: max(0, _MAX_DIGEST_COUNT + 1 - batch.first_index)]

@@ -9,6 +9,14 @@ from collections.abc import Mapping
 from bodega.raft.messages import LogPosition, LogSummary, Membership
 
 
+def have_conflicting_commands(log: LogSummary | None, other: LogSummary | None) -> bool:
+    """Within one history, a term and an index identify a command, whether or not it is committed."""
+    if log is None or other is None:
+        return False
+    digests = dict(other.first_commands)
+    return any(digests.get(position, digest) != digest for position, digest in log.first_commands)
+
+
 def list_skipped_positions(log: LogSummary, reference: LogSummary) -> list[LogPosition]:
     """Return the `accepted_positions` of `reference` that `log` lacks, if `log` could replace them."""
     if log.first_marker_index is None and log.term_ends[-1:] <= reference.term_ends[-1:]:

@@ -9,7 +9,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from bodega.raft.consensus.adopted_logs import list_forked_replicas, list_skipped_positions
+from bodega.raft.consensus.adopted_logs import (
+    have_conflicting_commands,
+    list_forked_replicas,
+    list_skipped_positions,
+)
 from bodega.raft.consensus.branches import (
     has_diverged,
     have_conflicting_commits,
@@ -96,7 +100,8 @@ class Recovery:
 
     def handle_poll_response(self, peer: str, answer: PollResponse) -> None:
         """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
-        if have_conflicting_entries(answer.adopted_digests, self._state.adopted_digests):
+        has_conflict = have_conflicting_commands(answer.log_summary, self._state.build_log_summary())
+        if has_conflict or have_conflicting_entries(answer.adopted_digests, self._state.adopted_digests):
             self.foreign_peers.add(peer)
             self._answers.pop(peer, None)
             return

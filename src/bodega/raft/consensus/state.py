@@ -52,6 +52,7 @@ class ReplicaState:
         self.is_log_adopted = False  # A release that stored no run id created the log.
         self.adopted_digests: EntryDigests = ()
         self.accepted_positions: tuple[LogPosition, ...] = ()  # Of an adopted log without markers.
+        self.first_commands: tuple[tuple[LogPosition, int], ...] = ()  # Of an adopted log without markers.
         self.is_state_machine_open = False
         self.is_retiring = False
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
@@ -93,7 +94,8 @@ class ReplicaState:
         commit_index = self.get_branch().commit_index
         marker_index = next((m.index for m in log.membership.markers if m.index <= commit_index), None)
         accepted_positions = self.accepted_positions[-_MAX_SUMMARY_TERM_COUNT:]
-        return LogSummary(tuple(term_ends[::-1]), accepted_positions, marker_index)
+        first_commands = self.first_commands[-_MAX_SUMMARY_TERM_COUNT:]
+        return LogSummary(tuple(term_ends[::-1]), accepted_positions, marker_index, first_commands)
 
     def send_message(self, peer: str, message: AnyMessage) -> None:
         """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""

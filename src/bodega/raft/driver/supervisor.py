@@ -86,6 +86,11 @@ class ReplicaSupervisor:
         core.adopted_digests = store.adopted_digests
         if core.is_log_adopted and not self._log.membership.markers:
             core.accepted_positions = tuple(store.accepted_indexes.items())
+            core.first_commands = tuple(
+                ((entry_term, index), digest)
+                for (entry_term, index), digest in store.first_commands.values()
+                if self._log.has_entry(index, entry_term)
+            )
         self.replica = Replica(context, store, marks, core, may_be_intact)
         self.configure_core()
         if self._deferred_override is not None:
