@@ -357,6 +357,8 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K251: one shard's overflow lookup delayed the other shards' takeovers](k251-overflow-lookup-delays-other-shards.md)
 - [K252: one hung read blocked the loads of a process's other shards](k252-hung-read-blocks-leader-loads.md)
 - [K255: the audit of a backup forked it](k255-audit-forks-a-backup.md)
+- [K256: Release 0.3.0 wrote to the logs of a later release](k256-earlier-release-writes-to-new-logs.md)
+- [K257: One disk from an audited backup erased committed entries at the upgrade](k257-started-backup-at-the-upgrade.md)
 - [K258: very slow syncs left `bodega_disk_sync_seconds` healthy](k258-very-slow-syncs.md)
 - [K259: Ctrl-C between two batches had one trained twice](k259-interrupt-between-batches.md)
 - [K260: Ctrl-C inside the account of steps leaves it unusable](k260-interrupted-step-account.md)
