@@ -10,3 +10,6 @@ A model testing the connectors with generated loops found it. `submit_weights` r
 Judging a copy like its original was rejected: it would accept edited rollbacks that are refused now.
 
 **Tests.** In `tests/integrations/test_weight_lineage.py`: `test_training_may_continue_on_a_copy`, and the expected failure `test_edited_copy_is_accepted_after_optimizers_with_different_parameters`.
+
+**A regression.** A model testing the tracing found that one equal tensor, such as LayerNorm's ones, made an unrelated module count as a copy: 4 of 24 correct loops were newly refused. Constant and frozen tensors no longer identify a copy.
+A local critic that is a `deepcopy` of the model is still refused if some batches step only it, since that looks like K20's wrong loop. `submit_weights` also refuses automatic marks for steps of parameters that are frozen by then, as it did before.

@@ -283,3 +283,46 @@ def test_interrupt_while_the_weights_are_observed_ends_in_a_verdict_or_a_clear_e
             submit_model(loop, loop.model)
         with contextlib.suppress(bodega.InputError):
             assert submit_model(loop, loop.model).record_count == 10
+
+
+def create_block():
+    return torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.LayerNorm(8))
+
+
+def run_step(optimizer, model):
+    optimizer.zero_grad()
+    (model(torch.randn(4, 8)) - torch.randn(4, 8)).square().mean().backward()
+    optimizer.step()
+
+
+@pytest.fixture
+def task_and_cloned_blocks(start_new_cluster, tmp_path):
+    model = torch.nn.Sequential(block := create_block(), copy.deepcopy(block))
+    save_initial_model(model, tmp_path / "initial.safetensors")
+    cluster = start_new_cluster(node_count=1, shard_count=1, model_path=tmp_path / "initial.safetensors")
+    credentials = cluster.add_member("member", tmp_path / "member.toml")
+    with bodega.Client(credentials, bodega.Texts(list("1234")), tmp_path / "state") as client:
+        load_weights(task := next(client.iter_tasks()), model)
+        yield task, model
+
+
+def test_frozen_block_is_no_copy_of_a_trainable_block(task_and_cloned_blocks):
+    task, model = task_and_cloned_blocks
+    optimizer = torch.optim.Adam(model.parameters())
+    for index, batch in enumerate(task.iter_batches(1, auto_mark=False)):
+        model.requires_grad_(False)[index // 2].requires_grad_(True)
+        run_step(optimizer, model)
+        batch.mark_trained()
+    assert submit_weights(task, model).record_count == 4
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+def test_local_critic_with_layer_norm_is_no_copy_of_the_model(task_and_cloned_blocks, is_delta):
+    task, model = task_and_cloned_blocks
+    state, critic = copy.deepcopy(model.state_dict()), create_block()
+    optimizer, critic_optimizer = (torch.optim.Adam(module.parameters()) for module in (model, critic))
+    for index, batch in enumerate(task.iter_batches(1, auto_mark=False)):
+        run_step(critic_optimizer if index % 2 else optimizer, torch.nn.Sequential(model, critic))
+        batch.mark_trained()
+    delta = {name: (tensor - state[name]).numpy() for name, tensor in model.state_dict().items()}
+    assert (task.submit(delta) if is_delta else submit_weights(task, model)).record_count == 4

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from bodega.client.change_sample import TensorSample, hash_array, select_tensors
 from bodega.client.checkpoint_detector import CheckpointDetector
-from bodega.client.parameter_set import ParameterSet
+from bodega.client.parameter_set import ParameterSet, get_local_values
 
 _MAX_RESULT_COUNT = 2**18  # Steps times tensors. Later steps are not recorded, and so are never missing.
 _MAX_INHERITED_SAMPLE_COUNT = 8
@@ -44,6 +44,13 @@ def _list_values(parameters: ParameterSet, tensor_digests: list[bytes]) -> list[
     return list(map(TensorValue, (tensor.numel() for tensor in parameters.list_live()), tensor_digests))
 
 
+def _find_constant_values(tensors: list[Any], values: list[TensorValue]) -> set[TensorValue]:
+    """Unrelated models share these, such as a bias of zeros. Return none if all `tensors` are constant."""
+    pairs = zip((get_local_values(tensor).flatten() for tensor in tensors), values, strict=True)
+    constant_values = {value for elements, value in pairs if elements[1:].equal(elements[:-1])}
+    return constant_values if constant_values != set(values) else set()
+
+
 class WeightLineage:
     """In its queries, `batch_steps` are the steps that are known to apply only their own batches."""
 
@@ -55,6 +62,7 @@ class WeightLineage:
         self._states: dict[ParameterSet, _State] = {}  # The latest of each optimizer.
         self._samples: dict[ParameterSet, dict[int, TensorSample]] = {}  # By the index of a tensor.
         self._samples_by_value: dict[TensorValue, TensorSample] = {}
+        self._constant_values: set[TensorValue] = set()  # They do not identify a copy.
 
     def record_state(
         self, parameters: ParameterSet, tensor_digests: list[bytes], step_number: int | None = None
@@ -66,6 +74,7 @@ class WeightLineage:
         if not self._states:
             self._first_step_numbers = dict.fromkeys(values, 0)
         if (previous_state := self._states.get(parameters)) is None:
+            self._constant_values |= _find_constant_values(parameters.list_live(), values)
             self._samples[parameters] = self._select_samples(parameters.list_live(), values)
         if previous_state is None or previous_state.values != values:
             self._states[parameters] = self._create_state(parameters, values)
@@ -93,9 +102,13 @@ class WeightLineage:
             optimized: {index for index, tensor in enumerate(optimized.list_all()) if id(tensor) in ids}
             for optimized in {step.parameters for step in steps}
         }
+        model_values = ancestors - self._constant_values
         for step in steps:
+            tensors = step.parameters.list_all()  # A frozen one may belong to a cloned layer of the model.
             model_indexes[step.parameters].update(
-                index for index, *pair in step.list_transitions() if not ancestors.isdisjoint(pair)
+                index
+                for index, *pair in step.list_transitions()
+                if not model_values.isdisjoint(pair) and getattr(tensors[index], "requires_grad", True)
             )
 
         def collect_results(step: _Step) -> set[TensorValue]:
@@ -174,15 +187,17 @@ class WeightLineage:
     def _select_samples(self, tensors: list[Any], values: list[TensorValue]) -> dict[int, TensorSample]:
         """A trained tensor needs the sample of an earlier optimizer, which has its initial values."""
         indexes = {id(tensor): index for index, tensor in enumerate(tensors)}
+        inherited_values = (self._samples_by_value.keys() & values) - self._constant_values
+        samples = {value: self._samples_by_value[value] for value in inherited_values}
         sampled_tensors, untrained_tensors = [], []
         for tensor, value in zip(tensors, values, strict=True):
-            if value in self._samples_by_value and select_tensors([tensor]):
+            if value in samples and select_tensors([tensor]):
                 sampled_tensors.append(tensor)
             elif not self._first_step_numbers.get(value):
                 untrained_tensors.append(tensor)
         selected_tensors = sampled_tensors[:_MAX_INHERITED_SAMPLE_COUNT] + select_tensors(untrained_tensors)
         return {
-            index: self._samples_by_value.get(values[index]) or TensorSample(tensors[index])
+            index: samples.get(values[index]) or TensorSample(tensors[index])
             for index in (indexes[id(tensor)] for tensor in selected_tensors)
         }
 
