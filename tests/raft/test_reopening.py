@@ -11,6 +11,7 @@ from bodega.index import tag_index
 from bodega.index.manifest import IndexKind, IndexSettings
 from bodega.ledger.database_errors import translate_errors
 from bodega.protocol.errors import CorruptionError
+from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk
 from bodega.runtime.read_errors import UnreadableDataError
 from tests.raft.host_cluster import GROUP, HostCluster, ListStateMachine
@@ -151,3 +152,34 @@ def test_override_does_not_apply_to_a_later_repair(tmp_path, monkeypatch):
             assert cluster.get_status("a").waiting_for == ("b",)
 
     run_in_virtual_time(check_recovery())
+
+
+def test_second_disk_error_before_the_repair_file_is_deleted_keeps_acknowledged_entries(
+    tmp_path, monkeypatch
+):
+    failed_paths, command = [], b"after the recovery"
+
+    def fail_with_full_disk(self, keeps_damaged_data):
+        failed_paths.append(self.path)
+        raise OSError(errno.ENOSPC, "injected full disk")
+
+    async def check_entries():
+        async with HostCluster(tmp_path, retry_seconds=1.0, tick_seconds=0.1) as cluster:
+            await cluster.check_convergence()
+            with monkeypatch.context() as patch:
+                patch.setattr(ReplicaDirectory, "finish_repair", fail_with_full_disk)
+                cluster.hosts["b"].report_corruption(GROUP, OSError(errno.EIO, "first error"))
+                await wait_until(lambda: failed_paths)
+                cluster.isolated = {"c"}
+                commit_task = asyncio.create_task(cluster.commit_command(command))
+                acknowledged_tasks, _ = await asyncio.wait([commit_task], timeout=3)
+                cluster.isolated = {"b", "c"}
+                cluster.hosts["b"].report_corruption(GROUP, OSError(errno.EIO, "second error"))
+                await wait_until(lambda: cluster.get_status("b").waiting_for)
+            segments = (tmp_path / "b" / GROUP).rglob("*.segment")
+            assert not acknowledged_tasks or any(command in path.read_bytes() for path in segments)
+            cluster.isolated = set()
+            await commit_task
+            await cluster.check_convergence()
+
+    run_in_virtual_time(check_entries())
