@@ -47,6 +47,17 @@ def test_healing_never_makes_one_zone_of_three_a_quorum(dead_nodes):
     assert healed.is_blob_quorum(healed.active_stores)
 
 
+def test_removal_never_makes_one_zone_of_three_a_quorum():
+    topology = create_zoned_topology("aaabcd")
+    assert changes.retire_nodes(topology, ["d5"]).requires_two_zones
+    healed = changes.update_activity(topology, [], list_node_processes(topology, "b3", "c4"))
+    with pytest.raises(InputError, match="Start or remove b3, c4"):
+        changes.retire_nodes(healed, ["d5"])
+    assert changes.retire_nodes(healed, ["b3"]).requires_two_zones
+    assert not changes.retire_nodes(healed, ["b3", "c4", "d5"]).requires_two_zones
+    assert not changes.retire_nodes(create_zoned_topology("aaabc"), ["c4"]).requires_two_zones
+
+
 def test_new_zones_are_required_once_they_respond():
     processes = [process for zone in "bc" for process in describe_server(zone, zone).describe_processes()]
     added = changes.add_processes(create_zoned_topology("aaa"), processes)

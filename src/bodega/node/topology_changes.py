@@ -72,7 +72,16 @@ def retire_nodes(topology: Topology, nodes: Collection[str]) -> Topology:
                 f"without {', '.join(nodes)}, fewer than {node_count} active nodes would have the role "
                 f"{role}; add a node first"
             )
-    return _place_data(replace(topology, retiring_processes=sorted({*topology.retiring_processes, *names})))
+    retiring_names = sorted({*topology.retiring_processes, *names})
+    updated = _place_data(replace(topology, retiring_processes=retiring_names))
+    if topology.requires_two_zones and updated.has_independent_zones and not updated.requires_two_zones:
+        inactive_stores = set(updated.retiring_stores).difference(retiring_names)
+        inactive_nodes = sorted({updated.processes[name].node for name in inactive_stores})
+        raise InputError(
+            f"without {', '.join(nodes)}, all active stores would be in one zone. "
+            f"Start or remove {', '.join(inactive_nodes)}, or add a node in another zone first."
+        )
+    return updated
 
 
 def update_activity(topology: Topology, responding: Collection[str], dead: Collection[str]) -> Topology:

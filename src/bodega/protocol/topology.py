@@ -113,13 +113,17 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
             2, self.blob_quorum_size
         )
 
+    @property
+    def has_independent_zones(self) -> bool:
+        """Tell whether the stores, active or inactive, are in three zones or more."""
+        names = set(self.get_process_names(ProcessRole.STORE)).difference(self.retiring_processes)
+        return len({self.processes[name].zone for name in names}) >= _MIN_INDEPENDENT_ZONE_COUNT
+
     @functools.cached_property
     def requires_two_zones(self) -> bool:
         """A zone of dead stores still counts. While a cluster grows from one zone, two must be active."""
-        names = set(self.get_process_names(ProcessRole.STORE)).difference(self.retiring_processes)
         return (
-            len({self.processes[name].zone for name in names}) >= _MIN_INDEPENDENT_ZONE_COUNT
-            and len({self.processes[name].zone for name in self.active_stores}) > 1
+            self.has_independent_zones and len({self.processes[name].zone for name in self.active_stores}) > 1
         )
 
     @functools.cached_property
