@@ -11,3 +11,6 @@ The processes exit at the EOF of a pipe from the audit, and hold the start lock 
 **Tests.** `tests/cluster/test_audit_copy.py`.
 
 **Cost.** The time of the copy, and free space for it plus 256 MiB; otherwise the audit refuses. The audit of a stopped cluster no longer repairs what it finds. A backup that was started, or audited by 0.3.0 or earlier, is still a fork.
+
+**Two regressions.** A model testing the fix ran `node remove` during an audit. It moved the data within the temporary copy and archived the real directories, so the cluster had no ledger afterwards.
+Other commands are now refused meanwhile, and save no topology (`test_other_commands_keep_no_change_of_the_temporary_copy`). And a data directory that was a dangling link was copied as empty (`test_dangling_data_symlink_is_a_finding`).

@@ -12,7 +12,9 @@ import pytest
 
 from bodega.cluster import audit
 from bodega.cluster.launcher import stop_cluster
+from bodega.cluster.nodes import remove_nodes
 from bodega.node.supervisor import _is_alive
+from bodega.protocol.errors import RequestRefusedError
 from bodega.runtime.disk import Disk
 from tests.cluster.commands import check_model, run_command, train_texts, wait_until
 from tests.cluster.test_audit import get_group_directory, run_audit
@@ -93,3 +95,28 @@ def test_lack_of_space_is_refused_and_an_unreadable_file_is_a_finding(stopped_cl
     with mock.patch.object(shutil, "copyfile", copy_readable_file):
         assert f"cannot copy {segment_path}: Input/output error" in run_audit(stopped_cluster, 1)["findings"]
     assert read_state_files(stopped_cluster) == expected_files
+
+
+def test_other_commands_keep_no_change_of_the_temporary_copy(start_new_cluster, monkeypatch):
+    cluster = start_new_cluster(node_count=4, tag_scheme="shared-key", shard_count=1)
+    stop_cluster(cluster)
+
+    async def run_other_commands(self, **options):
+        with pytest.raises(RequestRefusedError, match="`bodega audit` is checking"):
+            await remove_nodes(cluster, ["server-1"], 30, print)
+        async with cluster.connect_as_operator() as router:
+            topology = router.topology
+            router.update_topology(msgspec.structs.replace(topology, version=topology.version + 1))
+
+    monkeypatch.setattr(audit._Audit, "run", run_other_commands)
+    expected_files = read_state_files(cluster)
+    run_audit(cluster, 0)
+    assert read_state_files(cluster) == expected_files
+
+
+def test_dangling_data_symlink_is_a_finding(stopped_cluster, tmp_path):
+    store_directory = stopped_cluster.nodes_path / "server-2/data/server-2-store"
+    shutil.rmtree(store_directory)
+    store_directory.symlink_to(tmp_path / "unmounted")
+    findings = run_audit(stopped_cluster, 1)["findings"]
+    assert f"cannot copy {store_directory}: No such file or directory" in findings

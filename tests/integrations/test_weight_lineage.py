@@ -326,3 +326,29 @@ def test_local_critic_with_layer_norm_is_no_copy_of_the_model(task_and_cloned_bl
         batch.mark_trained()
     delta = {name: (tensor - state[name]).numpy() for name, tensor in model.state_dict().items()}
     assert (task.submit(delta) if is_delta else submit_weights(task, model)).record_count == 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=bodega.InputError, reason="K240: the critic counts as the model's copy"
+)
+def test_local_critic_may_start_as_a_copy_of_the_model(task_and_cloned_blocks):
+    task, model = task_and_cloned_blocks
+    critic = copy.deepcopy(model)
+    optimizer, critic_optimizer = (torch.optim.Adam(module.parameters()) for module in (model, critic))
+    for index, batch in enumerate(task.iter_batches(1, auto_mark=False)):
+        run_step(critic_optimizer if index % 2 else optimizer, torch.nn.Sequential(model, critic))
+        batch.mark_trained()
+    assert submit_weights(task, model).record_count == 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=bodega.InputError, reason="K240: only trainable parameters are checked"
+)
+def test_block_may_be_frozen_after_its_automatically_marked_steps(task_and_cloned_blocks):
+    task, model = task_and_cloned_blocks
+    optimizer = torch.optim.Adam(model.parameters())
+    for index, batch in enumerate(task.iter_batches(1)):
+        assert batch.texts
+        model.requires_grad_(False)[index // 2].requires_grad_(True)
+        run_step(optimizer, model)
+    assert submit_weights(task, model).record_count == 4

@@ -37,6 +37,9 @@ class AuditCopy(ClusterDirectory):
     def read_config(self) -> ClusterConfig:
         return self._config
 
+    def is_audit_running(self) -> bool:
+        return False  # The caller is that audit.
+
     def save_topology(self, topology: Topology) -> None:
         if topology.version > self._config.plan.topology.version:
             self._config = replace(self._config, plan=replace(self._config.plan, topology=topology))
@@ -93,7 +96,7 @@ class AuditCopy(ClusterDirectory):
 def _list_state_paths(node_directory: Path, process_name: str, errors: list[OSError]) -> list[Path]:
     control_path = layout.get_control_path(node_directory, process_name)
     paths = [control_path] if control_path.exists() else []
-    if (data_directory := layout.get_data_directory(node_directory, process_name)).exists():
+    if os.path.lexists(data_directory := layout.get_data_directory(node_directory, process_name)):
         for parent, directories, files in os.walk(data_directory, onerror=errors.append, followlinks=True):
             paths += [Path(parent, name) for name in directories + files]
     return paths

@@ -122,8 +122,25 @@ class ClusterDirectory:
         processes = list(filter(self.is_local, topology.processes.values()))
         return bool(processes) and not any(self.get_local_process(p).read_pid() for p in processes)
 
+    def is_audit_running(self) -> bool:
+        """Tell whether another command runs the processes on a temporary copy of their state."""
+        if not any(self.nodes_path.glob(str(layout.get_audit_directory(Path("*"), "*")))):
+            return False
+        descriptor = os.open(self.nodes_path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)  # The start lock.
+        except BlockingIOError:
+            return True
+        finally:
+            os.close(descriptor)
+        return False
+
     def check_started(self) -> None:
-        """Fail at once where a call to the ledger could only time out."""
+        """Fail at once where a call to the ledger could only time out, or would reach an audit's copy."""
+        if self.is_audit_running():
+            raise RequestRefusedError(
+                f"`bodega audit` is checking the stopped cluster in {self.path}; wait until it ends"
+            )
         if self.is_stopped():
             raise RequestRefusedError(f"the cluster is not running; run `bodega up {self.path} --detach`")
 
@@ -150,7 +167,8 @@ class ClusterDirectory:
             yield router
         finally:
             await router.close()
-            if router.topology.version > credentials.topology.version and not self.is_idle(router.topology):
+            is_newer = router.topology.version > credentials.topology.version
+            if is_newer and not self.is_audit_running() and not self.is_idle(router.topology):
                 self.save_topology(router.topology)
 
     @contextlib.contextmanager

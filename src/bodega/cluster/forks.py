@@ -52,8 +52,8 @@ def _describe_foreign_logs(topology: Topology, poll: StatusPoll) -> Iterator[tup
             name, status, _ = max(replicas, key=lambda replica: len(replica.status.foreign_peers))
             yield (
                 f"{group} has logs of different runs: on {name}, and on {', '.join(status.foreign_peers)}.",
-                "Stop each node whose data is not from this run, or is from a copy that was audited or "
-                "started. Move its whole data/ away, and start it.",
+                "Stop each node whose data is from another run, from before a restore, or from a copy "
+                "that was audited or started. Move its whole data/ away, and start it.",
             )
 
 

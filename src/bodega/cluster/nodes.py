@@ -143,6 +143,7 @@ async def remove_nodes(
 
     await retire_nodes(cluster, nodes)
     await _wait_for_move(cluster, have_left, timeout_seconds)
+    cluster.check_started()  # After `down`, an audit may have finished the move in its temporary copy.
     archived = [_archive_node_directory(cluster, node) for node in nodes]
     terminate_node_processes(filter(None, archived))
 
