@@ -365,6 +365,8 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K261: a deleted `client.lock` keeps other clients out](k261-deleted-lock-file.md)
 - [K262: `member revoke` succeeded in a stopped copy while another copy served](k262-revocation-in-a-stopped-copy.md)
 - [K263: `audit` passed a backup that lacked a store](k263-audit-misses-an-empty-store.md)
+- [K264: a second disk error just after a repair deleted acknowledged entries](k264-second-disk-error-after-recovery.md)
+- [K265: `node remove` could leave active stores in one of three zones](k265-removal-leaves-one-active-zone.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
