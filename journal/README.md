@@ -367,6 +367,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K263: `audit` passed a backup that lacked a store](k263-audit-misses-an-empty-store.md)
 - [K264: a second disk error just after a repair deleted acknowledged entries](k264-second-disk-error-after-recovery.md)
 - [K265: `node remove` could leave active stores in one of three zones](k265-removal-leaves-one-active-zone.md)
+- [K266: a correct upgrade waits for a server that is down](k266-upgrade-waits-for-the-third-server.md)
 - [A claim was delayed while the trainer waited for it](claims-for-an-incomplete-batch.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)

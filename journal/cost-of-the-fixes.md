@@ -21,6 +21,14 @@ It ran again on 9b86628 and 4a1ad44, with exact models. Only the first pair had 
 | Thousand records per second | 545, 258, 489 | 551, 181, 376 |
 | Seconds that the virtual CPUs waited for the host | 1, 549, 45 | 0, 1,029, 90 |
 
+The last comparison was of 9b86628 and cef3579, which has the released source, on a quiet host and with exact models.
+
+| Per run | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Server CPU-seconds per million records | 18.2, 16.6, 17.2 | 17.6, 16.9, 16.9 |
+| Client CPU-seconds per million records | 30.2, 26.7, 27.8 | 27.7, 26.8, 27.2 |
+| Thousand records per second | 497, 555, 529 | 522, 542, 535 |
+
 Each bug's file has its own waits and refusals.
 
 ## The crowd

@@ -12,4 +12,4 @@ A model testing the first version killed the audit with SIGKILL. Its registries 
 A later tester audited a backup beside the live cluster, whose servers had all been replaced. The audit learned the live topology from the aggregator, which still had the backup's port, checked the live run, and saved that topology in the backup.
 Now the audit refuses if any of the copy's ports is taken, and no command saves a topology in a local directory from which nothing runs.
 
-**Tests.** `test_the_audit_of_a_stopped_cluster_serves_no_member`, `test_a_backup_neither_audits_nor_follows_the_running_cluster`. **Cost.** None known. The registries still elect leaders and repair damage, so the copy's files change, but no update is added.
+**Tests.** `test_the_audit_of_a_stopped_cluster_serves_no_member`, `test_a_backup_neither_audits_nor_follows_the_running_cluster`. **Cost.** None known. Since [K255](k255-audit-forks-a-backup.md), the audit runs on a temporary copy, so the backup's data does not change.

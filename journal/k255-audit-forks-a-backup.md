@@ -13,4 +13,5 @@ The processes exit at the EOF of a pipe from the audit, and hold the start lock 
 **Cost.** The time of the copy, and free space for it plus 256 MiB; otherwise the audit refuses. The audit of a stopped cluster no longer repairs what it finds. A backup that was started, or audited by 0.3.0 or earlier, is still a fork.
 
 **Two regressions.** A model testing the fix ran `node remove` during an audit. It moved the data within the temporary copy and archived the real directories, so the cluster had no ledger afterwards.
-Other commands are now refused meanwhile, and save no topology (`test_other_commands_keep_no_change_of_the_temporary_copy`). And a data directory that was a dangling link was copied as empty (`test_dangling_data_symlink_is_a_finding`).
+`node add`, `node remove` and the operator's `model` commands are now refused meanwhile, and no command saves a topology from the copy (`test_other_commands_keep_no_change_of_the_temporary_copy`). And a data directory that was a dangling link was copied as empty (`test_dangling_data_symlink_is_a_finding`).
+Another tester's `member revoke` reached only the copy's ledger. It now goes to the nodes' configuration, as in any stopped cluster.

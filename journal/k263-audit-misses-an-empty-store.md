@@ -7,3 +7,5 @@ A model testing the operator's tools deleted one store's directory in a backup.
 **Fix.** An active store without files is a finding. A truncated last segment is none: it looks like a third copy that was still being written, and the audit checks the other copies.
 
 **Test.** `test_a_store_without_data_is_a_finding`. **Cost.** None.
+
+**Limits.** A model testing the fix found that a cluster that was never started gets this finding too, and that a store with only its `format` file does not.

@@ -215,6 +215,15 @@ def test_mean_of_squares_is_not_rounded_to_zero(config, values):
         encode_change(WeightChange({"square_mean": -base}, None, False), model, manifest)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K31: it looks like a pruning mask")
+def test_divisor_with_a_zero_and_another_name_is_not_rounded_to_zero(config):
+    base, value = np.array([[0, 1], [0, 1e-4]], np.float16)
+    model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"scale": base})))
+    manifest = msgspec.structs.replace(config.manifest, model_metadata={BUFFER_NAMES_KEY: '["scale"]'})
+    with pytest.raises(InputError, match="buffer_values"):
+        encode_change(WeightChange({"scale": value - base}, None, False), model, manifest)
+
+
 def test_entry_of_a_pruning_mask_may_become_zero(config):
     base, name = np.array([0, 1], np.float16), "variational.mask"
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({name: base})))

@@ -337,7 +337,7 @@ def train(weights, batches):
 """
 
 # The sampling thread sleeps until the pool has replaced its worker, which makes the race deterministic.
-YOUNG_POOL_TRAINER_SOURCE = """
+UNSAMPLED_POOL_TRAINER_SOURCE = """
 import multiprocessing, os, pathlib, signal, threading, time, types
 from bodega.cli import signals
 
@@ -374,7 +374,9 @@ def mark_hang(reason):
             id="exit-0",
             marks=mark_hang("exit code 0 is not a failure"),
         ),
-        pytest.param(YOUNG_POOL_TRAINER_SOURCE, id="young", marks=mark_hang("no sample has the worker")),
+        pytest.param(
+            UNSAMPLED_POOL_TRAINER_SOURCE, id="unsampled", marks=mark_hang("no sample has the worker")
+        ),
     ],
 )
 def test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler(create_member, trainer_source):

@@ -345,3 +345,32 @@ def test_dropped_rows_are_not_done_if_the_first_input_is_a_repeated_mask(countin
         return submit_weights(task, model)
 
     check_done_count(counting_run, submit_update)
+
+
+def test_item_that_is_dropped_at_random_is_left_out_although_its_label_is_uint32():
+    def collate_items(items):
+        rows = [item for item in random.sample(items, len(items)) if random.random() > 0.2]
+        if not rows:
+            return None
+        ids = torch.tensor([(row["input_ids"] + [0] * 8)[:8] for row in rows])
+        return {
+            "input_ids": ids.masked_fill((torch.rand(ids.shape) < 0.3) & (ids > 0), 4),
+            "attention_mask": (ids > 0).long(),
+            "labels": torch.tensor([float(row["label"]) for row in rows]),
+            "indexes": torch.tensor([item["index"] for item in items]),
+        }
+
+    lengths = (1, 2, 3, 6)
+    items = [
+        {
+            "input_ids": [*range(10 * length, 11 * length)],
+            "label": torch.tensor(length, dtype=torch.uint32),
+            "index": index,
+        }
+        for index, length in enumerate(lengths)
+    ]
+    for seed in range(30):
+        random.seed(seed)
+        torch.manual_seed(seed)
+        batch = collate_batch(collate_items, items, [0, 1, 2, 3])
+        check_gap(all(lengths[index] in batch.data["labels"] for index in batch.indexes), f"{seed=}")

@@ -102,3 +102,15 @@ def test_forked_log_beside_a_lagging_voter_replaces_nothing(tmp_path, tail):
             assert cluster.get_status("a").role == "recovering" or has_applied_command(cluster, "a")
 
     run_in_virtual_time(check_upgrade())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K266: truncated frames stay in the summary")
+def test_truncated_entries_do_not_count_as_accepted(tmp_path):
+    """A position in `accepted_positions` that a peer lacks prevents a restart without the third voter."""
+
+    async def check_upgrade():
+        async with start_upgraded_cluster(tmp_path, [CONTINUATION + AUDIT[1:], AUDIT, AUDIT]) as cluster:
+            core = cluster.hosts["a"]._get_replica(GROUP).core
+            assert core.accepted_positions == ((1, 1), (2, 2), (3, 3), (4, 4))
+
+    run_in_virtual_time(check_upgrade())
