@@ -45,3 +45,17 @@ Each bug's file has its own waits and refusals.
 | Join: submission, p99, in seconds | 1.25, 1.31, 1.06 | 0.83, 0.82, 0.84 |
 
 Training costs the same, but a mass join registers 38% more slowly. Which fix causes that has not been traced.
+
+It ran again on 9b86628 and ea73fa9, which has the released source, on a quiet host and without a violation.
+
+| Per run | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Server cores for training and tagging | 3.71, 3.69, 3.79 | 3.94, 3.92, 3.92 |
+| Server cores for training alone | 1.12, 1.20, 1.13 | 1.21, 1.13, 1.14 |
+| Submission, p99, in seconds | 0.61, 0.61, 0.61 | 0.62, 0.64, 0.64 |
+| Urgent claim, p99, in milliseconds | 35, 33, 24 | 71, 26, 25 |
+| Join: million tags registered per second | 5.2, 5.7, 6.7 | 4.3, 3.7, 3.7 |
+| Join: first batch, p99, in seconds | 4.7, 2.7, 4.1 | 6.1, 7.6, 8.0 |
+| Join: submission, p99, in seconds | 1.20, 1.04, 0.96 | 1.08, 0.91, 0.83 |
+
+Here training with tagging costs the servers 6% more, and the join registers 34% more slowly.
