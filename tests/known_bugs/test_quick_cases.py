@@ -1,11 +1,7 @@
 """Open bugs that need no namespaces. README.md lists them all."""
 
-import contextlib
-
 import pytest
 
-from bodega import InputError
-from bodega.client.sources.source import iter_texts
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.tags import decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
@@ -28,11 +24,3 @@ async def test_claims_hide_the_order_of_the_source(harness):
         for claim in harness.list_requests(client, ClaimTags)
     )
     assert max(first_indexes) > min(last_indexes)
-
-
-@expect_failure("K50: an unquoted file that is also valid quoted CSV is read as quoted")
-def test_unquoted_rows_of_one_column_are_not_merged(tmp_path):
-    texts = ['"It begins here', 'and ends here"']
-    (tmp_path / "records.csv").write_text("\n".join(["text", *texts, ""]))
-    with contextlib.suppress(InputError):
-        assert list(iter_texts([tmp_path / "records.csv"])) == texts

@@ -75,7 +75,7 @@ def test_a_format_that_the_extension_requires_does_not_settle_the_dialect(tmp_pa
     ("data", "expected_texts"),
     [
         (b'id,text\n1,"a"\n2,b\n', ["a", "b"]),
-        (b'text\n"a\nb"\nc\n', ["a\nb", "c"]),
+        (b'text\r\n"a\nb"\r\nc\r\n', ["a\nb", "c"]),
         (b'id,text\n1,"a\nb, c"\n2,"d\ne, f"\n', ["a\nb, c", "d\ne, f"]),
         (b'id,text\n1,5" disk\n2,"a, b"\n3,"c"\n', ['5" disk', "a, b", "c"]),
         (b'id\ttext\n1\t"a, b"\n2\tc d\n3\t""\n', ["a, b", "c d", ""]),
@@ -137,5 +137,23 @@ def test_both_contents_of_a_byte_identical_file_can_be_read(tmp_path):
     csv.writer(buffer, lineterminator="\n").writerows([["text"], [quoted_text]])
     assert buffer.getvalue() == "\n".join(["text", *unquoted_texts, ""])
     path, data = tmp_path / "a.csv", buffer.getvalue().encode()
-    assert read_texts(path, data) == [quoted_text]
+    with pytest.raises(InputError, match=r"a\.csv:2: a quoted value spans lines.*tsv-unquoted.*--format csv"):
+        read_texts(path, data)
+    assert read_texts(path, data, format="csv") == [quoted_text]
     assert read_texts(path, data, format="tsv-unquoted") == unquoted_texts
+
+
+@pytest.mark.parametrize(
+    ("texts", "terminator"),
+    [
+        (["one\ntwo", "three"], "\r\n"),
+        (["one\ntwo", "three\nfour"], "\n"),
+        (["one\ntwo", "three", "four, five"], "\n"),
+        (["one\ntwo\nthree, four", "five"], "\n"),
+        (['one\n"two"', "three"], "\n"),
+    ],
+)
+def test_one_column_of_multiline_texts_is_read_if_its_writer_evidently_quotes(tmp_path, texts, terminator):
+    buffer = io.StringIO()
+    csv.writer(buffer, lineterminator=terminator).writerows([["text"], *([text] for text in texts)])
+    assert read_texts(tmp_path / "a.csv", buffer.getvalue().encode()) == texts

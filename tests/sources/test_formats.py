@@ -123,7 +123,7 @@ def test_one_batch_can_mix_formats(tmp_path):
         ("a.csv", b"", {}, []),
         ("a.csv", b"text\na\rb\r\rc\n\rd\r\ne\r", {}, ["a\rb\r\rc", "\rd", "e"]),
         ("a.csv", b"id,text\r\r\n1,a\r\r\n2,b\r\r\n", {}, ["a", "b"]),
-        ("a.csv", b'text\n\n""\ntext\n"a,b"\n', {}, ["", "text", "a,b"]),
+        ("a.csv", b'text\n\n""\ntext\n"a,b"\n', {"format": "csv"}, ["", "text", "a,b"]),
         ("a.csv", b'id, text\r1, NA\r2, "a, b"\r', {}, ["NA", "a, b"]),
         ("a.csv", b"text\n" + b"x" * 200_000, {}, ["x" * 200_000]),
         ("a.tsv", b'id\ttext\n1\t"a" b\n2\t"c"\n', {"format": "tsv-unquoted"}, ['"a" b', '"c"']),

@@ -6,7 +6,8 @@ import msgspec
 
 # Of the rules that take a record's identity from a file. A run keeps the version that it was created with.
 # Version 2 parses the JSON type of Parquet and Arrow.
-IDENTITY_VERSION = 2
+# Version 3 removes the byte-order marks of appended parts.
+IDENTITY_VERSION = 3
 _IDENTITY_SEPARATOR = "+identity."
 
 

@@ -7,6 +7,12 @@ from functools import partial
 from itertools import chain
 from typing import Any, TextIO
 
+from bodega.client.sources.appended_parts import (
+    BYTE_ORDER_MARK,
+    MARK_REMOVAL_IDENTITY_VERSION,
+    RETAINED_MARK_REASON,
+    HeaderDetector,
+)
 from bodega.client.sources.file_content import FileContent
 from bodega.client.sources.identity import InvalidRecordError, find_field
 from bodega.client.sources.options import SourceFormat, SourceOptions
@@ -35,16 +41,19 @@ _BACKSLASH_HINT = (
 )
 
 
-def read_delimited(content: FileContent, options: SourceOptions) -> Iterator[PayloadBlock]:
+def read_delimited(
+    content: FileContent, options: SourceOptions, identity_version: int
+) -> Iterator[PayloadBlock]:
     # The csv module has only a process-wide limit, 128 KiB by default.
     csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_BYTES))
-    return encode_rows(_TableReader(content, options).iter_records())
+    return encode_rows(_TableReader(content, options).iter_records(identity_version))
 
 
 class _LineReader:
     """Unless the first line ends with a lone CR, a lone CR is text: pandas writes it without quotes.
 
     The csv module would end the row there, so it is given a placeholder.
+    Byte-order marks are removed from the first line of a row. Inside a quoted value they are text.
     """
 
     def __init__(self, stream: TextIO, is_last_line_cut: Callable[[], bool]) -> None:
@@ -54,6 +63,8 @@ class _LineReader:
         self.has_backslash_quote = False
         self.has_quote_or_backslash = False
         self.is_exhausted = False
+        self.row_line_number = 1  # Where the next row starts. The caller advances it.
+        self.marked_line_number = 0  # Of the last row that followed a byte-order mark.
 
     def __iter__(self) -> Iterator[str]:
         is_cr_text = False
@@ -66,6 +77,8 @@ class _LineReader:
                 raise InvalidFileError(line_number, OVERSIZED_REASON)
             if line[-1] != "\n" and (is_cr_text or line[-1] != "\r") and self._is_last_line_cut():
                 break
+            if line[0] == BYTE_ORDER_MARK and line_number == self.row_line_number:
+                line, self.marked_line_number = line.lstrip(BYTE_ORDER_MARK), line_number
             if '"' in line or "\\" in line:
                 self.has_quote_or_backslash = True
                 if "\\" in line and '\\"' in line:
@@ -91,18 +104,16 @@ class _TableReader:
         stream = open_text(content.open_stream(is_lookahead=is_lookahead), options, newline="")
         self._line_reader = _LineReader(stream, lambda: content.is_last_line_cut(options))
         self._lines = iter(self._line_reader)
-        self._header_line_number = 1
         self._paths_by_index: dict[int, str] = {}
         source_format = content.source_file.format
         delimiters, header_line = _DELIMITERS[source_format], ""
-        for first_line in self._lines:
-            header_line = first_line.removeprefix("\ufeff")
+        for header_line in self._lines:
             if declaration := _DELIMITER_DECLARATION.fullmatch(header_line):
                 delimiters = declaration[1]
             elif header_line.strip(delimiters + " \r\n"):
                 self._lines = chain([header_line], self._lines)
                 break
-            self._header_line_number += 1
+            self._line_reader.row_line_number += 1
         delimiter = _select_delimiter(header_line, delimiters, options.field_paths)
         is_padded = 0 < header_line.count(delimiter) == header_line.count(delimiter + " ")
         self._dialect = Dialect(delimiter, source_format is not SourceFormat.UNQUOTED_TSV, is_padded)
@@ -116,10 +127,10 @@ class _TableReader:
             strict=True,
         )
 
-    def iter_records(self) -> Iterator[NumberedRow]:
+    def iter_records(self, identity_version: int) -> Iterator[NumberedRow]:
         line_reader, paths = self._line_reader, self._options.field_paths
         reader = self._create_reader(self._lines)
-        line = first_line = self._header_line_number
+        line = first_line = line_reader.row_line_number
         try:
             if (header := next(reader, None)) is None:
                 return
@@ -129,10 +140,12 @@ class _TableReader:
                 [paths_by_index.get(index, name) for index, name in enumerate(header)]
             )
             field_count = len(header)
-            marked_header = ["\ufeff" + header[0], *header[1:]]
-            header_texts = (header[text_index], marked_header[text_index])
-            line = first_line + reader.line_num
+            line = line_reader.row_line_number = first_line + reader.line_num
             is_checked, has_several_fields = self._content.source_file.is_dialect_declared, len(paths) > 1
+            headers = HeaderDetector(header, text_index, None if is_checked else self._describe_declaration())
+            max_name_length = max(HeaderDetector.MAX_NAME_LENGTH, *map(len, header))
+            rejects_marked_rows = identity_version < MARK_REMOVAL_IDENTITY_VERSION and 0 in paths_by_index
+            previous_record: list[str] = []
             for values in reader:
                 # The rows before this condition holds are the same in every dialect.
                 if not is_checked and (line_reader.has_quote_or_backslash or has_several_fields):
@@ -142,19 +155,31 @@ class _TableReader:
                     line_reader.has_placeholder = False
                     values = [value.replace(_CR_PLACEHOLDER, "\r") for value in values]
                 text = values[text_index] if len(values) == field_count else None
-                if text and text not in header_texts and not text.isspace():
+                follows_mark = line == line_reader.marked_line_number
+                if (
+                    text
+                    and not follows_mark
+                    and not text.isspace()
+                    and (len(text) > max_name_length or not _may_start_part(values, headers.text_name))
+                ):
                     # Passing `strict` costs 0.2 us per row, and the lengths are known to be equal.
                     yield line, dict(zip(field_names, values))  # noqa: B905
+                    previous_record = values
                 elif not values or (field_count > 1 and not "".join(values).strip()):
                     pass  # A blank line, or a spreadsheet's empty row.
+                elif reason := headers.check_row(line, values, previous_record, follows_mark=follows_mark):
+                    yield line, reason
+                elif _DELIMITER_DECLARATION.fullmatch(self._dialect.delimiter.join(values)):
+                    yield line, "the row is the `sep=` line of an appended table"
                 elif text is None:
                     reason = _describe_field_count(len(values), field_count, self._dialect.delimiter)
                     yield line, f"{reason}; {_BACKSLASH_HINT}" if line_reader.has_backslash_quote else reason
-                elif field_count > 1 and values in (header, marked_header):
-                    yield line, "the row repeats the header; pass concatenated files separately"
+                elif follows_mark and rejects_marked_rows:
+                    yield line, RETAINED_MARK_REASON
                 else:
                     yield line, dict(zip(field_names, values, strict=True))
-                line = first_line + reader.line_num
+                    previous_record = values
+                line = line_reader.row_line_number = first_line + reader.line_num
         except InvalidRecordError as error:
             raise InvalidFileError(line, f"the first row must be a header, but {error}") from None
         except csv.Error as error:
@@ -168,11 +193,11 @@ class _TableReader:
             source_lines.append(text)
             return text
 
-        line = self._header_line_number
+        line = self._line_reader.row_line_number
         try:
             for values in self._create_reader(map(record_line, self._lines)):
                 yield TableRow(line, values, source_lines)
-                line += len(source_lines)
+                line = self._line_reader.row_line_number = line + len(source_lines)
                 source_lines = []
         except csv.Error as error:
             self._raise_unless_growing(line, error)
@@ -200,13 +225,20 @@ class _TableReader:
         """Name all of them at once, since declaring the format settles all of them."""
         if not (ambiguities := self._find_ambiguities(self._dialect)):
             return
+        reasons = "; also, ".join(ambiguity.description for ambiguity in ambiguities)
+        raise InvalidFileError(ambiguities[0].line, f"{reasons}; otherwise {self._describe_declaration()}")
+
+    def _describe_declaration(self) -> str:
         source_format = self._content.source_file.format
         extension = "csv" if source_format is SourceFormat.CSV else "tsv"
         renaming = f"give the file the extension .{extension} and " if self._options.format else ""
-        reasons = "; also, ".join(ambiguity.description for ambiguity in ambiguities)
-        raise InvalidFileError(
-            ambiguities[0].line, f"{reasons}; otherwise {renaming}pass --format {source_format}"
-        )
+        return f"{renaming}pass --format {source_format}"
+
+
+def _may_start_part(values: list[str], text_name: str) -> bool:
+    """A cheap test that passes every header with the column `text_name`, and every `sep=` line."""
+    row = "".join(values)
+    return text_name in row.casefold() or "sep=" in row
 
 
 def _find_column(header: list[str], path: str) -> int:

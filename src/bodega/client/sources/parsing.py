@@ -126,7 +126,7 @@ def _parse_file(
     if source_file.format in JSON_FORMATS:
         return read_json(content, options)
     if source_file.format is SourceFormat.TEXT_LINES:
-        return read_text_lines(content, options)
+        return read_text_lines(content, options, identity_version)
     if source_file.format is SourceFormat.TEXT_FILE:
         return read_text_file(content, options)
-    return read_delimited(content, options)
+    return read_delimited(content, options, identity_version)

@@ -105,6 +105,8 @@ class _QuotingCheck:
         is_regular = not (self._has_bare_quote or self._has_malformed_row)
         if not self._are_lines_rows(row.source_lines):
             self._has_necessary_quoting, self.is_settled = True, is_regular
+        elif is_regular and self._field_count == 1 and _shows_quoting_writer(row, self._dialect.delimiter):
+            self.is_settled = True
         elif len(row.source_lines) > 1:
             for index in quoted_values:
                 self._merged_lines.setdefault(index, row.line)
@@ -135,10 +137,8 @@ class _QuotingCheck:
         def is_column_quoted(index: int) -> bool:
             return index in self._always_quoted_indexes and not self._has_bare_quote
 
-        # Any line of a text looks like a row of one column, so that alone says nothing against RFC 4180.
-        can_merge = self._field_count > 1 or self._is_dump or self._has_bare_quote or self._has_malformed_row
         for index, line in self._merged_lines.items():
-            if can_merge and not (is_column_quoted(index) and self._row_count > 1):
+            if not (is_column_quoted(index) and self._row_count > 1):
                 return Ambiguity(
                     line, f"a quoted value spans lines that also look like rows; {UNQUOTED_HINT}"
                 )
@@ -150,6 +150,18 @@ class _QuotingCheck:
                 reason = "a value is in quotation marks, but similar values are not quoted"
                 return Ambiguity(line, f"{reason}; {UNQUOTED_HINT}")
         return None
+
+
+def _shows_quoting_writer(row: TableRow, delimiter: str) -> bool:
+    """Any line of a text looks like a row of one column, so a value of several lines needs other evidence.
+
+    That is a doubled quotation mark, a delimiter that needs the quoting, or a line break that differs from
+    the row's terminator.
+    """
+    if delimiter in _DUMP_DELIMITERS:
+        return False
+    is_crlf = {line.endswith("\r\n") for line in row.source_lines if line.endswith("\n")}
+    return '"' in row.values[0] or delimiter in row.values[0] or len(is_crlf) > 1
 
 
 class _EscapeCheck:

@@ -1,0 +1,38 @@
+# Concatenated files
+
+**Problem.** Two files as users really make them gave wrong records. Appending to a CSV file with `utf-8-sig` puts a byte-order mark before each part, which stayed in the text of the
+first column: that record got a tag of its own, and was trained beside another member's clean copy. And after a second header with reordered columns, ids were trained as texts.
+
+**The other formats.** JSON Lines already ignored a mark at the start of any line, and concatenated arrays, Parquet files and indented objects with marks were refused. Plain text removed one
+mark per line, so an empty part, which leaves two, had the same fault as CSV. A mark before a quoted value also hid the quotation mark from the CSV parser.
+
+## Marks
+
+They are removed from a row's first line before the parser sees it. Removing them from the parsed value is too late for a quoted one, and removing them from every line would change a
+multi-line text that has one.
+
+In an existing run, the record may be done under its tag with the mark, so the fix would train it again.
+
+| Option for an existing run | Result |
+|---|---|
+| Remove the mark | Trains a done record again |
+| Keep the mark | Trains it beside a clean copy, as before |
+| Call the record invalid (chosen) | No harm. The member knows whether the file has been trained: if so it skips the record, and otherwise it removes the mark. |
+
+New runs have identity version 3, which members of 0.4.0 refuse. A manifest field that they ignore would have let them in, but each of them would then have trained such records
+once before its upgrade and once after it.
+
+## Headers
+
+"A row that has the name of the text column" would refuse every chat log with a column `type` whose value is `text`. So there are three levels:
+
+| Row that names the text column and has no number | Result |
+|---|---|
+| The first header again, in any case | An invalid record, which `skip_invalid` skips |
+| All of its names are in the first header, or the reverse | Always an error, since the rows after it would be misread |
+| It shares another name, follows a mark, has a word where the previous record had a number, or is the only column | Refused, unless the format is declared |
+
+Still unnoticed: a header without a mark that shares only the text column's name, in a table without numbers, and one that shares no name. They are valid rows of the first table.
+
+**Cost.** Rows whose text has at most 64 characters are searched for the column's name. Parsing a million such rows took 2.08-2.38 CPU-s against 1.77-2.01, and a million of 330
+characters 3.43-4.15 against 3.51-4.11 (three alternating runs each, on busy cores).

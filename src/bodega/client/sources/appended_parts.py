@@ -1,0 +1,67 @@
+"""Recognizes where one part of a concatenated text file ends and the next begins.
+
+Each part may start with a byte-order mark of its own, and each part of a table with a header.
+"""
+
+import re
+from collections.abc import Sequence
+
+from bodega.client.sources.streams import InvalidFileError
+
+BYTE_ORDER_MARK = "\ufeff"
+# Earlier identity versions kept some marks in the text. Removing them in such a run would give a record
+# that is already done a second tag, so the record is invalid there.
+MARK_REMOVAL_IDENTITY_VERSION = 3
+RETAINED_MARK_REASON = (
+    "the record follows a byte-order mark, which the release that created this run tagged as text; skip the "
+    "record if this file has already been trained in the run, and otherwise remove the mark"
+)
+
+_SEPARATE_FILES_HINT = "pass concatenated files separately"
+_DELIMITER = re.compile(r"[,;\t|]")
+
+
+class HeaderDetector:
+    """Finds the later headers of a table. The rows after one may have other columns than `header`."""
+
+    MAX_NAME_LENGTH = 64  # A row whose selected value is longer is data.
+
+    def __init__(self, header: Sequence[str], text_index: int, declaration_hint: str | None) -> None:
+        """`declaration_hint` is None if the format is declared, which makes a doubtful row a record."""
+        self.text_name = _normalize_name(header[text_index])
+        self._header = [name.casefold() for name in header]
+        self._names = set(map(_normalize_name, header))
+        self._declaration_hint = declaration_hint
+
+    def check_row(
+        self, line: int, values: list[str], previous_record: list[str], *, follows_mark: bool
+    ) -> str | None:
+        """Return the reason to reject a repetition of the header, and raise for a different header."""
+        is_repetition = [value.casefold() for value in values] == self._header
+        if is_repetition and (len(values) > 1 or follows_mark):
+            return f"the row repeats the header; {_SEPARATE_FILES_HINT}"
+        if len(values) != len(self._header):  # The part may have another delimiter.
+            values = _DELIMITER.split(",".join(values))
+        names = set(map(_normalize_name, values))
+        if self.text_name not in names or any(name[:1].isdigit() for name in names - self._names):
+            return None
+        shared_count = len(names & self._names)
+        if shared_count > 1 and shared_count in (len(values), len(self._names)):
+            raise InvalidFileError(
+                line, f"the row is a header that differs from the first one; {_SEPARATE_FILES_HINT}"
+            )
+        replaces_number = any(
+            previous_value[:1].isdigit() and value[:1].isalpha()
+            for previous_value, value in zip(previous_record, values, strict=False)
+        )
+        if self._declaration_hint and (is_repetition or follows_mark or replaces_number or shared_count > 1):
+            raise InvalidFileError(
+                line,
+                f"the row could be a second header; if so, {_SEPARATE_FILES_HINT}; "
+                f"otherwise {self._declaration_hint}",
+            )
+        return None
+
+
+def _normalize_name(name: str) -> str:
+    return name.strip(' \t"').casefold()

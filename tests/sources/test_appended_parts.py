@@ -1,0 +1,100 @@
+"""A concatenated file gives the records of its parts, or is refused at the line where a part begins."""
+
+import gzip
+import json
+
+import pytest
+
+from bodega.client.sources.options import SourceOptions
+from bodega.client.sources.records import ScanProgress, SourcePosition
+from bodega.client.sources.source import open_source
+from bodega.protocol.errors import InputError
+from bodega.protocol.manifest import Normalization
+from tests.sources.test_formats import read_texts
+
+TEXTS = ["first", "second, with a comma", "third", "fourth"]
+PARTS = {
+    "a.csv": ["text,id\n", "first,1\n", '"second, with a comma",2\n', "", "third,3\n", "\nfourth,4\n", ""],
+    "last.csv": ["id,text\n1,first\n", '"2,0","second, with a comma"\n', "", "3,third\n4,fourth\n"],
+    "single.csv": ["", "text\nfirst\n", '"second, with a comma"\n', "", "third\nfourth\n", ""],
+    "a.tsv": ["text\tid\n", *(f"{text}\t1\r\n" for text in TEXTS)],
+    "a.txt": ["", "first\n", "second, with a comma\n", "", "third\r\nfourth\r\n", ""],
+    "a.jsonl": [*(json.dumps({"text": text}) + "\n" for text in TEXTS), ""],
+}
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("name", PARTS)
+def test_the_byte_order_mark_of_each_part_is_removed(tmp_path, name, encoding):
+    parts = [part.encode(encoding) for part in PARTS[name]]
+    options = {"encoding": encoding.removesuffix("-sig")}
+    assert read_texts(tmp_path / name, b"".join(parts), **options) == TEXTS
+    assert read_texts(tmp_path / f"{name}.gz", b"".join(map(gzip.compress, parts)), **options) == TEXTS
+
+
+def test_a_mark_inside_a_value_is_text(tmp_path):
+    data = 'text,id\n"\ufeffa\n\ufeffb",1\nc\ufeffd,2\n'.encode()
+    assert read_texts(tmp_path / "a.csv", data) == ["\ufeffa\n\ufeffb", "c\ufeffd"]
+
+
+def read_texts_of_earlier_run(path, content, **options):
+    path.write_text(content)
+    source = open_source(path, SourceOptions(**options), Normalization.LINES, identity_version=2)
+    blocks = source.iter_blocks(SourcePosition(0, 0), ScanProgress())
+    return [text.decode() for block in blocks for text in block.texts]
+
+
+@pytest.mark.parametrize(
+    ("name", "content"), [("a.csv", "text,id\na,1\n\ufeffb,2\nc,3\n"), ("a.txt", "\na\n\ufeff\ufeffb\nc\n")]
+)
+def test_an_earlier_run_gives_no_record_a_second_tag(tmp_path, name, content):
+    with pytest.raises(InputError, match=r":3: the record follows a byte-order mark"):
+        read_texts_of_earlier_run(tmp_path / name, content)
+    assert read_texts_of_earlier_run(tmp_path / name, content, skip_invalid=True) == ["a", "c"]
+
+
+@pytest.mark.parametrize(
+    ("name", "content"), [("a.csv", "\ufeffid,text\n1,a\n\ufeff2,b\n"), ("a.txt", "\ufeffa\n\ufeffb\n")]
+)
+def test_an_earlier_run_accepts_marks_that_never_changed_a_tag(tmp_path, name, content):
+    assert read_texts_of_earlier_run(tmp_path / name, content) == ["a", "b"]
+
+
+@pytest.mark.parametrize("options", [{}, {"skip_invalid": True, "format": "csv"}])
+@pytest.mark.parametrize(
+    "header", ["text,id", '\ufeff"Text","ID"', "id, text", "id;text", "text\tid", "text,year,id"]
+)
+def test_a_different_second_header_is_always_refused(tmp_path, header, options):
+    with pytest.raises(InputError, match=r"a\.csv:3: the row is a header that differs"):
+        read_texts(tmp_path / "a.csv", f"id,text\n1,a\n{header}\nb,2\n".encode(), **options)
+
+
+@pytest.mark.parametrize("header", ["id,text", "ID,Text", '\ufeff"id","text"', "\ufeffsep=,\nid,text"])
+def test_a_repeated_header_is_an_invalid_record(tmp_path, header):
+    path, data = tmp_path / "a.csv", f"id,text\n1,a\n{header}\n2,b\n".encode()
+    with pytest.raises(InputError, match=r"a\.csv:3: the row"):
+        read_texts(path, data)
+    assert read_texts(path, data, skip_invalid=True) == ["a", "b"]
+
+
+@pytest.mark.parametrize(
+    ("content", "texts"),
+    [
+        ("text\na\ntext\n", ["a", "text"]),
+        ("id,text\n1,a\n\ufefftext,year\n", ["a", "year"]),
+        ("id,text\n1,a\ntext,year\n", ["a", "year"]),
+        ("id,text\n1,a\nnumber,text\n", ["a", "text"]),
+        ("key,text,year\nx,a,1900\ntext,title,year\n", ["a", "title"]),
+    ],
+)
+def test_a_possible_header_is_a_record_only_if_the_format_is_declared(tmp_path, content, texts):
+    with pytest.raises(InputError, match=r"a\.csv:3: the row could be a second header.*--format csv"):
+        read_texts(tmp_path / "a.csv", content.encode())
+    assert read_texts(tmp_path / "a.csv", content.encode(), format="csv") == texts
+
+
+def test_values_that_equal_column_names_are_records(tmp_path):
+    data = "id,type,text\n1,text,hello\n2,text,id\n\ufeff3,text,text\n,text,last\n".encode()
+    assert read_texts(tmp_path / "a.csv", data) == ["hello", "id", "text", "last"]
+    data = b"type,text\nimage,a cat\ntext,hello\ntext,text\n"
+    assert read_texts(tmp_path / "a.csv", data) == ["a cat", "hello", "text"]
