@@ -1,4 +1,4 @@
-"""Runs the examples of docs/integrations.md as they are written, outside the checkout."""
+"""Runs the examples of the integrations' pages as they are written, outside the checkout."""
 
 import gzip
 import json
@@ -20,6 +20,7 @@ from bodega.cluster.launcher import stop_cluster
 from tests.cluster.commands import wait_until
 from tests.integrations.extras import REPOSITORY_PATH, require_modules, require_node_client
 
+PAGE_NAMES = ("integrations.md", "huggingface.md")
 TEXTS = [f"Record number {index}." for index in range(60)]
 
 pytestmark = pytest.mark.timeout(420)
@@ -41,8 +42,8 @@ def write_records(path, texts):
 
 
 def read_code_blocks(heading, *languages):
-    page = (REPOSITORY_PATH / "docs" / "integrations.md").read_text()
-    section = re.search(rf"^## {heading}\n(.*?)(?=^##+ |\Z)", page, re.DOTALL | re.MULTILINE)[1]
+    pages = "".join((REPOSITORY_PATH / "docs" / name).read_text() for name in PAGE_NAMES)
+    section = re.search(rf"^## {heading}\n(.*?)(?=^##+ |\Z)", pages, re.DOTALL | re.MULTILINE)[1]
     blocks = re.findall(r"^```(\w+)\n(.*?)^```", section, re.DOTALL | re.MULTILINE)
     return [code for language, code in blocks if language in languages]
 
@@ -105,7 +106,7 @@ def test_pytorch_section():
 
 def test_hugging_face_section():
     create_tiny_model()
-    trained = check_trained_model(run_section("Hugging Face"), "adapter/adapter_model.safetensors")
+    trained = check_trained_model(run_section("Trainer"), "adapter/adapter_model.safetensors")
     assert all("lora_" in name for name in trained)
 
 
