@@ -60,7 +60,7 @@ test-lowest: $(INSTALLED)
 test-latest:
 	rm -rf .venv-latest
 	$(PYTHON) -m venv .venv-latest
-	.venv-latest/bin/pip install --quiet --disable-pip-version-check '.[huggingface]' \
+	.venv-latest/bin/pip install --quiet --disable-pip-version-check '.[trl]' \
 		$$(grep -E '^(pytest|hypothesis|zstandard)' requirements-dev.txt)
 	.venv-latest/bin/pytest -n auto --maxprocesses 4 --dist loadfile $(LATEST_TESTS)
 	rm -rf .venv-latest
@@ -82,7 +82,7 @@ $(BIN)/pip:
 
 $(EXTRAS_INSTALLED): pyproject.toml requirements-extras.txt | $(EXTRAS_BIN)/pip
 	$(EXTRAS_BIN)/pip install --quiet --disable-pip-version-check -r requirements-extras.txt \
-		-e '.[pytorch,huggingface,flower]'
+		-e '.[pytorch,huggingface,trl,flower]'
 	touch $@
 
 $(EXTRAS_BIN)/pip:

@@ -15,7 +15,8 @@ from bodega.protocol.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
     ADAPTER_SUFFIXES_KEY,
-    decode_adapter_layout,
+    AdapterLayout,
+    decode_compressed,
 )
 from bodega.protocol.tensors import Tensors
 
@@ -27,7 +28,7 @@ _PLAIN_FILE_REMEDY = "write a plain file instead of a directory, for load_state_
 def convert_to_adapter(tensors: Tensors, metadata: Mapping[str, str]) -> Tensors:
     if ADAPTER_LAYOUT_KEY not in metadata:
         return _replace_suffixes(tensors, json.loads(metadata[ADAPTER_SUFFIXES_KEY]))
-    layout = decode_adapter_layout(metadata[ADAPTER_LAYOUT_KEY])
+    layout = decode_compressed(metadata[ADAPTER_LAYOUT_KEY], AdapterLayout)
     adapter = {saved_name: tensors[name] for saved_name, name in layout.source_names.items()}
     if prefix := layout.prompt_encoder_prefix:
         weights = {name.removeprefix(prefix): tensors[name] for name in tensors if name.startswith(prefix)}

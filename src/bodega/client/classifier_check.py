@@ -12,7 +12,8 @@ from bodega.protocol.model_metadata import (
     ADAPTER_LAYOUT_KEY,
     FROZEN_TENSORS_KEY,
     HEAD_NAMES,
-    decode_adapter_layout,
+    AdapterLayout,
+    decode_compressed,
 )
 
 _MODEL_CLASS_NAMES = {
@@ -29,7 +30,7 @@ def check_classifier_adapter(names: Collection[str], metadata: Mapping[str, str]
     config = json.loads(metadata[ADAPTER_CONFIG_KEY])
     head_names = set(HEAD_NAMES.get(config.get("task_type"), ()))
     layout_text = metadata.get(ADAPTER_LAYOUT_KEY)
-    if not head_names or (layout_text and decode_adapter_layout(layout_text).is_base_checked):
+    if not head_names or (layout_text and decode_compressed(layout_text, AdapterLayout).is_base_checked):
         return
     frozen_patterns = json.loads(metadata.get(FROZEN_TENSORS_KEY, "{}"))
     if FROZEN_TENSORS_KEY in metadata and not any(map(_search_added_module, frozen_patterns)):

@@ -1,4 +1,4 @@
-"""Reads the model that a run starts from: one safetensors file, or the shards that an index names."""
+"""Reads the model that a run starts from: a safetensors file, its shards, or a Transformers checkpoint."""
 
 import logging
 import re
@@ -8,13 +8,21 @@ from typing import NamedTuple
 import msgspec
 
 from bodega.client.fake_trainer import create_fake_model
-from bodega.client.model_files import map_file
+from bodega.client.model_files import (
+    ADAPTER_CONFIG_FILE_NAME,
+    ADAPTER_FILE_NAME,
+    TRANSFORMERS_FILE_NAME,
+    map_file,
+    read_model_type,
+)
 from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
 from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.model_metadata import (
     BUFFER_NAMES_KEY,
+    FROZEN_HASH_KEY,
+    FROZEN_TENSORS_KEY,
     MODEL_METADATA_PREFIX,
     list_buffer_names,
     mark_buffers,
@@ -32,10 +40,13 @@ from bodega.protocol.tensors import (
 logger = logging.getLogger(__name__)
 
 _INDEX_SUFFIX = ".safetensors.index.json"
-# Transformers prefers it to an index, and saving a model in the other layout leaves both in the directory.
-_SINGLE_FILE_NAME = "model.safetensors"
 _MAX_INDEX_BYTES = 64 * 2**20
 _match_shard_name = re.compile(r".*-\d{5}-of-(?!00001)\d{5}\.safetensors").fullmatch
+_CHECKPOINT_REMEDY = (
+    "Load the model as the members will, write it with bodega.integrations.pytorch.save_initial_model, and "
+    "give that file to --model. To use the tensors exactly as stored, link their files into an empty "
+    "directory"
+)
 
 
 class InitialModel(NamedTuple):
@@ -53,7 +64,7 @@ class _ShardIndex(msgspec.Struct):
 def load_initial_model(path: Path | None) -> InitialModel:
     """`path` is a safetensors file, an index of shards or their directory. None is the fake model."""
     try:
-        tensors, metadata = (create_fake_model(), {}) if path is None else _map_model(path)
+        tensors, metadata = (create_fake_model(), {}) if path is None else _read_model(path)
         if not tensors:
             raise InputError("it has no tensor")
         if (byte_count := sum(tensor.nbytes for tensor in tensors.values())) > MAX_MODEL_BYTES:
@@ -70,11 +81,40 @@ def load_initial_model(path: Path | None) -> InitialModel:
     return InitialModel(view_file(tensors), schema, metadata, norm)
 
 
+def _read_model(path: Path) -> tuple[Tensors, dict[str, str]]:
+    """Transformers and PEFT store other tensors than their loaded models have, which members train."""
+    directory = path if path.is_dir() else path.parent
+    is_adapter = (directory / ADAPTER_CONFIG_FILE_NAME).is_file()
+    is_adapter &= path in (directory, directory / ADAPTER_FILE_NAME)
+    checkpoint_paths = (directory, directory / TRANSFORMERS_FILE_NAME, directory / f"model{_INDEX_SUFFIX}")
+    if not is_adapter and not (path in checkpoint_paths and read_model_type(directory)):
+        return _map_model(path)
+    if path != directory or any(directory.glob("*.safetensors")):
+        tensors, metadata = _map_model(path)
+        if FROZEN_TENSORS_KEY in metadata or FROZEN_HASH_KEY in metadata:  # Written from a loaded model.
+            return tensors, metadata
+    if is_adapter:
+        raise InputError(f"it is a PEFT adapter, which does not pin its base model. {_CHECKPOINT_REMEDY}")
+    try:
+        from bodega.integrations.transformers_checkpoint import load_checkpoint
+
+        return load_checkpoint(directory)
+    except ImportError as error:
+        raise InputError(
+            f"it is a Transformers checkpoint, which needs the huggingface extra ({error}). Install that, or "
+            f"do this on another machine: {_CHECKPOINT_REMEDY}"
+        ) from error
+    except InputError as error:
+        raise InputError(f"{error}. {_CHECKPOINT_REMEDY}") from error
+
+
 def _map_model(path: Path) -> tuple[Tensors, dict[str, str]]:
-    if (path / _SINGLE_FILE_NAME).is_file():
+    if (path / TRANSFORMERS_FILE_NAME).is_file():
         if (path / f"model{_INDEX_SUFFIX}").exists() and any(path.glob("model-*-of-*.safetensors")):
-            logger.warning("%s also has shards; using its %s, as Transformers does", path, _SINGLE_FILE_NAME)
-        path /= _SINGLE_FILE_NAME
+            logger.warning(
+                "%s also has shards; using its %s, as Transformers does", path, TRANSFORMERS_FILE_NAME
+            )
+        path /= TRANSFORMERS_FILE_NAME
     elif path.is_dir():
         candidates = sorted(path.glob(f"*{_INDEX_SUFFIX}")) or sorted(path.glob("*.safetensors"))
         if len(candidates) != 1:

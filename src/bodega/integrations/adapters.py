@@ -33,7 +33,7 @@ from bodega.protocol.model_metadata import (
     ADAPTER_LAYOUT_KEY,
     HEAD_NAMES,
     AdapterLayout,
-    encode_adapter_layout,
+    encode_compressed,
 )
 
 # They change the base weights by random numbers or calibration data, which `from_pretrained` does not have.
@@ -73,9 +73,7 @@ def describe_adapter(model: Any) -> tuple[set[str], dict[str, str]]:
             names |= {name for name in list_tensors(model) if name.startswith(prefix)}
         metadata = {
             ADAPTER_CONFIG_KEY: json.dumps(config),
-            ADAPTER_LAYOUT_KEY: encode_adapter_layout(
-                AdapterLayout(source_names, prefix, is_base_checked=True)
-            ),
+            ADAPTER_LAYOUT_KEY: encode_compressed(AdapterLayout(source_names, prefix, is_base_checked=True)),
         }
         tensors = {name: tensor for name, tensor in list_tensors(model).items() if name in names}
         _check_export(tensors, metadata, saved_tensors)

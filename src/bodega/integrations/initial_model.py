@@ -28,6 +28,21 @@ def save_initial_model(
     `save_pretrained` writes. `frozen_buffers` are glob patterns of buffers that training never changes, which
     then stay local. InputError means that a download could not reproduce the trained model.
     """
+    tensors, metadata = describe_initial_model(model, frozen_buffers=frozen_buffers)
+    copies = {
+        name: tensor.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
+        for name, tensor in tensors.items()
+    }
+    safetensors.torch.save_file(copies, os.fspath(path), metadata)
+
+
+def describe_initial_model(
+    model: torch.nn.Module, *, frozen_buffers: Collection[str] = (), includes_frozen_parameters: bool = False
+) -> tuple[NamedTensors, dict[str, str]]:
+    """Return the exchanged tensors and the run's model metadata.
+
+    `includes_frozen_parameters` makes the export of a model without an adapter a complete checkpoint.
+    """
     model = unwrap_model(model)
     tensors = list_tensors(model)
     trainable_names = {name for name, tensor in tensors.items() if tensor.requires_grad}
@@ -41,15 +56,13 @@ def save_initial_model(
         _check_adapter_is_complete(trainable_names - names, buffer_names - names)
     else:
         names, metadata = trainable_names | buffer_names, {}
+        if includes_frozen_parameters:
+            names |= {name for name, tensor in tensors.items() if not is_buffer(tensor)}
     frozen_tensors = list_frozen_tensors(model, [tensors[name] for name in names])
     check_base_checkpoint(model, frozen_tensors)
     if exchanged_buffer_names := sorted(name for name in names if is_buffer(tensors[name])):
         metadata[BUFFER_NAMES_KEY] = json.dumps(exchanged_buffer_names)
-    copies = {
-        name: tensors[name].detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
-        for name in names
-    }
-    safetensors.torch.save_file(copies, os.fspath(path), metadata | create_fingerprint(model, frozen_tensors))
+    return {name: tensors[name] for name in names}, metadata | create_fingerprint(model, frozen_tensors)
 
 
 def _list_variable_buffers(tensors: NamedTensors, frozen_patterns: Collection[str]) -> set[str]:

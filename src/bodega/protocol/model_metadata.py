@@ -3,11 +3,14 @@
 import base64
 import zlib
 from collections.abc import Iterable, Mapping
+from typing import TypeVar
 
 import msgspec
 
 from bodega.protocol.manifest import Aggregation, RunManifest, TensorSpec
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, find_buffer_names
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 MODEL_METADATA_PREFIX = "bodega."
 # JSON: a pattern of the names of tensors that members do not exchange -> their hash.
@@ -16,6 +19,7 @@ TRAINABLE_COUNT_KEY = "bodega.trainable_count"  # Of the parameters with require
 BUFFER_NAMES_KEY = "bodega.buffer_names"  # A JSON list. Tasks download these tensors exactly.
 ADAPTER_CONFIG_KEY = "bodega.adapter_config"  # PEFT's adapter_config.json.
 ADAPTER_LAYOUT_KEY = "bodega.adapter_layout"  # An encoded AdapterLayout.
+TRANSFORMERS_CONFIGS_KEY = "bodega.transformers_configs"  # An encoded TransformersConfigs.
 
 # By task type, the modules that `PeftModel.from_pretrained` expects in an adapter's file.
 HEAD_NAMES = {
@@ -65,10 +69,17 @@ class AdapterLayout(msgspec.Struct, frozen=True):
     is_base_checked: bool = False  # No frozen tensor is random. Release 0.3.0 did not check that.
 
 
-def encode_adapter_layout(layout: AdapterLayout) -> str:
+class TransformersConfigs(msgspec.Struct, frozen=True):
+    """The JSON files that `from_pretrained` reads beside the weights."""
+
+    config: str
+    generation_config: str = ""  # Empty for a model that does not generate.
+
+
+def encode_compressed(value: msgspec.Struct) -> str:
     """Compressed, because every credentials file has a copy."""
-    return base64.b64encode(zlib.compress(msgspec.json.encode(layout))).decode()
+    return base64.b64encode(zlib.compress(msgspec.json.encode(value))).decode()
 
 
-def decode_adapter_layout(text: str) -> AdapterLayout:
-    return msgspec.json.decode(zlib.decompress(base64.b64decode(text)), type=AdapterLayout)
+def decode_compressed(text: str, value_type: type[StructT]) -> StructT:
+    return msgspec.json.decode(zlib.decompress(base64.b64decode(text)), type=value_type)
