@@ -9,9 +9,9 @@ from unittest import mock
 import pytest
 
 import bodega
+from bodega.client.batch import TaskRecords
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.sources import changes
-from bodega.client.step_log import StepLog
 from tests.client.real_processes import expect_trained_once, list_sessions
 from tests.cluster.commands import wait_until
 
@@ -150,7 +150,7 @@ def test_interrupt_while_a_batch_is_finished_does_not_drop_it_from_the_update(cr
         texts = next(batches).texts + (batch := next(batches)).texts
         delta = compute_fake_delta(client.credentials.fake_trainer_seed, texts)
         with (
-            mock.patch.object(StepLog, "close_batch", side_effect=KeyboardInterrupt),
+            mock.patch.object(TaskRecords, "_translate_marks", side_effect=KeyboardInterrupt),
             pytest.raises(KeyboardInterrupt),
         ):
             next(batches)

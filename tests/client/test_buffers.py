@@ -215,7 +215,6 @@ def test_mean_of_squares_is_not_rounded_to_zero(config, values):
         encode_change(WeightChange({"square_mean": -base}, None, False), model, manifest)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K31: it looks like a pruning mask")
 def test_divisor_with_a_zero_and_another_name_is_not_rounded_to_zero(config):
     base, value = np.array([[0, 1], [0, 1e-4]], np.float16)
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({"scale": base})))
@@ -224,11 +223,19 @@ def test_divisor_with_a_zero_and_another_name_is_not_rounded_to_zero(config):
         encode_change(WeightChange({"scale": value - base}, None, False), model, manifest)
 
 
-def test_entry_of_a_pruning_mask_may_become_zero(config):
+def test_entry_of_a_pruning_mask_may_become_zero_if_its_value_is_stated(config):
     base, name = np.array([0, 1], np.float16), "variational.mask"
     model = Model(ModelVersion(0, b"", 0), memoryview(encode_tensors({name: base})))
     manifest = msgspec.structs.replace(config.manifest, model_metadata={BUFFER_NAMES_KEY: f'["{name}"]'})
-    assert encode_change(WeightChange({name: -base}, None, False), model, manifest)
+    assert encode_change(WeightChange({name: -base}, None, False, {name: 0 * base}), model, manifest)
+
+
+def test_loaded_arrays_that_differ_but_give_the_same_delta_are_refused(config):
+    discarded, trained = MODEL.create_arrays(), MODEL.create_arrays()
+    discarded["running_var"][:], trained["running_var"][:] = 2**-12, 2**-14
+    change = WeightChange({name: trained[name] - INITIAL[name] for name in INITIAL}, None, False)
+    with pytest.raises(InputError, match="weights="):
+        encode_change(change, MODEL, config.manifest)
 
 
 def test_list_of_every_float_is_refused_in_an_earlier_run_although_one_is_constant(config):

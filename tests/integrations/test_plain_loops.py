@@ -3,6 +3,7 @@
 # ruff: noqa: E402
 import concurrent.futures
 import contextlib
+import copy
 import functools
 import gc
 import itertools
@@ -21,6 +22,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 import bodega
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
+from bodega.integrations.weights import edit_weights
 from tests.integrations.counting import RECORD_COUNT
 from tests.integrations.counting_model import CountingModel
 
@@ -120,57 +122,55 @@ def continue_after_exception(task, learner):
             learner.train_rows(batch.rows)
 
 
-def step_without_backward(task, learner, clear_gradients=torch.optim.SGD.zero_grad):
+def step_without_backward(task, learner):
     for step, batch in enumerate(task.iter_batches(4)):
-        if step == 2:
-            clear_gradients(learner.optimizer)
-        else:
-            learner.optimizer.zero_grad()
+        if step != 2:
             learner.compute_gradient(batch.rows)
-        learner.optimizer.step()
+        learner.apply_gradient()
 
 
-def step_on_zeroed_gradient(task, learner):
-    step_without_backward(task, learner, lambda optimizer: optimizer.zero_grad(set_to_none=False))
-
-
-def step_on_previous_gradient(task, learner):
-    step_without_backward(task, learner, lambda _: None)
-
-
-def undo_step(task, learner, marks_batch=False):
+def overflow_with_fused_optimizer(task, learner):
+    optimizer, scaler = torch.optim.SGD(learner.model.parameters(), lr=1, fused=True), torch.GradScaler("cpu")
     for step, batch in enumerate(task.iter_batches(4)):
-        checkpoint = learner.model.counts.detach().clone()
+        optimizer.zero_grad()
+        loss = learner.model([row["id"] for row in batch.rows])["loss"]
+        scaler.scale(loss * (torch.inf if step == 2 else 1)).backward()
+        scaler.step(optimizer)
+        scaler.update()
+
+
+def undo_step(task, learner, marks_batches=False):
+    for step, batch in enumerate(task.iter_batches(4)):
+        checkpoint = copy.deepcopy(learner.model.state_dict())
         learner.train_rows(batch.rows)
         if step == 2:
-            learner.model.counts.data.copy_(checkpoint)
-            if marks_batch:
-                batch.mark_untrained()
+            learner.model.load_state_dict(checkpoint)
+        if marks_batches:
+            (batch.mark_untrained if step == 2 else batch.mark_trained)()
 
 
 def undo_step_and_mark(task, learner):
-    undo_step(task, learner, marks_batch=True)
+    undo_step(task, learner, marks_batches=True)
 
 
-def restore_checkpoint_after_loop(task, learner, step_count=2):
+def restore_checkpoint_after_loop(task, learner):
     checkpoints = []
     for batch in task.iter_batches(4):
-        checkpoints.append(learner.model.counts.detach().clone())
+        checkpoints.append(copy.deepcopy(learner.model.state_dict()))
         learner.train_rows(batch.rows)
-    learner.model.counts.data.copy_(checkpoints[step_count])
+    learner.model.load_state_dict(checkpoints[2])
 
 
 def restore_initial_weights_after_loop(task, learner):
-    restore_checkpoint_after_loop(task, learner, step_count=0)
+    accumulate_and_mark(task, learner)
+    learner.model.counts.data.zero_()
 
 
-def skip_while_another_thread_steps(task, learner, skipped_steps=(2,)):
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        for step, batch in enumerate(task.iter_batches(4)):
-            rows = batch.rows
-            executor.submit(Learner().train_rows, [{"id": 0}]).result()
-            if step not in skipped_steps:
-                learner.train_rows(rows)
+def clamp_one_parameter(task, learner):
+    learner.optimizer.add_param_group({"params": [scale := torch.nn.Parameter(torch.ones(()))]})
+    for batch in task.iter_batches(4):
+        learner.train_rows(batch.rows)
+        scale.detach().clamp_(max=0.5)
 
 
 def assign_gradients(task, learner):
@@ -247,12 +247,10 @@ def test_unambiguous_loop_is_exact(counting_run, train_task):
         (collect_and_stop_at_max_steps, "no step .* batches of 23 records"),
         (continue_after_exception, "no step .* batches of 4 records"),
         (step_without_backward, "no step .* batches of 4 records"),
-        (step_on_zeroed_gradient, "no step .* batches of 4 records"),
-        (step_on_previous_gradient, "no step .* batches of 4 records"),
-        (undo_step, "the weights lack optimizer steps"),
-        (restore_checkpoint_after_loop, "the weights lack optimizer steps"),
-        (restore_initial_weights_after_loop, "the weights lack optimizer steps"),
-        (skip_while_another_thread_steps, "the weights lack optimizer steps"),
+        (overflow_with_fused_optimizer, "no step .* batches of 4 records"),
+        (undo_step, "written after its steps on 12 records"),
+        (restore_checkpoint_after_loop, "written after its steps on 23 records"),
+        (restore_initial_weights_after_loop, "leaves the initial weights unchanged"),
         (warm_up_from_zero, "no step .* batches of 4 records"),
         (read_in_forked_worker, "not in a DataLoader worker"),
         (read_in_spawned_worker, "not in a DataLoader worker"),
@@ -262,43 +260,6 @@ def test_ambiguous_loop_is_refused(counting_run, train_task, message):
     with pytest.raises(bodega.InputError, match=message):
         train_all_tasks(counting_run, train_task)
     assert counting_run.fetch_counts() == [0] * RECORD_COUNT
-
-
-def reset_weights_after_explicit_marks(task, learner):
-    for step, batch in enumerate(task.iter_batches(4, auto_mark=False)):
-        if step == 2:
-            learner.model.counts.data.zero_()
-        learner.train_rows(batch.rows)
-        task.mark_trained(batch.task_indexes)
-    return learner.model.counts
-
-
-def select_checkpoint_without_loading_it(task, learner):
-    checkpoints = []
-    for batch in task.iter_batches(4):
-        learner.train_rows(batch.rows)
-        checkpoints.append(learner.model.counts.clone())
-    return checkpoints[2]
-
-
-def skip_all_batches_while_another_thread_steps(task, learner):
-    skip_while_another_thread_steps(task, learner, skipped_steps=range(100))
-    return learner.model.counts
-
-
-@pytest.mark.parametrize(
-    "compute_delta",
-    [
-        reset_weights_after_explicit_marks,
-        select_checkpoint_without_loading_it,
-        skip_all_batches_while_another_thread_steps,
-    ],
-)
-def test_delta_that_lacks_steps_is_refused(counting_run, compute_delta):
-    with counting_run.create_client() as client:
-        delta = compute_delta(task := next(client.iter_tasks()), Learner())
-        with pytest.raises(bodega.InputError, match="the weights lack optimizer steps"):
-            task.submit({"counts": delta.detach().numpy()})
 
 
 def sum_deltas_of_batches(task, learner):
@@ -334,17 +295,6 @@ def train_on_another_thread(task, learner):
     return learner.model.counts
 
 
-def evaluate_baseline_in_each_batch(task, learner):
-    load_weights(task, learner.model)
-    initial_counts = learner.model.counts.clone()
-    for batch in task.iter_batches(4):
-        learner.train_rows(batch.rows)
-        counts = learner.model.counts.clone()
-        load_weights(task, learner.model)
-        learner.model.counts.data.copy_(counts)
-    return learner.model.counts - initial_counts
-
-
 @pytest.mark.parametrize(
     "compute_delta",
     [
@@ -352,7 +302,6 @@ def evaluate_baseline_in_each_batch(task, learner):
         apply_sum_in_outer_step,
         mark_only_the_selected_checkpoint,
         train_on_another_thread,
-        evaluate_baseline_in_each_batch,
     ],
 )
 def test_delta_with_all_marked_records_is_accepted(counting_run, compute_delta):
@@ -364,11 +313,16 @@ def test_delta_with_all_marked_records_is_accepted(counting_run, compute_delta):
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
-def test_second_mark_overrides_a_refusal(counting_run):
+def test_explicit_mark_overrides_a_refusal(counting_run):
     with counting_run.create_client() as client:
-        delta = reset_weights_after_explicit_marks(task := next(client.iter_tasks()), Learner())
+        accumulate(task := next(client.iter_tasks()), learner := Learner())
+        learner.apply_gradient()
+        delta = {"counts": learner.model.counts.detach().numpy()}
+        with pytest.raises(bodega.InputError, match="no step"):
+            task.submit(delta)
         task.mark_trained(range(RECORD_COUNT))
-        assert task.submit({"counts": delta.detach().numpy()}).accepted
+        task.submit(delta)
+    assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 
 
 def test_loop_without_optimizer_is_covered_although_the_process_had_one(counting_run):
@@ -451,11 +405,11 @@ def test_task_of_a_closed_client_gets_no_steps(counting_run):
 
 def test_optimizer_is_noticed_although_pytorch_is_imported_late():
     script = """
-from bodega.client.optimizer_steps import count_optimizer_steps
-initial_count = count_optimizer_steps()
+from bodega.client.step_counter import count_process_steps
+initial_count = count_process_steps()
 import torch
 torch.optim.SGD([torch.zeros(1)]).step()
-assert count_optimizer_steps() != initial_count
+assert count_process_steps() != initial_count
 """
     subprocess.run([sys.executable, "-c", script], check=True)
 
@@ -479,8 +433,10 @@ def test_sum_of_the_changes_of_batches_may_be_loaded_and_submitted(counting_run)
             learner.train_rows(batch.rows)
             batch.mark_trained()
             total_counts = total_counts + model.counts.detach() - initial_counts
-            model.load_state_dict({"counts": initial_counts})
-        model.load_state_dict({"counts": total_counts})
+            with edit_weights(task, model):
+                model.load_state_dict({"counts": initial_counts})
+        with edit_weights(task, model):
+            model.load_state_dict({"counts": total_counts})
         submit_weights(task, model)
     assert counting_run.fetch_counts() == [1] * RECORD_COUNT
 

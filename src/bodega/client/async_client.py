@@ -14,7 +14,6 @@ import msgspec
 from bodega.client.corpus import Corpus
 from bodega.client.model_export import ExportedModel, export_model
 from bodega.client.opening import PathArgument, load_credentials, open_member_corpus
-from bodega.client.optimizer_steps import count_optimizer_steps, remove_step_listener
 from bodega.client.pipeline.engine import Engine
 from bodega.client.pipeline.record_queue import decode_entries
 from bodega.client.record_filter import RecordFilter
@@ -24,6 +23,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import Source
 from bodega.client.state_directory import compute_slot_id, get_default_state_directory
 from bodega.client.statistics import Statistics
+from bodega.client.step_counter import count_process_steps
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.task import AsyncTask, await_on_loop, check_positive_integer
 from bodega.client.task_state import TaskState
@@ -215,7 +215,7 @@ class AsyncClient:
     async def _close_engine(self) -> None:
         self._is_opened = True
         if self._task is not None:
-            remove_step_listener(self._task.records.steps)
+            self._task.records.steps.close()
         try:
             await asyncio.sleep(0)  # Lets a submission that was passed to create_task start.
         finally:
@@ -257,7 +257,7 @@ class AsyncClient:
         if claimer is None:
             return None
         if not self._task_count:
-            self._initial_step_count = count_optimizer_steps()
+            self._initial_step_count = count_process_steps()
         self._task_count += 1
         update_id = f"{claimer.session.session_id}-{self._task_count}"
         self._task = TaskState(

@@ -12,10 +12,8 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.client.corpus import RecordBatch
-from bodega.client.optimizer_steps import get_context_id
-from bodega.client.parameter_set import ParameterSet
 from bodega.client.pipeline.record_queue import ENTRY_BYTES, UNCLAIMED_OFFSET, Entries, decode_entries
-from bodega.client.step_log import StepLog
+from bodega.client.step_counter import StepCounter
 from bodega.protocol.errors import InputError
 
 
@@ -26,7 +24,7 @@ class Mark(enum.IntEnum):
     TRAINED = 1
     DECLINED = 2
     UNFINISHED = 3  # Its batch was yielded with `auto_mark`, and the loop body has not finished.
-    FINISHED = 4  # The body finished with no optimizer step. It is trained unless the trainer has one.
+    FINISHED = 4  # That body has finished. It is trained, unless `check_unambiguous` refuses it.
     PARTLY_TRAINED = 5  # The delta has some of its windows, so it can be neither covered nor returned.
 
 
@@ -35,8 +33,8 @@ def _create_mark_table(old_marks: Iterable[Mark], new_mark: Mark) -> bytes:
 
 
 _FINISH_TABLE = _create_mark_table([Mark.UNFINISHED], Mark.FINISHED)
-_FINISH_AFTER_STEP_TABLE = _create_mark_table([Mark.UNFINISHED], Mark.TRAINED)
-_DISCARD_TABLE = _create_mark_table([Mark.TRAINED, Mark.FINISHED, Mark.PARTLY_TRAINED], Mark.UNTRAINED)
+_TRAINING_MARKS = (Mark.TRAINED, Mark.FINISHED, Mark.PARTLY_TRAINED)
+_RESTART_TABLE = _create_mark_table(_TRAINING_MARKS, Mark.UNTRAINED)
 _UNFINISHED_BYTE = bytes([Mark.UNFINISHED])
 
 _UNFINISHED_MESSAGE = """\
@@ -47,7 +45,7 @@ submit again:
     batch.mark_untrained()  # It does not; a later task gets the records."""
 
 _WITHOUT_STEP_MESSAGE = """\
-update {update_id} was not sent: the trainer has a PyTorch optimizer, but no step with a new gradient and \
+update {update_id} was not sent: the trainer has a PyTorch optimizer, but no step with a gradient and \
 a learning rate above 0 ran during the batches of {record_count} records, so it is unknown whether the \
 delta contains them. Call batch.mark_untrained() for a batch that you skip, and batch.mark_trained() for \
 one whose loss is a constant. To accumulate gradients, \
@@ -57,6 +55,19 @@ prefetch or shuffle, use iter_steps from bodega.integrations.pytorch, or mark th
         optimizer.step()
         task.mark_trained(task_indexes)  # batch.task_indexes of every batch in this step."""
 
+_OVERWRITTEN_MESSAGE = """\
+update {update_id} was not sent: all parameters of a PyTorch optimizer were written after its steps on \
+{record_count} records, as when a checkpoint is restored, so it is unknown whether the delta contains them. \
+Say which, during the loop or now, and submit again:
+    batch.mark_trained()    # The delta contains the batch.
+    batch.mark_untrained()  # It does not; a later task gets the records."""
+
+_RELOADED_MESSAGE = """\
+update {update_id} was not sent: the model was loaded again after {record_count} records were trained, and \
+training went on, so it is unknown whether the delta contains them. Say what the load is for:
+    task.restart_attempt()              # Training starts again from the loaded weights.
+    task.load_model(as_reference=True)  # Training goes on with the earlier weights.
+Or call mark_trained or mark_untrained for those records now, and submit again."""
 
 _PARTLY_TRAINED_MESSAGE = """\
 update {update_id} was not sent: it has only some windows of {record_count} records, which would be trained \
@@ -84,6 +95,11 @@ def _convert_task_indexes(task_indexes: Iterable[int]) -> list[int]:
         if isinstance(index, bool) or not isinstance(index, int):
             raise InputError(f"task index {index!r} must be an integer from batch.task_indexes")
     return indexes
+
+
+def check_token_count(token_count: int) -> None:
+    if not hasattr(token_count, "__index__") or token_count < 0:
+        raise InputError(f"token_count={token_count!r} must be an integer of at least 0")
 
 
 class Batch:
@@ -123,7 +139,7 @@ class Batch:
 
     def _record_read(self) -> None:
         self.was_read = True
-        self._records.steps.context_id = get_context_id()
+        self._records.steps.bind_context()
 
     def _create_source_check(self, task_index: int) -> Callable[[], None]:
         """Return a function that raises InputError if the record has left the source since it was read."""
@@ -163,7 +179,13 @@ class TaskRecords:
     """
 
     def __init__(self, update_id: str, report_progress: Callable[[], None]) -> None:
-        self.steps = StepLog(update_id)
+        self.steps = StepCounter()
+        self.is_sealed = False  # True while a submission runs, and once the task is over.
+        self.attempt_number = 0
+        self.abandon_reason: str | None = None  # Why the current attempt cannot be submitted.
+        self.mark_count = 0  # A logical clock. Each statement of training advances it.
+        self.initial_mark_count = 0  # At the start of the current attempt.
+        self._is_reloaded = False  # The model was loaded after the attempt's latest mark.
         self.owner_pid = os.getpid()
         self.token_count: int | None = None  # None unless the trainer has stated any.
         # What the trainer's reason to decline a record may depend on, besides its text.
@@ -173,25 +195,18 @@ class TaskRecords:
         self._entries = bytearray()
         self._marks = bytearray()  # One Mark per record that has been handed out.
         self._batch_bounds = [0]  # The task indexes between batches.
-        self._initial_step_counts: list[int] = []  # The optimizer step count when each batch was cut.
-        # The marks and the token count before `discard_training`, and the result of `StepLog.save_steps`.
-        self._discarded_training: tuple[bytes, int | None, Callable[[], bool]] | None = None
-        self._is_discarded = False  # Since `discard_training`, unless `restore_training` has undone it.
-        self.is_restarted = False  # A dataset has started again from its first record since then.
+        self._finished_batches: list[tuple[range, range]] = []  # The task indexes and step numbers of each.
+        self._indexes_before_reload: set[int] = set()  # Marked before a load after which training went on.
         self._chunk: RecordBatch | None = None
         self._chunk_indexes = range(0)
         self._checked_records: tuple[RecordBatch, slice] | None = None
         self._cut_lock = threading.Lock()
-        self._unfinished_batches: set[Batch] = set()
+        self._unfinished_batches: dict[Batch, int] = {}  # With the step count when each was cut.
 
     @property
-    def is_sealed(self) -> bool:
-        """True while a submission runs, and once the task is over."""
-        return self.steps.is_paused
-
-    @is_sealed.setter
-    def is_sealed(self, is_sealed: bool) -> None:
-        self.steps.is_paused = is_sealed
+    def has_marks(self) -> bool:
+        """Whether the current attempt has marked a record as trained or partly trained."""
+        return self.mark_count != self.initial_mark_count
 
     @property
     def taken_count(self) -> int:
@@ -272,72 +287,97 @@ class TaskRecords:
             getattr(self._chunk, "check_records_without_blocking", self._chunk.check_records)(selection)
         batch = Batch(self, range(start, stop), self._chunk, self._chunk_indexes.start)
         self._batch_bounds.append(stop)
-        self._initial_step_counts.append(self.steps.open_batch(auto_mark))
         if auto_mark:
             self._marks += _UNFINISHED_BYTE * (stop - start)
-            self._unfinished_batches.add(batch)
+            self.steps.has_automatic_marks = True
+            self.steps.start()
+            self._unfinished_batches[batch] = self.steps.step_count
         else:
             self._marks += bytes(stop - start)
         return batch
 
     def finish_batch(self, batch: Batch) -> None:
         """Record that the loop body of a batch that was cut with `auto_mark` has finished."""
-        if not self.is_sealed:
-            self._prepare_mark()
-            if steps := self.steps.close_batch(self._get_initial_step_count(batch.task_indexes.start)):
-                unmarked = (index for index in batch.task_indexes if self._marks[index] == Mark.UNFINISHED)
-                self.steps.credit_records(unmarked, steps)
-            if self._translate_marks(batch, _FINISH_AFTER_STEP_TABLE if steps else _FINISH_TABLE):
-                self.report_progress()
-            self._unfinished_batches.remove(batch)  # Last, so that KeyboardInterrupt leaves it ambiguous.
+        if self.is_sealed:
+            return
+        if self._count_marks(Mark.UNFINISHED, [batch.task_indexes]):
+            self._record_marks(batch.task_indexes, Mark.FINISHED)
+            if batch in self._unfinished_batches:
+                steps = range(self._unfinished_batches[batch], self.steps.step_count)
+                self._finished_batches.append((batch.task_indexes, steps))
+            else:  # The attempt was restarted during the body, before or after the batch's step.
+                self._indexes_before_reload.update(batch.task_indexes)
+            self._translate_marks(batch, _FINISH_TABLE)
+            self.report_progress()
+        self._unfinished_batches.pop(batch, None)  # Last, so that KeyboardInterrupt leaves it ambiguous.
 
-    def check_unambiguous(self, has_optimizer: Callable[[], bool], has_lost_lease: bool) -> None:
+    def check_unambiguous(self, has_optimizer: bool, has_lost_lease: bool) -> None:
         """Raise InputError unless it is known, for each record, whether the delta contains it."""
-        if record_count := sum(
-            self._marks.count(Mark.UNFINISHED, batch.task_indexes.start, batch.task_indexes.stop)
-            for batch in self._unfinished_batches
-            if batch.was_read
-        ):
-            raise InputError(_UNFINISHED_MESSAGE.format(update_id=self._update_id, record_count=record_count))
-        if (record_count := self._marks.count(Mark.PARTLY_TRAINED)) and not has_lost_lease:
+
+        def check_count(record_count: int, message: str) -> None:
+            if record_count:
+                raise InputError(message.format(update_id=self._update_id, record_count=record_count))
+
+        self.check_not_abandoned()
+        unfinished = (batch.task_indexes for batch in self._unfinished_batches if batch.was_read)
+        check_count(self._count_marks(Mark.UNFINISHED, unfinished), _UNFINISHED_MESSAGE)
+        if not has_lost_lease:
+            check_count(self._marks.count(Mark.PARTLY_TRAINED), _PARTLY_TRAINED_MESSAGE)
+        reloaded_count = sum(self._marks[index] in _TRAINING_MARKS for index in self._indexes_before_reload)
+        check_count(reloaded_count, _RELOADED_MESSAGE)
+        if has_optimizer:
+            batches, overwritten_count = self._finished_batches, self.steps.count_overwritten_steps()
+            unstepped = (indexes for indexes, steps in batches if not self.steps.has_applied_step(steps))
+            check_count(self._count_marks(Mark.FINISHED, unstepped), _WITHOUT_STEP_MESSAGE)
+            overwritten = (indexes for indexes, steps in batches if steps.start < overwritten_count)
+            check_count(self._count_marks(Mark.FINISHED, overwritten), _OVERWRITTEN_MESSAGE)
+
+    def check_not_abandoned(self) -> None:
+        if self.abandon_reason is not None:
             raise InputError(
-                _PARTLY_TRAINED_MESSAGE.format(update_id=self._update_id, record_count=record_count)
-            )
-        if (record_count := self._marks.count(Mark.FINISHED)) and has_optimizer():
-            raise InputError(
-                _WITHOUT_STEP_MESSAGE.format(update_id=self._update_id, record_count=record_count)
+                f"update {self._update_id} was not sent: {self.abandon_reason}. Train the task again from "
+                "load_weights or task.restart_attempt(), or go on to the next task"
             )
 
     def is_declined(self, task_index: int) -> bool:
         return self._marks[task_index] == Mark.DECLINED
 
-    def discard_training(self, reset_parameters: ParameterSet | None) -> None:
+    def is_untrained(self, task_index: int) -> bool:
+        return self._marks[task_index] == Mark.UNTRAINED
+
+    def restart_attempt(self) -> None:
         """Make the records untrained, because training starts again from the task's initial weights."""
-        is_observed = reset_parameters is not None and self.steps.has_trained(reset_parameters)
-        if is_observed and (restore_steps := self.steps.save_steps()):
-            self._discarded_training = bytes(self._marks), self.token_count, restore_steps
-            self.is_restarted = False
-        self._marks[:] = self._marks.translate(_DISCARD_TABLE)
-        self.token_count, self._is_discarded = None, True
-        self.steps.discard_steps(reset_parameters)
+        self._check_markable()
+        self._marks[:] = self._marks.translate(_RESTART_TABLE)
+        unfinished = self._unfinished_batches
+        self._unfinished_batches = {batch: unfinished[batch] for batch in unfinished if not batch.was_read}
+        self._finished_batches.clear()
+        self.steps.reset()
+        self.ignore_reloads()
+        self.token_count, self.abandon_reason, self.initial_mark_count = None, None, self.mark_count
+        self.attempt_number += 1
 
-    def restore_training(self) -> bool:
-        """Undo `discard_training` if the trained weights are back, with no mark in between.
+    def abandon_attempt(self, reason: str) -> None:
+        if not self.is_sealed:
+            self.abandon_reason = self.abandon_reason or reason
+            self.mark_count += 1
 
-        Return whether it is undone, by this call or an earlier one.
-        """
-        if self._discarded_training:
-            marks, token_count, restore_steps = self._discarded_training
-            if restore_steps():
-                self._marks[: len(marks)] = marks
-                if token_count is not None:
-                    self.token_count = (self.token_count or 0) + token_count
-                self._discarded_training, self._is_discarded = None, False
-        return not self._is_discarded
+    def record_load(self) -> None:
+        """Record that the trainer has got the initial weights, without saying whether it trains them."""
+        self._is_reloaded = self.has_marks
+
+    def continue_training(self) -> None:
+        """After `record_load`, this makes the earlier marks ambiguous."""
+        if self._is_reloaded:
+            is_marked = np.isin(np.frombuffer(bytes(self._marks), np.uint8), _TRAINING_MARKS)
+            self._indexes_before_reload, self._is_reloaded = set(np.flatnonzero(is_marked).tolist()), False
+
+    def ignore_reloads(self) -> None:
+        """State that the submitted weights descend from a load at the start of the attempt."""
+        self._is_reloaded, self._indexes_before_reload = False, set()
 
     def mark_batch(self, batch: Batch, mark: Mark) -> None:
         self._check_markable()
-        self._prepare_mark()
         self._record_marks(batch.task_indexes, mark)
         table = _create_mark_table(set(Mark) - {Mark.DECLINED}, mark)
         if self._translate_marks(batch, table) and mark != Mark.UNTRAINED:
@@ -351,19 +391,18 @@ class TaskRecords:
                 raise InputError(f"task index {index} is not among the {self.handed_count} records yielded")
             if mark == Mark.DECLINED and self._marks[index] == Mark.PARTLY_TRAINED:
                 raise InputError(f"cannot decline task index {index}: the delta has some of its windows")
-        if mark != Mark.DECLINED and (declined := set(filter(self.is_declined, indexes))):
+        if mark in _TRAINING_MARKS and (declined := set(filter(self.is_declined, indexes))):
             indexes = self._resolve_declined(set(indexes), declined)
-        if any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes):
+        is_new = any(self._marks[index] != mark or mark == Mark.PARTLY_TRAINED for index in indexes)
+        if is_new and mark != Mark.UNTRAINED:
             self.report_progress()
-        self._prepare_mark()
         self._record_marks(indexes, mark)
         for index in indexes:
             self._marks[index] = mark
 
     def add_tokens(self, token_count: int) -> None:
         self._check_markable()
-        if not hasattr(token_count, "__index__") or token_count < 0:
-            raise InputError(f"token_count={token_count!r} must be an integer of at least 0")
+        check_token_count(token_count)
         self.token_count = (self.token_count or 0) + int(token_count)
 
     def split_entries(self) -> EntryGroups:
@@ -373,20 +412,16 @@ class TaskRecords:
         is_declined = marks == Mark.DECLINED.value
         return EntryGroups(*map(entries.compress, (is_trained, is_declined, ~(is_trained | is_declined))))
 
-    def _prepare_mark(self) -> None:
-        """The first mark after `discard_training` decides whether training has continued or started again."""
-        if not self.is_restarted:
-            self.restore_training()
-        self._discarded_training = None
-
     def _record_marks(self, indexes: Sequence[int], mark: Mark) -> None:
-        """Call this before the marks change. A record that is marked as trained twice needs no step."""
-        new_indexes = (index for index in indexes if self._marks[index] not in (Mark.TRAINED, Mark.DECLINED))
-        step_counts = ((index, self._get_initial_step_count(index)) for index in new_indexes)
-        self.steps.record_marks(indexes, step_counts if mark == Mark.TRAINED else ())
+        """Call this before the marks of `indexes` change."""
+        if indexes and mark in _TRAINING_MARKS:
+            self.mark_count += 1
+            self.continue_training()
+        if self._indexes_before_reload:
+            self._indexes_before_reload.difference_update(indexes)
 
-    def _get_initial_step_count(self, task_index: int) -> int:
-        return self._initial_step_counts[bisect.bisect(self._batch_bounds, task_index) - 1]
+    def _count_marks(self, mark: Mark, index_ranges: Iterable[range]) -> int:
+        return sum(self._marks.count(mark, indexes.start, indexes.stop) for indexes in index_ranges)
 
     def _resolve_declined(self, indexes: set[int], declined: set[int]) -> list[int]:
         """Return the indexes to mark. A whole batch keeps its declines; naming only those revokes them."""
@@ -396,8 +431,7 @@ class TaskRecords:
                 raise InputError(
                     f"task index {min(declined)} was declined with its whole batch, so it is unknown whether "
                     "the delta contains it; leave it out, or call batch.mark_trained(), which keeps "
-                    "declines. If it was trained, do not submit this task, and decline only records that "
-                    "you will not train"
+                    "declines. If it was trained, first revoke the decline with task.mark_untrained"
                 )
             return list(indexes - declined)
         if indexes != declined:

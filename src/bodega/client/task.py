@@ -4,24 +4,24 @@ import asyncio
 import concurrent.futures
 import contextlib
 import os
-from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable, Mapping
+import sys
+import traceback
+from collections.abc import AsyncIterator, Collection, Coroutine, Generator, Iterable
 from typing import Any, NoReturn, TypeVar
 
-import numpy as np
-
-from bodega.client.batch import Batch, Mark, check_owner_process, create_process_error
-from bodega.client.optimizer_steps import check_caller_keeps_records, has_created_optimizer
+from bodega.client.batch import Batch, Mark, check_owner_process, check_token_count, create_process_error
 from bodega.client.task_state import SubmitResult, TaskState
-from bodega.client.update_encoding import Delta, WeightChange, check_not_weights
+from bodega.client.update_encoding import Delta
+from bodega.client.weight_change import SubmitArguments, create_weight_change
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.model_metadata import list_buffer_names
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.executors import use_private_executor
 
 ResultT = TypeVar("ResultT")
 
 DEFAULT_BATCH_SIZE = 32
+
+_FETCHER_MODULE = "torch.utils.data._utils.fetch"
 
 # After a slow step, which may have blocked the event loop, the loop gets time for several iterations.
 _SLOW_STEP_SECONDS = 0.1
@@ -74,6 +74,17 @@ def check_positive_integer(name: str, value: int) -> None:
         raise InputError(f"{name}={value!r} must be a positive integer")
 
 
+def _check_caller_keeps_records() -> None:
+    """Refuse a DataLoader that drops records. It regroups them, so a step may follow every batch anyway."""
+    for frame, _ in traceback.walk_stack(sys._getframe()) if _FETCHER_MODULE in sys.modules else ():
+        if frame.f_globals.get("__name__") == _FETCHER_MODULE and frame.f_locals["self"].drop_last:
+            raise InputError(
+                "a DataLoader with drop_last=True reads iter_batches, so the records that it drops would "
+                "count as trained; use iter_steps(TaskDataset(task), optimizer, drop_last=True, ...) from "
+                "bodega.integrations.pytorch"
+            )
+
+
 class _BaseTask:
     def __init__(self, state: TaskState, loop: asyncio.AbstractEventLoop) -> None:
         self._state = state
@@ -117,9 +128,19 @@ class _BaseTask:
         """For a trainer that prefetches: whether the task was stopped or submitted, or its client stopped."""
         return self._state.is_over()
 
-    def mark_trained(self, task_indexes: Iterable[int]) -> None:
-        """State that the delta contains these records, named by values from `batch.task_indexes`."""
+    def mark_trained(self, task_indexes: Iterable[int], token_count: int | None = None) -> None:
+        """State that the delta contains these records, named by values from `batch.task_indexes`.
+
+        See `add_trained_tokens` for `token_count`.
+        """
+        check_token_count(token_count or 0)
         self._state.records.mark_records(task_indexes, Mark.TRAINED)
+        if token_count is not None:
+            self.add_trained_tokens(token_count)
+
+    def mark_untrained(self, task_indexes: Iterable[int]) -> None:
+        """Revoke any mark of these records, including a decline. Their tokens are not subtracted."""
+        self._state.records.mark_records(task_indexes, Mark.UNTRAINED)
 
     def mark_partly_trained(self, task_indexes: Iterable[int]) -> None:
         """State that the delta has some windows of these records. `submit` refuses until `mark_trained`."""
@@ -143,29 +164,16 @@ class _BaseTask:
         """End `iter_batches` after the current batch, which is covered. Use this instead of `break`."""
         self._state.is_stopped = True
 
-    def _check_not_weights(self, delta: Delta) -> None:
-        state = self._state
-        if (
-            state.manifest.aggregation != Aggregation.MEAN
-            or state.records.is_sealed
-            or not isinstance(delta, Mapping)
-        ):
-            return
-        if self.record_count and state.model:
-            check_not_weights(delta, state.model, state.manifest)
+    def restart_attempt(self) -> None:
+        """State that training starts again from the initial weights, as after an error.
 
-    def _check_unambiguous(self, delta: Delta, buffer_names: Collection[str] | None) -> None:
-        """Statistics and counters change in a forward pass, so only the other tensors show a step."""
-        if isinstance(delta, Mapping) and has_created_optimizer():
-            names = {*list_buffer_names(list(map(str, delta)), self._state.manifest.model_metadata)}
-            names.update(buffer_names if isinstance(buffer_names, Collection) else ())
-            delta = {
-                name: array
-                for name, array in delta.items()
-                if name not in names
-                and not (isinstance(array, np.ndarray | np.generic) and array.dtype.kind in "biu")
-            } or delta
-        self._state.check_unambiguous(delta)
+        All records become untrained and the token count is reset. Declines stay.
+        """
+        self._state.records.restart_attempt()
+
+    def abandon_attempt(self, reason: str) -> None:
+        """State that the weights match no set of records. `submit` raises `reason` until a restart."""
+        self._state.records.abandon_attempt(reason)
 
 
 class Task(_BaseTask):
@@ -174,9 +182,13 @@ class Task(_BaseTask):
     def _call_on_loop(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return call_on_loop(self._loop, self._state.records.owner_pid, coroutine)
 
-    def load_model(self) -> Tensors:
-        """Return new writable arrays of this task's version: the newest, unless a prefetch is late."""
-        return self._call_on_loop(self._state.load_model())
+    def load_model(self, *, as_reference: bool = False) -> Tensors:
+        """Return new writable arrays of this task's version: the newest, unless a prefetch is late.
+
+        A call in the middle of training needs `as_reference=True` if training goes on with the earlier
+        weights, or `restart_attempt` if it starts again from these.
+        """
+        return self._call_on_loop(self._state.load_model(as_reference))
 
     def wait_for_lease(self) -> bool:
         """Return whether the lease is valid, waiting while that is unknown. `stop` does not end the wait."""
@@ -195,19 +207,28 @@ class Task(_BaseTask):
         state = self._state
         check_owner_process(state.records.owner_pid)
         if auto_mark:
-            check_caller_keeps_records()
+            _check_caller_keeps_records()
+        state.records.continue_training()
         while batch := state.take_buffered_batch(batch_size, auto_mark) or self._call_on_loop(
             state.wait_for_batch(batch_size, auto_mark)
         ):
             yield batch
             if auto_mark:
                 state.records.finish_batch(batch)
-        state.records.steps.observe_weights()
 
     def submit(
-        self, delta: Delta, *, buffer_names: Collection[str] | None = None, buffer_values: Delta | None = None
+        self,
+        delta: Delta | None = None,
+        *,
+        weights: Delta | None = None,
+        buffer_names: Collection[str] | None = None,
+        buffer_values: Delta | None = None,
+        allow_unchanged: bool = False,
     ) -> SubmitResult:
         """Submit the weight change of the trained records, and retry until there is a verdict.
+
+        Pass the trained `weights`, from which the task's version is subtracted, or a `delta` of your own.
+        `allow_unchanged` states that the records are trained even if no weight has changed.
 
         InputError means that nothing was accepted: the delta does not match the model, or it is unclear which
         batches it contains. Correct that and submit again. After a verdict, another call returns that
@@ -221,16 +242,18 @@ class Task(_BaseTask):
         """
         if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
             return result
-        self._check_unambiguous(delta, buffer_names)
-        self._check_not_weights(delta)
-        return self._call_on_loop(
-            self._state.submit(
-                WeightChange(delta, buffer_names, may_change=False, buffer_values=buffer_values)
-            )
-        )
+        arguments = SubmitArguments(delta, weights, buffer_names, buffer_values, allow_unchanged)
+        change = create_weight_change(self._state, arguments, may_change=False)
+        return self._call_on_loop(self._state.submit(change))
 
     def submit_in_background(
-        self, delta: Delta, *, buffer_names: Collection[str] | None = None, buffer_values: Delta | None = None
+        self,
+        delta: Delta | None = None,
+        *,
+        weights: Delta | None = None,
+        buffer_names: Collection[str] | None = None,
+        buffer_values: Delta | None = None,
+        allow_unchanged: bool = False,
     ) -> concurrent.futures.Future[SubmitResult]:
         """Like `submit`, but return once `delta` is copied and validated, so the next task can start.
 
@@ -240,13 +263,9 @@ class Task(_BaseTask):
             future: concurrent.futures.Future[SubmitResult] = concurrent.futures.Future()
             future.set_result(result)
             return future
-        self._check_unambiguous(delta, buffer_names)
-        self._check_not_weights(delta)
-        submission = self._call_on_loop(
-            self._state.start_submission(
-                WeightChange(delta, buffer_names, may_change=True, buffer_values=buffer_values)
-            )
-        )
+        arguments = SubmitArguments(delta, weights, buffer_names, buffer_values, allow_unchanged)
+        change = create_weight_change(self._state, arguments, may_change=True)
+        submission = self._call_on_loop(self._state.start_submission(change))
         return asyncio.run_coroutine_threadsafe(self._state.wait_for_result(submission), self._loop)
 
 
@@ -256,9 +275,9 @@ class AsyncTask(_BaseTask):
     async def _await_on_loop(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return await await_on_loop(self._loop, self._state.records.owner_pid, coroutine)
 
-    async def load_model(self) -> Tensors:
+    async def load_model(self, *, as_reference: bool = False) -> Tensors:
         """See `Task.load_model`."""
-        return await self._await_on_loop(self._state.load_model())
+        return await self._await_on_loop(self._state.load_model(as_reference))
 
     async def iter_batches(
         self, batch_size: int = DEFAULT_BATCH_SIZE, *, auto_mark: bool = True
@@ -266,6 +285,7 @@ class AsyncTask(_BaseTask):
         """See `Task.iter_batches`."""
         check_positive_integer("batch_size", batch_size)
         state, loop = self._state, asyncio.get_running_loop()
+        state.records.continue_training()
         while batch := state.take_buffered_batch(batch_size, auto_mark) or await self._await_on_loop(
             state.wait_for_batch(batch_size, auto_mark)
         ):
@@ -276,17 +296,21 @@ class AsyncTask(_BaseTask):
             await asyncio.sleep(0)
             if loop.time() - start_time > _SLOW_STEP_SECONDS:
                 await asyncio.sleep(_SLOW_STEP_PAUSE_SECONDS)
-        state.records.steps.observe_weights()
 
     async def submit(
-        self, delta: Delta, *, buffer_names: Collection[str] | None = None, buffer_values: Delta | None = None
+        self,
+        delta: Delta | None = None,
+        *,
+        weights: Delta | None = None,
+        buffer_names: Collection[str] | None = None,
+        buffer_values: Delta | None = None,
+        allow_unchanged: bool = False,
     ) -> SubmitResult:
         """See `Task.submit`. Cancelling the call does not cancel the submission."""
         if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
             return result
-        self._check_unambiguous(delta, buffer_names)
-        self._check_not_weights(delta)
-        change = WeightChange(delta, buffer_names, may_change=False, buffer_values=buffer_values)
+        arguments = SubmitArguments(delta, weights, buffer_names, buffer_values, allow_unchanged)
+        change = create_weight_change(self._state, arguments, may_change=False)
         submission = self._state.submit(change)
         if _is_running_loop(self._loop):
             return await submission

@@ -3,17 +3,14 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Mapping
 from typing import Any
 
 import msgspec
-import numpy as np
 import numpy.typing as npt
 
 from bodega.client.batch import Batch
 from bodega.client.corpus import WouldBlockError
 from bodega.client.model_copy import Model
-from bodega.client.optimizer_steps import count_optimizer_steps, has_created_optimizer
 from bodega.client.pipeline.backlog import split_by_shard
 from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.engine import Engine
@@ -21,7 +18,8 @@ from bodega.client.pipeline.record_queue import Entries
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.range_budget import RangeBudget
 from bodega.client.session import Session
-from bodega.client.update_encoding import Delta, WeightChange, encode_change
+from bodega.client.step_counter import count_process_steps
+from bodega.client.update_encoding import WeightChange, encode_change
 from bodega.client.work import create_outlier_error, round_work
 from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
@@ -66,7 +64,6 @@ class TaskState:
         self._claims = TaskClaims(update_id, claimer, engine.manifest, self._resume_task)
         self._first_session = claimer.session
         self.records = self._claims.records
-        self.records.steps.checkpoints.share_states(engine)
         self.manifest = engine.manifest
         self.model: Model | None = None
         self.is_stopped = False
@@ -91,11 +88,23 @@ class TaskState:
     def session(self) -> Session:
         return self._claims.session
 
-    async def load_model(self) -> Tensors:
+    @property
+    def has_lost_lease(self) -> bool:
+        """Whether that has ever happened, even if the task has recovered."""
+        return self._first_session.has_ended
+
+    @property
+    def has_optimizer_steps(self) -> bool:
+        """Whether a PyTorch optimizer has stepped since the client's first task began."""
+        return count_process_steps() != self._initial_step_count
+
+    async def load_model(self, as_reference: bool) -> Tensors:
         if self.model is None:
             model = await self._engine.fetch_task_model()
             if self.model is None:  # Otherwise a concurrent call has returned a version already.
                 self.model, self._is_model_outdated = model, self._engine.models.is_model_outdated
+        if not as_reference:
+            self.records.record_load()
         return self.model.create_arrays()
 
     def take_buffered_batch(self, batch_size: int, auto_mark: bool) -> Batch | None:
@@ -132,24 +141,6 @@ class TaskState:
             return min(max_records, _DEMAND_GROWTH_FACTOR * handed_count)
         return max_records
 
-    def check_unambiguous(self, delta: Delta) -> None:
-        """Raise InputError unless it is known which records `delta` contains."""
-
-        def is_delta_zero() -> bool:
-            return isinstance(delta, Mapping) and not any(map(np.any, delta.values()))
-
-        def has_optimizer() -> bool:
-            # If the client's only steps were all skipped, the delta shows it.
-            has_steps = count_optimizer_steps() != self._initial_step_count
-            return has_steps or (has_created_optimizer() and is_delta_zero())
-
-        if not self.records.is_sealed:
-            self.records.restore_training()
-            self.records.check_unambiguous(has_optimizer, self._first_session.has_ended)
-            self.records.steps.check_delta(
-                delta.values() if isinstance(delta, Mapping) else (), is_delta_zero
-            )
-
     async def list_declined_entries(self) -> Entries:
         return await self._claims.claimer.list_declined_entries(self.records)
 
@@ -157,6 +148,7 @@ class TaskState:
         """Return the records for a later task, unless a submission covers them."""
         if not self._is_abandoned:
             self._is_abandoned = True
+            self.records.steps.close()
             if self._submission is None:
                 self.records.is_sealed = True
                 self._return_all_records()

@@ -1,6 +1,5 @@
 """Turns a trainer's delta into the bytes of an update."""
 
-import re
 import secrets
 from collections.abc import Collection, Mapping
 from types import NoneType
@@ -152,22 +151,25 @@ def _compute_buffer_values(change: WeightChange, base: Tensors, model: Model, na
 def _recover_buffer_value(
     model: Model, name: str, base: npt.NDArray[Any], delta: npt.NDArray[Any]
 ) -> npt.NDArray[Any]:
-    """Return the loaded array that the delta was computed from, or else base + delta."""
-    for array in model.list_created_arrays(name):
-        if array.shape == base.shape and np.array_equal((array - base).astype(delta.dtype), delta):
-            return array.copy()
+    """Return the value of the loaded arrays that give this delta if they agree, or else base + delta."""
+    arrays = [
+        array
+        for array in model.list_created_arrays(name)
+        if array.shape == base.shape and np.array_equal((array - base).astype(delta.dtype), delta)
+    ]
+    if arrays and all(np.array_equal(array, arrays[0]) for array in arrays):
+        return arrays[0].copy()
     value: npt.NDArray[Any] = base + delta.astype(base.dtype)
     # A non-negative statistic other than a running mean may be a divisor: limit its relative error to 1/8.
     if (
         delta.itemsize == 2
         and not name.endswith((*RUNNING_MEAN_SUFFIXES, ".mean", "/mean"))
-        # Any other buffer that has a zero, such as a pruning mask, is no divisor.
-        and (base >= 0 if re.search("(var|std|square)[^./]*$", name) else base > 0).all()
+        and (base >= 0).all()
         and (abs(value) < 4 * np.spacing(abs(delta)))[(delta < 0) & (base > 0)].any()
     ):
         raise InputError(
-            f"buffer {name!r} has shrunk too far to be recovered from its {delta.dtype} delta; pass its "
-            "trained value in buffer_values, or write it into the loaded model's array"
+            f"buffer {name!r} has shrunk too far to be recovered from its {delta.dtype} delta; call "
+            "task.submit(weights=...), or pass its trained value in buffer_values"
         )
     return value
 

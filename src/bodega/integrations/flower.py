@@ -16,7 +16,6 @@ from pathlib import Path
 from typing import Any, cast
 
 import msgspec
-import numpy as np
 from flwr.app import Array, ArrayRecord, ConfigRecord, Context, Message, MessageType, MetricRecord, RecordDict
 from flwr.client.mod.utils import make_ffn
 from flwr.serverapp import Grid
@@ -72,14 +71,20 @@ class BodegaMod:
 
     `create_client` returns an unopened Client for the node. The train function finds the newest model in
     its message, reads its records from `get_task(context)`, and replies with the new arrays. It is not
-    called once every record of the node is done.
+    called once every record of the node is done. After a step of a PyTorch optimizer, a reply with the
+    initial weights is refused unless `allow_unchanged` is set.
     """
 
     def __init__(
-        self, create_client: Callable[[Context], Client], max_records: int = DEFAULT_MAX_RECORDS
+        self,
+        create_client: Callable[[Context], Client],
+        max_records: int = DEFAULT_MAX_RECORDS,
+        *,
+        allow_unchanged: bool = False,
     ) -> None:
         self._create_client = create_client
         self._max_records = max_records
+        self._allow_unchanged = allow_unchanged
         self._tasks: dict[int, Task] = {}  # By node id, while its train function runs.
 
     def get_task(self, context: Context) -> Task:
@@ -112,8 +117,7 @@ class BodegaMod:
                 outcome = ConfigRecord({"accepted": False, "complete": client.get_statistics().is_complete})
                 return Message(RecordDict({RECORD_KEY: outcome}), reply_to=message)
             names = cast(list[str], instruction["array-names"])
-            initial_tensors = task.load_model()
-            message.content[str(instruction["arrays-key"])] = _create_array_record(initial_tensors, names)
+            message.content[str(instruction["arrays-key"])] = _create_array_record(task.load_model(), names)
             self._tasks[context.node_id] = task
             try:
                 reply = call_next(message, context)
@@ -122,8 +126,8 @@ class BodegaMod:
             declined_entries += task._call_on_loop(task._state.list_declined_entries()).tobytes()
             context.state[_DECLINED_KEY] = ConfigRecord({"entries": declined_entries})
             if not reply.has_error():
-                tensors = _pop_arrays(reply)
-                result = task.submit(_compute_delta(tensors, initial_tensors), buffer_values=tensors)
+                allow_unchanged = self._allow_unchanged or not task._state.has_optimizer_steps
+                result = task.submit(weights=_pop_arrays(reply), allow_unchanged=allow_unchanged)
                 reply.content[RECORD_KEY] = ConfigRecord(
                     {
                         "accepted": result.accepted,
@@ -273,16 +277,3 @@ def _pop_arrays(reply: Message) -> Tensors:
     arrays = reply.content.array_records[keys[0]]
     del reply.content[keys[0]]
     return {name: array.numpy() for name, array in arrays.items()}
-
-
-def _compute_delta(tensors: Tensors, initial_tensors: Tensors) -> Tensors:
-    check_tensor_names("the arrays of the train function's reply", tensors, initial_tensors)
-    delta = {}
-    for name, initial in initial_tensors.items():
-        tensor = tensors[name]
-        if tensor.shape != initial.shape:  # Broadcasting would hide it.
-            raise InputError(
-                f"array {name!r} of the reply has shape {tensor.shape}, expected {initial.shape}"
-            )
-        delta[name] = tensor > initial if initial.dtype == np.bool_ else tensor - initial
-    return delta

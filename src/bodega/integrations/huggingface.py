@@ -315,7 +315,6 @@ class _StepCallback(TrainerCallback):
         self._dataset.check_untrained([index for indexes, _ in self._batches for index in indexes])
         if self._monitor.is_cleared():
             self._covered_positions.clear()
-        self._dataset.expect_mark()
 
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **_: Any

@@ -59,7 +59,8 @@ def list_trainable_parameters(model: torch.nn.Module) -> list[torch.nn.Parameter
 
 
 def is_buffer(tensor: torch.Tensor) -> bool:
-    return not isinstance(tensor, torch.nn.Parameter)
+    """The parameters of a model from `torch.jit.load` are plain tensors."""
+    return not (isinstance(tensor, torch.nn.Parameter) or (tensor.requires_grad and tensor.is_leaf))
 
 
 def hash_tensors(tensors: Mapping[str, torch.Tensor]) -> str:

@@ -10,7 +10,7 @@ import torch
 
 from bodega.client.gradient_monitor import GradientMonitor
 from bodega.client.optimizer_steps import has_closure, has_learning_rate, is_step_skipped
-from bodega.client.parameter_set import ParameterSet, list_parameters
+from bodega.client.parameter_set import list_parameters
 from bodega.integrations.collation import CollatedBatch
 from bodega.integrations.distributed import AnyTask
 from bodega.integrations.iteration import BatchList, Iteration
@@ -74,7 +74,6 @@ class _Step:
         else:
             self._find_skipped_batches()
         self._has_started = True
-        self._dataset.expect_mark()
 
     def finish(self) -> None:
         if not self._has_started:
@@ -162,7 +161,7 @@ class StepTracker:
         while isinstance(wrapped := getattr(optimizer, "optimizer", None), torch.optim.Optimizer):
             optimizer = wrapped
         self._get_optimizer: Any = weakref.ref(optimizer)  # Its hooks refer to this tracker.
-        self._model = get_account(task).find_model(ParameterSet(list_parameters(optimizer)))
+        self._model = get_account(task).find_model(list_parameters(optimizer))
         self._statistics = RunningStatistics(self._model)
         self._prefetch_detector = PrefetchDetector()
         self._step: _Step | None = None

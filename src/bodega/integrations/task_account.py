@@ -1,65 +1,149 @@
-"""What outlives one attempt to train a task, so that the next attempt starts again from its first record."""
+"""Ties a task's marks to the PyTorch model that was loaded for them (journal/task-attempts.md).
 
+An attempt starts at a load, and an update covers only the marks of the current attempt. A model belongs to
+the attempt if it was loaded before the attempt's first mark, and no checkpoint has overwritten it since.
+"""
+
+import contextlib
+import dataclasses
+import functools
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
 
 from bodega.client.batch import TaskRecords
-from bodega.client.parameter_set import ParameterSet
-from bodega.client.step_log import StepLog
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.model_calls import HOOK_ID, ModelHook
-from bodega.integrations.model_tensors import list_trainable_parameters
+from bodega.integrations.model_tensors import list_trainable_parameters, unwrap_model
+from bodega.protocol.errors import InputError
 
 _READ_BATCH_SIZE = 256
+_HOOK_ID = -1  # PyTorch's own ids are not negative. With a fixed id, each load replaces the previous hook.
+
+_CHECKPOINT_REASON = (
+    "load_state_dict has overwritten the weights of load_weights, which would undo or repeat records. If it "
+    "keeps the training of exactly this task's marked records, call it inside `with edit_weights(task, "
+    "model):`"
+)
+_OTHER_TASK_REASON = "load_weights for another task has overwritten the model; give each client its own"
+
+
+@dataclasses.dataclass
+class _Load:
+    mark_count: int  # `TaskRecords.mark_count` at the load.
+    overwrite_reason: str | None = None
+    is_being_edited: bool = False
 
 
 class TaskAccount:
-    """Every rank has one, with the same counts. Only that of rank 0 has parameters and rows."""
+    """Every rank has one, with the same numbers. Only that of rank 0 has `records` and rows."""
 
-    def __init__(self) -> None:
-        self.reset_count = 0  # How often the task's records have become untrained again.
-        self.reread_count = 0  # How often a new dataset has replaced the earlier ones.
-        self.has_fresh_weights = False  # Nothing was read or trained since `load_weights`.
-        self.models: list[weakref.ref[torch.nn.Module]] = []  # Those of `load_weights`, on every rank.
-        self._loaded_models: list[ParameterSet] = []
+    def __init__(self, records: TaskRecords | None) -> None:
+        self.dataset_number = 0  # Of the only dataset that may still be used.
+        self._attempt_number = 0
+        self._get_records = weakref.ref(records) if records else lambda: None
+        self._loads: weakref.WeakKeyDictionary[torch.nn.Module, _Load] = weakref.WeakKeyDictionary()
         self._rows: dict[int, dict[str, Any]] = {}  # By task index.
         # A Batch would refer to the account's key in `_accounts`, so that neither is ever freed.
         self._source_checks: dict[int, Callable[[], None]] = {}
 
-    def reset_if_overwritten(self, task: Task, model: torch.nn.Module) -> bool:
-        """Return whether loading `model` has discarded the task's steps. A reference model's does not."""
-        records, parameters = get_records(task), ParameterSet(model.parameters())
-        self._loaded_models.append(parameters)
-        _observe_checkpoints(model, records.steps)
-        trained_models = [*filter(records.steps.has_trained, self._loaded_models)] or self._loaded_models[:1]
-        if records.is_sealed or not any(map(parameters.overlaps, trained_models)):
-            return False
-        records.discard_training(parameters)
-        return True
+    @property
+    def attempt_number(self) -> int:
+        """It grows whenever all records become untrained again."""
+        return records.attempt_number if (records := self._get_records()) else self._attempt_number
 
-    def find_model(self, parameters: ParameterSet) -> torch.nn.Module | None:
-        """Return the latest model of `load_weights` that has some of `parameters`."""
-        models = (model for reference in reversed(self.models) if (model := reference()) is not None)
-        return next(
-            (model for model in models if parameters.overlaps(ParameterSet(model.parameters()))), None
-        )
+    @property
+    def models(self) -> list[torch.nn.Module]:
+        """The models of `load_weights`, without their wrappers, in the order of their first loads."""
+        return list(self._loads)
 
-    def reset_if_reread(self, task: Task) -> bool:
-        """Return whether a new dataset starts another attempt, which may train another model object."""
-        records = get_records(task)
-        if is_reread := self.has_fresh_weights and bool(self._rows) and not records.is_sealed:
-            records.discard_training(None)
-            records.is_restarted = True
-        return is_reread
+    def find_model(self, parameters: Iterable[torch.Tensor]) -> torch.nn.Module | None:
+        """Return the last of `models` that has one of `parameters`."""
+        ids = set(map(id, parameters))
+        return next((model for model in reversed(self.models) if ids & _list_trainable_ids(model)), None)
 
-    def iter_rows(self, task: Task, is_reread: bool) -> Iterator[tuple[int, dict[str, Any]]]:
-        """Yield each record's task index and a copy of its fields, which the caller may change."""
-        for task_index, row in self._rows.items() if is_reread else ():
-            if not get_records(task).is_declined(task_index):
+    def record_load(self, task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
+        """Call this on every rank before `model` gets the task's initial weights."""
+        model = unwrap_model(model)
+
+        def update_records(task: Task) -> tuple[int, int]:
+            if not (records := get_records(task)).is_sealed:
+                records.steps.start()
+                if is_reload := self._is_trained_model(records, model):
+                    records.steps.retire_optimizers(_list_trainable_ids(model))
+                if starts_attempt or is_reload or records.abandon_reason:
+                    records.restart_attempt()
+                else:
+                    records.record_load()
+            return records.attempt_number, records.mark_count
+
+        self._attempt_number, mark_count = as_distributed_task(task).call_task(update_records)
+        self._loads[model] = _Load(mark_count)
+        for account in _list_accounts():
+            if account is not self:
+                account.record_overwrite(list_trainable_parameters(model), _OTHER_TASK_REASON)
+        for module in model.modules():
+            # A TorchScript module does not support `register_load_state_dict_pre_hook`.
+            if names := [
+                name for name, value in module.named_parameters(recurse=False) if value.requires_grad
+            ]:
+                module._load_state_dict_pre_hooks[_HOOK_ID] = _CheckpointHook(self, module, names)
+
+    def record_overwrite(self, parameters: Iterable[torch.Tensor], reason: str) -> None:
+        ids, records = set(map(id, parameters)), self._get_records()
+        for model, load in list(self._loads.items()):
+            if not (load.overwrite_reason or load.is_being_edited) and ids & _list_trainable_ids(model):
+                load.overwrite_reason = reason
+                if records and self._is_trained_model(records, model):
+                    records.abandon_attempt(reason)
+
+    @contextlib.contextmanager
+    def allow_overwrite(self, model: torch.nn.Module) -> Iterator[None]:
+        load = self._get_load(model)
+        was_being_edited, load.is_being_edited = load.is_being_edited, True
+        try:
+            yield
+        finally:
+            load.is_being_edited = was_being_edited
+        if records := self._get_records():
+            records.steps.ignore_writes()
+
+    def check_model(self, model: torch.nn.Module) -> None:
+        """Raise InputError unless `model` belongs to the current attempt."""
+        load, records = self._get_load(model), self._get_records()
+        if records and records.is_sealed:
+            return
+        if load.overwrite_reason:
+            raise InputError(f"the model cannot be submitted: {load.overwrite_reason}")
+        if records:
+            records.check_not_abandoned()
+            if load.mark_count != records.initial_mark_count:
+                raise InputError(
+                    "the model cannot be submitted: it was not loaded at the start of the task's current "
+                    "attempt, so it does not have exactly the marked records. To start again with another "
+                    "model object, call task.restart_attempt() and load_weights(task, model)"
+                )
+
+    def open_dataset(self, task: AnyTask) -> int:
+        """Return the number of a new dataset. Directly after a load, it starts an attempt for that model."""
+
+        def restart_after_load(task: Task) -> int:
+            records = get_records(task)
+            is_after_load = any(load.mark_count == records.mark_count for load in self._loads.values())
+            if is_after_load and self._rows and records.has_marks and not records.is_sealed:
+                records.restart_attempt()
+            return records.attempt_number
+
+        self._attempt_number = as_distributed_task(task).call_task(restart_after_load)
+        self.dataset_number += 1
+        return self.dataset_number
+
+    def iter_rows(self, task: Task) -> Iterator[tuple[int, dict[str, Any]]]:
+        """Yield each untrained record's task index and a copy of its fields, which the caller may change."""
+        for task_index, row in self._rows.items():
+            if get_records(task).is_untrained(task_index):
                 yield task_index, dict(row)
         for batch in task.iter_batches(_READ_BATCH_SIZE, auto_mark=False):
             self._rows.update(zip(batch.task_indexes, batch.rows, strict=True))
@@ -72,33 +156,52 @@ class TaskAccount:
         for task_index in task_indexes:
             self._source_checks[task_index]()
 
+    def _get_load(self, model: torch.nn.Module) -> _Load:
+        model = unwrap_model(model)
+        if (key := model if model in self._loads else self.find_model(model.parameters())) is None:
+            raise InputError(
+                "load_weights was not called for this model in this task; call load_weights(task, model) "
+                "before training, and submit that model rather than a copy"
+            )
+        return self._loads[key]
+
+    def _is_trained_model(self, records: TaskRecords, model: torch.nn.Module) -> bool:
+        """Until an optimizer has stepped a loaded model, that is the first one of the attempt."""
+        stepped_ids = records.steps.parameter_ids
+        if any(stepped_ids & _list_trainable_ids(candidate) for candidate in [model, *self.models]):
+            return bool(stepped_ids & _list_trainable_ids(model))
+        models = (key for key, load in self._loads.items() if load.mark_count == records.initial_mark_count)
+        return model is next(models, None)
+
+
+class _CheckpointHook:
+    """Reports a `load_state_dict` that has a value for one of a module's own trainable parameters."""
+
+    def __init__(self, account: TaskAccount, module: torch.nn.Module, parameter_names: list[str]) -> None:
+        self._get_account, self._get_module = weakref.ref(account), weakref.ref(module)
+        self._parameter_names = parameter_names
+
+    def __call__(self, state_dict: Mapping[str, Any], prefix: str, *_: object) -> None:
+        account, module = self._get_account(), self._get_module()
+        names = [name for name in self._parameter_names if prefix + name in state_dict]
+        if account and names:
+            account.record_overwrite([getattr(module, name) for name in names], _CHECKPOINT_REASON)
+
+    def __reduce__(self) -> Any:
+        """A copy or pickle of the model gets a standard function that ignores its arguments."""
+        return functools.partial, (contextlib.nullcontext.__exit__, None)
+
 
 _accounts: weakref.WeakKeyDictionary[object, TaskAccount] = weakref.WeakKeyDictionary()
 
 
-def _observe_checkpoints(model: torch.nn.Module, steps: StepLog) -> None:
-    get_model, get_steps = weakref.ref(model), weakref.ref(steps)
-    dtypes = {parameter.dtype for parameter in list_trainable_parameters(model)}
+def _list_accounts() -> list[TaskAccount]:
+    """Unlike an iteration, `keyrefs` is safe while another thread adds an account."""
+    return [_accounts[key] for reference in _accounts.keyrefs() if (key := reference()) is not None]
 
-    def get_parameters() -> ParameterSet:
-        """After a cast, the values cannot be compared with the task's initial weights."""
-        parameters = [] if (model := get_model()) is None else list_trainable_parameters(model)
-        is_comparable = all(parameter.dtype in dtypes and not parameter.is_meta for parameter in parameters)
-        return ParameterSet(parameters if is_comparable else ())
 
-    def record_checkpoint(*_: object) -> None:
-        if (steps := get_steps()) and not (steps.is_paused or steps.has_steps(get_parameters())):
-            steps.checkpoints.record_loaded_weights(get_parameters())
-
-    steps.checkpoints.record_initial_weights(get_parameters)
-    # The last owner is loaded last, whichever wrapper's `load_state_dict` is called.
-    owners = [
-        module
-        for module in model.modules()
-        if any(tensor.requires_grad for tensor in module.parameters(recurse=False))
-    ]
-    for module in owners[-1:]:
-        module._load_state_dict_post_hooks[HOOK_ID] = ModelHook(record_checkpoint)
+def _list_trainable_ids(model: torch.nn.Module) -> set[int]:
+    return set(map(id, list_trainable_parameters(model)))
 
 
 def get_records(task: Task) -> TaskRecords:
@@ -107,14 +210,5 @@ def get_records(task: Task) -> TaskRecords:
 
 def get_account(task: AnyTask) -> TaskAccount:
     local_task = as_distributed_task(task).local_task
-    return _accounts.setdefault(task if local_task is None else get_records(local_task), TaskAccount())
-
-
-def record_loaded_model(task: AnyTask, model: torch.nn.Module) -> None:
-    """Call this on every rank once `model` has the task's initial weights."""
-    model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
-    account = get_account(task)
-    account.has_fresh_weights = True
-    account.models.append(weakref.ref(model))
-    if as_distributed_task(task).call_task(lambda task: account.reset_if_overwritten(task, model)):
-        account.reset_count += 1
+    records = None if local_task is None else get_records(local_task)
+    return _accounts.get(records or task) or _accounts.setdefault(records or task, TaskAccount(records))

@@ -9,10 +9,9 @@ from typing import Any, TypeAlias
 import torch
 from torch.utils.data import Dataset
 
-from bodega.client.optimizer_steps import get_context_id
 from bodega.client.task import Task
 from bodega.integrations.distributed import AnyTask, as_distributed_task
-from bodega.integrations.task_account import get_account, get_records
+from bodega.integrations.task_account import get_account
 from bodega.integrations.token_counts import sum_token_counts
 from bodega.protocol.errors import InputError
 
@@ -41,20 +40,14 @@ class TaskDataset(Dataset[Any]):
         self.ranks = self._task.ranks
         self._transform = transform
         self._account = account = get_account(task)
-        is_reread = self._task.call_task(account.reset_if_reread)
-        account.reread_count += is_reread
-        self._reread_count = account.reread_count
+        self._dataset_number = account.open_dataset(task)
         self._windows, self._task_indexes = self._task.call_task(
-            lambda task: _read_windows(task, account.iter_rows(task, is_reread), split_row)
+            lambda task: _read_windows(task, account.iter_rows(task), split_row)
         )
-        account.has_fresh_weights = False
         self._reset_items()
 
     def _reset_items(self) -> None:
-        self._reset_count = self._account.reset_count
-        if (task := self._task.local_task) is not None and not get_records(task).is_sealed:
-            get_records(task).steps.start()
-            get_records(task).is_restarted = True
+        self._attempt_number = self._account.attempt_number
         self._is_trained = [False] * len(self._windows)
         self._untrained_indexes: dict[int, set[int]] = {}  # By task index.
         for index, task_index in enumerate(self._task_indexes):
@@ -105,7 +98,6 @@ class TaskDataset(Dataset[Any]):
             )
 
         def check_source(task: Task) -> None:
-            get_records(task).steps.context_id = get_context_id()
             self._account.check_source({self._task_indexes[index] for index in all_indexes})
 
         self._task.call_task(check_source)
@@ -116,7 +108,6 @@ class TaskDataset(Dataset[Any]):
         See `Task.add_trained_tokens` for `token_count`.
         """
         self._check_attempt()
-        self._account.has_fresh_weights = False
         task_indexes = set()
         steps = self.ranks.gather_values(([int(index) for index in indexes], token_count))
         # A rank without an item of its own repeats another's, with zero gradients.
@@ -135,14 +126,8 @@ class TaskDataset(Dataset[Any]):
             task.mark_partly_trained(started)
             if total_count is not None:
                 task.add_trained_tokens(total_count)
-            get_records(task).steps.credit_mark(has_records=bool(task_indexes))
 
         self._task.call_task(mark_records)
-
-    def expect_mark(self) -> None:
-        """Announce a step. The update is refused if it changes the weights without `mark_trained`."""
-        if self._task.local_task is not None:
-            get_records(self._task.local_task).steps.expect_mark()
 
     def reject_items(self, indexes: Sequence[int]) -> None:
         """Leave out these items, on each rank its own, as if `split_row` had omitted them."""
@@ -176,16 +161,12 @@ class TaskDataset(Dataset[Any]):
         return has_trained
 
     def _check_attempt(self) -> None:
-        """Follow a `load_weights` that has discarded the steps so far, unless their weights are back."""
-        if self._reread_count != self._account.reread_count:
+        """Follow a `load_weights` that has discarded the steps so far."""
+        if self._dataset_number != self._account.dataset_number:
             raise InputError(
                 f"a newer TaskDataset has the records of task {self.task.update_id}; use that one"
             )
-        if self._reset_count == self._account.reset_count:
-            return
-        if self._task.call_task(lambda task: get_records(task).restore_training()):
-            self._reset_count = self._account.reset_count
-        else:
+        if self._attempt_number != self._account.attempt_number:
             self._reset_items()
 
     def mark_partly_trained(self, indexes: Sequence[int]) -> None:
@@ -195,8 +176,6 @@ class TaskDataset(Dataset[Any]):
 
     def iter_completion_passes(self) -> Iterator[list[int]]:
         """Yield the required indexes, for the caller to train, until there are none or the lease is lost."""
-        if self._task.local_task is not None:
-            get_records(self._task.local_task).steps.observe_weights()
         self._finish_pass()
         attempt_count = 0
         while (indexes := self.list_required_indexes()) and self.wait_for_lease():

@@ -1,12 +1,12 @@
 """Moves weights between a PyTorch model and the cluster."""
 
+import contextlib
 from collections.abc import Collection, Mapping
 from concurrent.futures import Future
 from typing import Literal, TypeAlias, overload
 
 import torch
 
-from bodega.client.parameter_set import ParameterSet
 from bodega.client.task import Task
 from bodega.client.task_state import SubmitResult
 from bodega.integrations.distributed import AnyTask, as_distributed_task
@@ -20,11 +20,10 @@ from bodega.integrations.model_tensors import (
     is_buffer,
     list_tensors,
     list_tensors_by_path,
-    list_trainable_parameters,
     list_wrapped_tensors,
     view_as_tensor,
 )
-from bodega.integrations.task_account import get_records, record_loaded_model
+from bodega.integrations.task_account import get_account, get_records
 from bodega.integrations.wrappers import check_rank_count
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
@@ -35,20 +34,42 @@ Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None
 def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
     """Set `model` to the task's model version. Call this at the start of every task.
 
-    Another call for the model that is being trained makes the task's records untrained again.
+    Another call for the model that is being trained makes the task's records untrained again. Loading a
+    reference model changes no mark.
     """
+    _load_model(task, model, starts_attempt=False)
+
+
+def start_attempt(task: AnyTask, model: torch.nn.Module) -> None:
+    """Like `load_weights`, and make the task's records untrained whichever model has trained them."""
+    _load_model(task, model, starts_attempt=True)
+
+
+def edit_weights(task: AnyTask, model: torch.nn.Module) -> contextlib.AbstractContextManager[None]:
+    """Allow `load_state_dict` for a model of `load_weights` within this context.
+
+    The caller states that the weights then have the training of exactly the records that the task marks.
+    """
+    return get_account(task).allow_overwrite(model)
+
+
+def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> None:
     task = as_distributed_task(task)
     check_rank_count(model, task.ranks.count)
+    copies: list[tuple[torch.Tensor, torch.Tensor]] = []  # On rank 0, each tensor and its new value.
 
-    def copy_weights(task: Task) -> tuple[list[str], Mapping[str, str]]:
-        arrays = task.load_model()
+    def fetch_weights(task: Task) -> tuple[list[str], Mapping[str, str]]:
+        arrays = task.load_model(as_reference=True)
         for name, tensor in _match_tensors(model, arrays).items():
-            tensor.copy_(view_as_tensor(arrays[name]))
+            copies.append((tensor, view_as_tensor(arrays[name])))
         return list(arrays), task.model_metadata
 
     with torch.no_grad():
-        names, metadata = task.call_task(copy_weights)
-        record_loaded_model(task, model)
+        names, metadata = task.call_task(fetch_weights)
+        get_account(task).record_load(task, model, starts_attempt)
+        model.zero_grad()  # Gradients that no step has applied belong to records that are not trained.
+        for tensor, value in copies:
+            tensor.copy_(value)
         tensors = _list_tensors_as_named(model, names)
 
         def check_model() -> None:
@@ -61,11 +82,20 @@ def load_weights(task: AnyTask, model: torch.nn.Module) -> None:
 
 
 @overload
-def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: Literal[True] = True) -> SubmitResult: ...
+def submit_weights(
+    task: AnyTask, model: torch.nn.Module, *, wait: Literal[True] = True, allow_unchanged: bool = False
+) -> SubmitResult: ...
 @overload
-def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool) -> Submission: ...
-def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) -> Submission:
-    """Submit the change of `model` since `load_weights`.
+def submit_weights(
+    task: AnyTask, model: torch.nn.Module, *, wait: bool, allow_unchanged: bool = False
+) -> Submission: ...
+def submit_weights(
+    task: AnyTask, model: torch.nn.Module, *, wait: bool = True, allow_unchanged: bool = False
+) -> Submission:
+    """Submit the change of `model` since `load_weights`, which must have loaded this very model object.
+
+    `allow_unchanged` states that the marked records are trained even if no optimizer has stepped the model
+    and its weights are the initial ones.
 
     With `wait=False` the upload overlaps the next task, and the result is the future of
     `Task.submit_in_background`, or None on ranks other than 0. That saves the transfers' time, but is off
@@ -74,6 +104,8 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
     """
     task = as_distributed_task(task)
     check_rank_count(model, task.ranks.count)
+    account = get_account(task)
+    task.ranks.call_on_all(lambda: account.check_model(model))
     if task.ranks.count > 1:
         parameters = {name: tensor for name, tensor in list_tensors(model).items() if tensor.requires_grad}
         if len(set(task.ranks.gather_values(hash_tensors(parameters)))) > 1:
@@ -87,42 +119,43 @@ def submit_weights(task: AnyTask, model: torch.nn.Module, *, wait: bool = True) 
 
     def submit_delta(task: Task) -> SubmitResult | None:
         nonlocal future
-        if task.model_version is None:
-            raise InputError(f"load_weights was not called before task {task.update_id} was trained")
-        delta = task.load_model()
+        delta, records = task.load_model(as_reference=True), get_records(task)
         tensors = _match_tensors(model, delta)
         for name, array in delta.items():
-            initial = view_as_tensor(array)
-            torch.sub(tensors[name].detach().cpu(), initial, out=initial)
-        buffer_names = {name for name, tensor in tensors.items() if is_buffer(tensor)}
-        _check_steps(task, model, any(delta[name].any() for name in delta.keys() - buffer_names))
-        values = {name: convert_to_array(tensors[name]) for name in buffer_names}
-        if wait:
-            return task.submit(delta, buffer_names=buffer_names, buffer_values=values)
-        future = task.submit_in_background(delta, buffer_names=buffer_names, buffer_values=values)
+            _replace_with_difference(view_as_tensor(array), tensors[name].detach())
+        values = {name: convert_to_array(tensor) for name, tensor in tensors.items() if is_buffer(tensor)}
+        if not task.record_count:
+            _check_unchanged(task, delta, values)
+        records.ignore_reloads()
+        is_stepped = not records.steps.parameter_ids.isdisjoint(map(id, tensors.values()))
+        submit = task.submit if wait else task.submit_in_background
+        result = submit(
+            delta,
+            buffer_names=set(values),
+            buffer_values=values,
+            allow_unchanged=allow_unchanged or is_stepped,
+        )
+        if isinstance(result, SubmitResult):
+            return result
+        future = result
         return None
 
     return task.call_task(submit_delta) or future
 
 
-def _check_steps(task: Task, model: torch.nn.Module, has_changed: bool) -> None:
-    """Raise InputError unless `model` has the steps of exactly the task's trained records."""
-    if not get_records(task).is_sealed:
-        get_records(task).restore_training()
-    if has_changed and not task.record_count and task.wait_for_lease():
+def _replace_with_difference(initial: torch.Tensor, trained: torch.Tensor) -> None:
+    """Subtract on the device of `trained`, which needs memory there for one tensor at a time."""
+    difference = initial.to(trained.device)
+    initial.copy_(torch.sub(trained, difference, out=difference))
+
+
+def _check_unchanged(task: Task, delta: Tensors, buffer_names: Collection[str]) -> None:
+    if any(delta[name].any() for name in delta.keys() - buffer_names) and task.wait_for_lease():
         raise InputError(
-            f"the weights changed during task {task.update_id}, but no record is marked as trained; "
-            "use iter_steps to its end, or call TaskDataset.mark_trained after each optimizer step"
+            f"the weights changed during task {task.update_id}, but no record is marked as trained since "
+            "load_weights; use iter_steps to its end, or call TaskDataset.mark_trained after each optimizer "
+            "step"
         )
-    if (records := get_records(task)).is_sealed:
-        return
-    records.steps.observe_weights()
-    if not has_changed and records.steps.has_changed_weights():
-        raise InputError(
-            f"the model still has the initial weights of task {task.update_id}, although optimizer steps "
-            f"have trained {task.record_count} records; submit the model whose parameters the optimizer has"
-        )
-    records.steps.check_steps(ParameterSet(list_trainable_parameters(model)))
 
 
 def _list_tensors_as_named(model: torch.nn.Module, run_names: Collection[str]) -> NamedTensors:

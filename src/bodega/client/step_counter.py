@@ -1,0 +1,172 @@
+"""Counts the calls of PyTorch's `Optimizer.step` during a task. This module never imports PyTorch.
+
+The count never makes a record trained. It only tells when the end of a loop body is no statement about its
+batch, so that `submit` must ask for an explicit one (journal/task-attempts.md). No weight or gradient value
+is read, and a step does not synchronize with the device.
+"""
+
+import contextvars
+import functools
+import operator
+import sys
+import threading
+import weakref
+from collections.abc import Set
+from typing import Any
+
+from bodega.protocol.errors import InputError
+
+_OPTIMIZER_MODULE = "torch.optim.optimizer"
+
+# The counter of the task whose records this thread or asyncio task has read last.
+_reader_counter = contextvars.ContextVar["StepCounter | None"]("bodega_step_counter", default=None)
+
+
+class StepCounter:
+    """The steps of one task, from `start` until `close`."""
+
+    def __init__(self) -> None:
+        self.has_automatic_marks = False  # Only then are the steps numbered.
+        self.parameter_ids: set[int] = set()  # Of the optimizers that have stepped in this attempt.
+        self._optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._retired_optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._skip_flags: list[Any] = []  # By step number: a bool, or a tensor that stays on its device.
+        self._overwritten_step_count = 0
+        self._parameter_lists: dict[int, list[Any]] = {}  # By the id of their optimizer.
+        self._versions: dict[int, int] = {}  # By a parameter's id, its version counter after its last step.
+
+    @property
+    def step_count(self) -> int:
+        return len(self._skip_flags)
+
+    def start(self) -> None:
+        """Do nothing before PyTorch's import."""
+        if hooks := _get_hooks():
+            with hooks.lock:
+                hooks.counters.add(self)
+
+    def close(self) -> None:
+        if hooks := _get_hooks():
+            with hooks.lock:
+                hooks.counters.discard(self)
+        self.reset()
+
+    def reset(self) -> None:
+        self.parameter_ids, self._optimizers = set(), weakref.WeakSet()
+        self.ignore_writes()
+
+    def ignore_writes(self) -> None:
+        """State that the writes to the parameters since their last step have undone no step."""
+        self._parameter_lists, self._versions = {}, {}
+
+    def bind_context(self) -> None:
+        """Count the steps of the calling thread or asyncio task for no other client's task."""
+        _reader_counter.set(self)
+
+    def retire_optimizers(self, parameter_ids: Set[int]) -> None:
+        """Refuse further steps of the optimizers that have stepped one of these parameters."""
+        for optimizer in list(self._optimizers):
+            if not parameter_ids.isdisjoint(map(id, _list_parameters(optimizer))):
+                self._retired_optimizers.add(optimizer)
+
+    def has_applied_step(self, steps: range) -> bool:
+        """This reads flags from the device, so call it only when the task is submitted."""
+        return not all(self._skip_flags[steps.start : steps.stop])
+
+    def count_overwritten_steps(self) -> int:
+        """Return how many steps precede the last write, outside a step, to all parameters of an optimizer."""
+        for parameters in list(self._parameter_lists.values()):
+            self._check_versions(parameters)
+        return self._overwritten_step_count
+
+    def start_step(self, optimizer: Any) -> None:
+        if optimizer in self._retired_optimizers:
+            raise InputError(
+                "load_weights has discarded this optimizer's earlier steps, and their records are untrained "
+                "again; create a new optimizer after load_weights. To evaluate the task's initial weights "
+                "during training, load them into another model object"
+            )
+        if self._versions:
+            self._check_versions(_list_parameters(optimizer))
+
+    def finish_step(self, optimizer: Any, is_counted: bool) -> None:
+        if optimizer not in self._optimizers:
+            self.parameter_ids.update(map(id, _list_parameters(optimizer)))
+            self._optimizers.add(optimizer)
+        if self.has_automatic_marks and (is_counted or id(optimizer) in self._parameter_lists):
+            parameters = _list_parameters(optimizer)
+            self._versions.update({id(parameter): parameter._version for parameter in parameters})
+            self._parameter_lists[id(optimizer)] = parameters
+            if is_counted:
+                self._skip_flags.append(_compute_skip_flag(optimizer))
+
+    def _check_versions(self, parameters: list[Any]) -> None:
+        versions = ((self._versions.get(id(parameter)), parameter._version) for parameter in parameters)
+        if parameters and all(previous not in (None, current) for previous, current in versions):
+            self._overwritten_step_count = self.step_count
+
+
+class _StepHooks:
+    def __init__(self) -> None:
+        self.step_count = int(has_created_optimizer())  # It may have stepped before the hooks existed.
+        self.counters: weakref.WeakSet[StepCounter] = weakref.WeakSet()
+        self.lock = threading.Lock()
+        self._has_gradient: dict[int, bool] = {}  # By the id of an optimizer, during its step.
+        module, disable_compiler = sys.modules[_OPTIMIZER_MODULE], sys.modules["torch"]._disable_dynamo
+        module.register_optimizer_step_pre_hook(disable_compiler(lambda *call: self._start_step(*call)))
+        module.register_optimizer_step_post_hook(disable_compiler(lambda *call: self._finish_step(call[0])))
+
+    def _start_step(self, optimizer: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+        self.step_count += 1
+        for counter in self._list_counters():
+            counter.start_step(optimizer)
+        has_closure = any(map(callable, [*arguments, *options.values()]))
+        self._has_gradient[id(optimizer)] = has_closure or any(
+            parameter.grad is not None for group in optimizer.param_groups for parameter in group["params"]
+        )
+
+    def _finish_step(self, optimizer: Any) -> None:
+        counters, reader_counter = self._list_counters(), _reader_counter.get()
+        has_gradient = self._has_gradient.pop(id(optimizer), False)
+        for counter in counters:
+            is_own_step = counter is reader_counter or reader_counter not in counters
+            counter.finish_step(optimizer, is_counted=has_gradient and is_own_step)
+
+    def _list_counters(self) -> list[StepCounter]:
+        with self.lock:
+            return list(self.counters)
+
+
+# PyTorch's hooks are global, and removing one races with a step on another thread, so a process has one pair.
+_create_hooks = functools.cache(_StepHooks)
+
+
+def _get_hooks() -> _StepHooks | None:
+    # Another thread may be in the middle of PyTorch's import.
+    return _create_hooks() if hasattr(sys.modules.get(_OPTIMIZER_MODULE), "Optimizer") else None
+
+
+def count_process_steps() -> int:
+    """Count this process's steps, skipped ones too, from the first call after PyTorch's import."""
+    return hooks.step_count if (hooks := _get_hooks()) else 0
+
+
+def has_created_optimizer() -> bool:
+    """`Optimizer.__init__` marks the `step` method of the class that it instruments for hooks."""
+    base_class = getattr(sys.modules.get(_OPTIMIZER_MODULE), "Optimizer", None)
+    classes = [base_class] if base_class else []
+    for optimizer_class in classes:
+        classes += optimizer_class.__subclasses__()
+    return any(hasattr(optimizer_class.step, "hooked") for optimizer_class in classes)
+
+
+def _list_parameters(optimizer: Any) -> list[Any]:
+    groups = optimizer.param_groups
+    return [parameter for group in groups for parameter in group["params"] if parameter.requires_grad]
+
+
+def _compute_skip_flag(optimizer: Any) -> Any:
+    """After an overflow, GradScaler calls a fused optimizer with `found_inf` set, and it changes nothing."""
+    flag = functools.reduce(operator.and_, (group.get("lr") == 0 for group in optimizer.param_groups))
+    found_inf = getattr(optimizer, "found_inf", None)
+    return flag if found_inf is None else flag | (found_inf != 0)
