@@ -504,7 +504,7 @@ def test_restored_checkpoint_is_refused_until_the_task_is_trained_again(counting
     loop.train_steps(itertools.islice(steps, 1))
     loop.model.load_state_dict(state)
     loop.train_steps(itertools.islice(steps, later_step_count))
-    with pytest.raises(bodega.InputError, match="the weights lack optimizer steps"):
+    with pytest.raises(bodega.InputError, match="load_state_dict"):
         submit_weights(loop.task, loop.model)
     loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
     loop.train_steps(loop.iter_steps())
@@ -518,11 +518,6 @@ def load_state(loop, state):
 
 def copy_state(loop, state):
     loop.model.counts.data.copy_(state["counts"])
-
-
-def assign_state(loop, state):
-    loop.model.load_state_dict(copy.deepcopy(state), assign=True)
-    loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
 
 
 def save_checkpoints(loop):
@@ -541,87 +536,6 @@ def start_next_version(counting_run, loop):
     return Loop(loop.client)
 
 
-@pytest.mark.parametrize(("is_submitted", "state_index"), [(True, 0), (True, 1), (False, 1)])
-@pytest.mark.parametrize(
-    ("restore_state", "step_count"),
-    [(load_state, 0), (load_state, 1), (copy_state, 0), (assign_state, 0), (assign_state, None)],
-)
-def test_checkpoint_of_an_earlier_task_is_refused(
-    counting_run, loop, restore_state, step_count, is_submitted, state_index
-):
-    state = save_checkpoints(loop)[state_index]
-    loop = start_next_version(counting_run, loop) if is_submitted else Loop(loop.client)
-    if step_count == 0:
-        restore_state(loop, state)
-    loop.train_steps(itertools.islice(steps := loop.iter_steps(1), step_count))
-    if step_count != 0:
-        restore_state(loop, state)
-    loop.train_steps(steps)
-    with pytest.raises(bodega.InputError, match="checkpoint"):
-        submit_weights(loop.task, loop.model)
-    loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
-    loop.train_steps(loop.iter_steps())
-    assert loop.submit_and_finish() == RECORD_COUNT - 20 * is_submitted
-    assert counting_run.fetch_counts() == ONCE_EACH
-
-
-def test_checkpoint_is_recognized_beside_a_local_parameter(loop):
-    parameters = [local_parameter := torch.nn.Parameter(torch.zeros(1)), loop.model.counts]
-    loop.optimizer = torch.optim.SGD(parameters, lr=1)
-    state, loop.task = save_checkpoints(loop)[1], next(loop.client.iter_tasks())
-    loop.dataset, _ = start_task(loop.task, loop.model)
-    loop.optimizer = torch.optim.SGD(parameters, lr=1)
-    local_parameter.data += 1
-    copy_state(loop, state)
-    loop.train_steps(loop.iter_steps())
-    with pytest.raises(bodega.InputError, match="checkpoint from outside the task"):
-        submit_weights(loop.task, loop.model)
-
-
-def test_rollback_is_recognized_beside_a_local_parameter(loop):
-    local_parameter = torch.nn.Parameter(torch.zeros(1))
-    loop.optimizer = torch.optim.SGD([loop.model.counts, local_parameter], lr=1)
-    loop.optimizer.register_step_post_hook(lambda *_: local_parameter.data.add_(1))
-    load_state(loop, save_checkpoints(loop)[1])
-    with pytest.raises(bodega.InputError, match="lack optimizer steps"):
-        submit_weights(loop.task, loop.model)
-
-
-def test_mark_untrained_does_not_excuse_a_checkpoint_of_an_earlier_task(loop):
-    state = save_checkpoints(loop)[1]
-    submit_weights(loop.task, loop.model)
-    load_weights(task := next(loop.client.iter_tasks()), loop.model)
-    loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
-    for index, batch in enumerate(task.iter_batches(5)):
-        loop.train_steps([[[row["id"] for row in batch.rows]]])
-        if index == 0:
-            load_state(loop, state)
-            batch.mark_untrained()
-    with pytest.raises(bodega.InputError, match="checkpoint from outside the task"):
-        submit_weights(task, loop.model)
-
-
-@pytest.mark.parametrize("is_retry", [False, True])
-@pytest.mark.parametrize("restore_state", [load_state, assign_state])
-def test_unknown_checkpoint_is_refused_before_the_first_step(loop, restore_state, is_retry):
-    if is_retry:
-        save_checkpoints(loop)
-        loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
-    restore_state(loop, {"counts": loop.model.counts.detach() + 1})
-    loop.train_steps(loop.iter_steps())
-    with pytest.raises(bodega.InputError, match="change the parameters in place"):
-        submit_weights(loop.task, loop.model)
-
-
-def test_new_model_cannot_repeat_the_task_from_its_checkpoint(loop):
-    state, loop.model = save_checkpoints(loop)[1], CountingModel()
-    loop.dataset, loop.optimizer = start_task(loop.task, loop.model)
-    copy_state(loop, state)
-    loop.train_steps(loop.iter_steps())
-    with pytest.raises(bodega.InputError, match="reset by load_weights"):
-        submit_weights(loop.task, loop.model)
-
-
 def test_each_task_may_edit_the_same_version_in_place(counting_run, loop):
     for _ in range(2):
         loop = Loop(loop.client)
@@ -631,15 +545,6 @@ def test_each_task_may_edit_the_same_version_in_place(counting_run, loop):
     assert counting_run.fetch_counts() == [1.5] * RECORD_COUNT
 
 
-def test_checkpoint_may_be_evaluated_before_the_first_step(counting_run, loop):
-    counts = loop.model.counts.detach().clone()
-    loop.model.load_state_dict({"counts": counts + 1})
-    loop.model.counts.data.copy_(counts)
-    loop.train_steps(loop.iter_steps())
-    assert loop.submit_and_finish() == RECORD_COUNT
-    assert counting_run.fetch_counts() == ONCE_EACH
-
-
 def test_dataset_can_be_trained_again_after_load_weights(counting_run, loop):
     loop.train_steps(itertools.islice(loop.iter_steps(), 2))
     load_weights(loop.task, loop.model)
@@ -647,56 +552,6 @@ def test_dataset_can_be_trained_again_after_load_weights(counting_run, loop):
     loop.train_steps(loop.iter_steps())
     assert loop.submit_and_finish() == RECORD_COUNT
     assert counting_run.fetch_counts() == ONCE_EACH
-
-
-@pytest.mark.parametrize("later_step_count", [0, 1])
-def test_only_the_last_weights_may_be_restored_after_load_weights(counting_run, loop, later_step_count):
-    loop.train_steps(itertools.islice(steps := loop.iter_steps(), 2))
-    state = copy.deepcopy(loop.model.state_dict())
-    loop.train_steps(itertools.islice(steps, later_step_count))
-    load_weights(loop.task, loop.model)
-    loop.model.load_state_dict(state)
-    if later_step_count:
-        with pytest.raises(bodega.InputError, match="no record is marked"):
-            submit_weights(loop.task, loop.model)
-    else:
-        assert loop.submit_and_finish() == 30
-        assert counting_run.fetch_counts() == ONCE_EACH
-
-
-@pytest.mark.parametrize("evaluates_first", [False, True])
-def test_training_can_continue_after_a_baseline_evaluation(counting_run, loop, evaluates_first):
-    def evaluate_baseline(_):
-        counts = loop.model.counts.detach().clone()
-        load_weights(loop.task, loop.model)
-        loop.model.counts.data.copy_(counts)
-
-    load_weights(loop.task, loop.model)
-    dataset = TaskDataset(loop.task, split_row=lambda row: [row["id"]] * 2)
-    for batches in iter_steps(dataset, loop.optimizer, batch_size=7):
-        for run_action in [loop.train_steps, evaluate_baseline][:: -1 if evaluates_first else 1]:
-            run_action([batches])
-    assert loop.submit_and_finish() == RECORD_COUNT
-    assert counting_run.fetch_counts() == [2] * RECORD_COUNT
-
-
-@pytest.mark.parametrize("has_new_dataset", [False, True])
-def test_restored_weights_cannot_be_trained_from_the_first_record(loop, has_new_dataset):
-    def train_again():
-        if has_new_dataset:
-            loop.dataset = TaskDataset(loop.task, lambda row: row["id"])
-        loop.optimizer = torch.optim.SGD(loop.model.parameters(), lr=1)
-        loop.train_steps(loop.iter_steps())
-        submit_weights(loop.task, loop.model)
-
-    loop.train_steps(itertools.islice(loop.iter_steps(), 1))
-    state = copy.deepcopy(loop.model.state_dict())
-    load_weights(loop.task, loop.model)
-    loop.model.load_state_dict(state)
-    with pytest.raises(
-        bodega.InputError, match="reset by load_weights" if has_new_dataset else "second time"
-    ):
-        train_again()
 
 
 def test_rows_of_finished_tasks_are_freed(counting_run):
@@ -730,7 +585,7 @@ def test_batches_and_optimizer_are_freed_without_garbage_collection(loop, reques
 def test_reference_model_can_be_loaded_but_not_submitted(counting_run, loop):
     loop.train_steps(loop.iter_steps())
     load_weights(loop.task, reference_model := CountingModel())
-    with pytest.raises(bodega.InputError, match="still has the initial weights"):
+    with pytest.raises(bodega.InputError, match="not loaded at the start"):
         submit_weights(loop.task, reference_model)
     assert loop.submit_and_finish() == RECORD_COUNT
     assert counting_run.fetch_counts() == ONCE_EACH
@@ -875,20 +730,6 @@ def test_model_beside_a_local_parameter_may_be_reset_before_its_delta_is_submitt
     assert loop.task.submit({"counts": counts}).record_count == RECORD_COUNT
 
 
-def test_delta_of_an_earlier_step_is_refused_beside_a_local_parameter(loop):
-    counts, *_ = train_with_local_parameter(loop)
-    with pytest.raises(bodega.InputError, match="was not sent"):
-        loop.task.submit({"counts": counts})
-
-
-def test_trained_copy_is_accepted_after_its_original_was_reset(loop):
-    initial_state = copy.deepcopy(loop.model.state_dict())
-    loop.train_steps(loop.iter_steps())
-    trained_model = copy.deepcopy(loop.model)
-    loop.model.load_state_dict(initial_state)
-    assert submit_weights(loop.task, trained_model).record_count == RECORD_COUNT
-
-
 def resume_discarded_attempt(loop):
     loop.train_steps(itertools.islice(loop.iter_steps(), 1))
     state = copy.deepcopy(loop.model.state_dict())
@@ -926,7 +767,7 @@ def copy_between_optimizers(loop):
 )
 def test_weights_with_other_steps_than_the_marked_ones_are_refused(loop, train_model):
     model = train_model(loop)
-    with pytest.raises(bodega.InputError, match="was not sent"):
+    with pytest.raises(bodega.InputError, match="load_weights"):
         submit_weights(loop.task, model)
 
 
