@@ -4,7 +4,7 @@ import asyncio
 import threading
 from unittest import mock
 
-from bodega.node.control import follow_control_state, load_control_state
+from bodega.node.control import ControlFollower, load_control_state
 from bodega.protocol.topology import ControlState, Topology
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import cancel_tasks
@@ -23,7 +23,8 @@ def test_revocations_apply_while_a_sync_hangs_and_are_saved_afterwards(tmp_path)
             topology=TOPOLOGY, call_leader=lambda _: states.get(), runtime=mock.Mock(disk=disk)
         )
         router.health.changed.wait_until = lambda _: asyncio.Event().wait()  # No replica fails.
-        follower = asyncio.create_task(follow_control_state(router, path, "", applied_states.append))
+        saved = load_control_state(path, TOPOLOGY)
+        follower = asyncio.create_task(ControlFollower(router, path, saved, applied_states.append).run())
         try:
             states.put_nowait(ControlState(TOPOLOGY, [1]))
             await wait_until(lambda: disk.sync_file.called)

@@ -9,11 +9,13 @@ from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import PATH, enable_progress_log, print_progress
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.finalization import finalize_upgrade
 from bodega.cluster.initial_version import check_initial_copies
 from bodega.cluster.status import observe_cluster
 from bodega.cluster.upgrade import add_gateways
 from bodega.node.supervisor import Supervisor
 from bodega.protocol.errors import InputError
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 
 
 @click.command("up")
@@ -69,8 +71,17 @@ def stop_cluster(cluster: ClusterDirectory) -> None:
 
 @click.command("upgrade")
 @cluster_argument
-def upgrade_cluster(cluster: ClusterDirectory) -> None:
-    """Add gateways to a running cluster that has none. `bodega up` does so on one host."""
+@click.option(
+    "--finalize", is_flag=True, help="Start this release's cluster version. No server can go back afterwards."
+)
+def upgrade_cluster(cluster: ClusterDirectory, finalize: bool) -> None:
+    """Finalize an upgrade, once every process runs this release.
+
+    Without --finalize, add gateways to a running cluster that has none. `bodega up` does so on one host.
+    """
+    if finalize:
+        asyncio.run(_finalize_upgrade(cluster))
+        return
     paths = asyncio.run(add_gateways(cluster))
     for path in paths:
         click.echo(path)
@@ -78,6 +89,15 @@ def upgrade_cluster(cluster: ClusterDirectory) -> None:
         "Copy each file into its node's directory, then restart `bodega serve` there."
         if paths
         else "The cluster has its gateways; nothing was changed."
+    )
+
+
+async def _finalize_upgrade(cluster: ClusterDirectory) -> None:
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        was_raised = await finalize_upgrade(router)
+    print_progress(
+        f"The cluster is {'now' if was_raised else 'already'} at version {LATEST_CLUSTER_VERSION}."
     )
 
 

@@ -8,6 +8,7 @@ from typing import Any, cast
 import click
 
 from bodega.protocol.errors import BodegaError, InputError
+from bodega.protocol.versions import RELEASE
 
 # Name -> (function under bodega.cli, summary). The summaries let --help import no command.
 _COMMANDS = {
@@ -15,7 +16,7 @@ _COMMANDS = {
     "init": ("init:init_cluster", "Write a cluster's configuration and keys."),
     "up": ("lifecycle:start_cluster", "Start every local process that is not running."),
     "down": ("lifecycle:stop_cluster", "Stop every local process."),
-    "upgrade": ("lifecycle:upgrade_cluster", "Add gateways to a cluster that has none."),
+    "upgrade": ("lifecycle:upgrade_cluster", "Finalize an upgrade of the servers."),
     "serve": ("lifecycle:serve_node", "Run one machine's share of the cluster."),
     "status": ("status:show_status", "Print health and progress."),
     "dashboard": ("dashboard:show_dashboard", "Serve a read-only page about the run."),
@@ -71,6 +72,6 @@ class _LazyGroup(click.Group):
 
 
 @click.group(name="bodega", cls=_LazyGroup)
-@click.version_option(package_name="bodega-registry")
+@click.version_option(RELEASE)
 def main() -> None:
     """Train one model across many members so that each distinct record enters it exactly once."""

@@ -32,7 +32,6 @@ from bodega.cluster.settings import validate_settings
 from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.node import layout
 from bodega.protocol.buffers import BufferList
-from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.encodings import choose_encodings
 from bodega.protocol.errors import InputError, NotFoundError
@@ -50,6 +49,7 @@ from bodega.protocol.manifest import (
 )
 from bodega.protocol.model_metadata import mark_buffers
 from bodega.protocol.topology import ProcessRole, Topology
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.storage import bootstrap_replica
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.disk import Disk
@@ -84,6 +84,7 @@ class ClusterOptions:
     tag_key_path: Path | None = None  # Reuse an earlier run's key.
     tag_manifest_path: Path | None = None  # A separate operator holds the key.
     previous_run_path: Path | None = None  # Keep its members, authority, tag key and, by default, machines.
+    cluster_version: int = LATEST_CLUSTER_VERSION  # An earlier one is only for tests of upgrades.
 
 
 def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOptions) -> ClusterDirectory:
@@ -136,6 +137,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         initial_model_digest=hash_blob(model_data),
         initial_model_norm=model_norm,
         has_fixed_buffers=aggregation == Aggregation.MEAN,
+        initial_cluster_version=options.cluster_version,
     )
     plan = ClusterPlan(
         manifest,
@@ -151,7 +153,7 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     if previous is not None:  # A node of the previous run that still runs must not join this one's groups.
         authority = msgspec.structs.replace(previous.authority, node_name_suffix=f".run-{manifest.run_id}")
     config = ClusterConfig(
-        CONFIG_FORMAT_VERSION,
+        plan.config_format_version,
         plan,
         authority,
         issue_identity(authority, OPERATOR),

@@ -6,11 +6,17 @@ import msgspec
 
 from bodega.cluster.machines import Machine, validate_machines
 from bodega.node.placement import count_shard_processes, place_replicas
-from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfig
+from bodega.protocol.config import (
+    CONFIG_FORMAT_VERSION,
+    LATEST_CONFIG_FORMAT_VERSION,
+    Credentials,
+    NodeConfig,
+)
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.manifest import RunManifest, TensorSpec
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, format_shard_group
+from bodega.protocol.versions import CLUSTER_VERSION_5
 
 OPERATOR = Peer(Role.OPERATOR, "operator")
 
@@ -26,6 +32,11 @@ class ClusterPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     shared_tag_key: bytes = b""  # Only with the shared-key scheme.
     settings: dict[str, dict[str, Any]] = {}
     requires_run_id: bool = False  # See NodeConfig.
+
+    @property
+    def config_format_version(self) -> int:
+        is_latest = self.manifest.initial_cluster_version >= CLUSTER_VERSION_5
+        return LATEST_CONFIG_FORMAT_VERSION if is_latest else CONFIG_FORMAT_VERSION
 
     def __repr__(self) -> str:
         return f"ClusterPlan(run_id={self.manifest.run_id!r})"
@@ -67,7 +78,7 @@ def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_
     """Give `machine` only the secrets that its roles need."""
     roles = set(machine.roles)
     return NodeConfig(
-        CONFIG_FORMAT_VERSION,
+        plan.config_format_version,
         machine.name,
         plan.manifest,
         plan.topology,
@@ -83,7 +94,7 @@ def plan_node_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity, tag_
 
 def plan_gateway_config(plan: ClusterPlan, machine: Machine, tls: TlsIdentity) -> NodeConfig:
     return NodeConfig(
-        CONFIG_FORMAT_VERSION,
+        plan.config_format_version,
         machine.name,
         plan.manifest,
         plan.topology,

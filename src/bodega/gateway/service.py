@@ -11,7 +11,7 @@ from bodega.protocol.errors import BodegaError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer
-from bodega.protocol.process_messages import GetProcessStatus, GetTopology, OfferTopology
+from bodega.protocol.process_messages import GetProcessStatus, GetTopology, OfferTopology, PinClusterVersion
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.runtime.tasks import cancel_tasks
@@ -36,7 +36,14 @@ class GatewayService:
         self._registry_count = 0
         self._leaders = LeaderTable(lambda group: context.router.topology.replicas[group])
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
-        local_types: list[type] = [*self.get_handlers(), GetTopology, OfferTopology, GetProcessStatus, Ping]
+        local_types: list[type] = [
+            *self.get_handlers(),
+            GetTopology,
+            OfferTopology,
+            GetProcessStatus,
+            PinClusterVersion,
+            Ping,
+        ]
         self.forwarder = Forwarder(
             context.router, self._leaders, context.scheduler, frozenset(t.__name__ for t in local_types)
         )

@@ -1,4 +1,9 @@
-"""The entries of the ledger's Raft log. The leader has checked their receipts and formats."""
+"""The entries of the ledger's Raft log. The leader has checked their receipts and formats.
+
+An entry's first byte is its format version, which is the cluster version that it needs. A command has format
+5 if release 0.4.0 lacks its type, or if it sets a field that was appended since. That does not cover the
+fields of nested structs, such as Opening: their writers must check the cluster version.
+"""
 
 import msgspec
 
@@ -6,8 +11,10 @@ from bodega.protocol.errors import check_format_version
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.outliers import LimitKind
 from bodega.protocol.topology import Topology
+from bodega.protocol.versions import CLUSTER_VERSION_4, CLUSTER_VERSION_5, LATEST_CLUSTER_VERSION
 
-COMMAND_FORMAT_VERSION = 4  # An entry of an earlier version may lack the fields that have defaults.
+# An entry of an earlier version may lack the fields that have defaults.
+COMMAND_FORMAT_VERSION = LATEST_CLUSTER_VERSION
 
 
 class Opening(msgspec.Struct, array_like=True, tag=0):
@@ -87,7 +94,7 @@ class ForgetVersionCommand(msgspec.Struct, array_like=True, tag=40):
 
 class TimelineCommand(msgspec.Struct, array_like=True, tag=16):
     timeline_id: int  # See protocol/history.py.
-    rule_version: int = 2  # The format of the term's entries. It is the first of them.
+    rule_version: int = 2  # The cluster version at the start of the term, whose first entry this is.
 
 
 class EnrollCommand(msgspec.Struct, array_like=True, tag=17):
@@ -97,6 +104,10 @@ class EnrollCommand(msgspec.Struct, array_like=True, tag=17):
 
 class NormLimitsCommand(msgspec.Struct, array_like=True, tag=20):
     changes: dict[LimitKind, float]
+
+
+class ClusterVersionCommand(msgspec.Struct, array_like=True, tag=21):
+    version: int
 
 
 Command = (
@@ -112,13 +123,36 @@ Command = (
     | TimelineCommand
     | EnrollCommand
     | NormLimitsCommand
+    | ClusterVersionCommand
 )
+
+# The commands of release 0.4.0. Never change this table.
+_FORMAT_4_FIELD_COUNTS: dict[type[Command], int] = {
+    TickCommand: 4,
+    CloseCommand: 2,
+    AcceptCommand: 12,
+    PublishCommand: 2,
+    TopologyCommand: 1,
+    RevokeCommand: 1,
+    TaskCommand: 6,
+    DiscardCommand: 1,
+    ForgetVersionCommand: 1,
+    TimelineCommand: 2,
+    EnrollCommand: 2,
+    NormLimitsCommand: 1,
+}
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
 
 def encode_command(command: Command) -> bytes:
-    return bytes([COMMAND_FORMAT_VERSION]) + msgspec.msgpack.encode(command)
+    """Use the earliest format that can represent `command`."""
+    if field_count := _FORMAT_4_FIELD_COUNTS.get(type(command)):
+        values = msgspec.structs.astuple(command)
+        if len(values) == field_count or command == type(command)(*values[:field_count]):
+            tag = command.__struct_config__.tag
+            return bytes([CLUSTER_VERSION_4]) + msgspec.msgpack.encode((tag, *values[:field_count]))
+    return bytes([CLUSTER_VERSION_5]) + msgspec.msgpack.encode(command)
 
 
 def decode_command(data: bytes) -> Command:

@@ -26,6 +26,7 @@ from bodega.ledger.segments import MODELS, TABLES, UPDATES, RowT, SegmentManifes
 from bodega.ledger.settings import LedgerSettings
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion, Verdict
+from bodega.protocol.versions import CLUSTER_VERSION_4, LATEST_CLUSTER_VERSION
 from bodega.raft.errors import is_resource_error
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
 from bodega.runtime.disk import Disk
@@ -34,7 +35,9 @@ from bodega.runtime.tasks import run_blocking
 
 logger = logging.getLogger(__name__)
 
-DATABASE_FORMAT_VERSION = 4  # Earlier values lack fields that have defaults; version 1 also members' totals.
+# The live state's format version is its cluster version. It is read first, so an earlier release refuses the
+# whole file. Earlier values lack fields that have defaults; version 1 also lacks the members' totals.
+DATABASE_FORMAT_VERSION = LATEST_CLUSTER_VERSION
 DATABASE_FILE_NAME = "ledger.sqlite"
 
 _SCHEMA = """
@@ -154,6 +157,7 @@ class LedgerDatabase:
         entries = list(self._unsaved_updates.values())
         models = list(self._unsaved_models)
         rejections = list(self._unsaved_rejections.items())
+        format_version = live.cluster_version
         state = await encode_parts(live)
         statements: list[tuple[str, list[object]]] = []
         async for batch in iter_slices(entries, _ROWS_PER_STATEMENT):
@@ -167,7 +171,9 @@ class LedgerDatabase:
 
         def write_rows(connection: sqlite3.Connection) -> None:
             with connection:
-                connection.execute("REPLACE INTO live_state VALUES (0, ?)", (_encode_value(state),))
+                connection.execute(
+                    "REPLACE INTO live_state VALUES (0, ?)", (_encode_value(state, format_version),)
+                )
                 while statements:
                     connection.execute(*statements.pop(0))
                 connection.executemany(
@@ -327,5 +333,5 @@ def _split_numbers(numbers: range, first_number: int) -> tuple[range, slice]:
     return range(numbers.start, min(numbers.stop, first_number)), indexes
 
 
-def _encode_value(value: object) -> bytes:
-    return encode_checked_value(value, DATABASE_FORMAT_VERSION)
+def _encode_value(value: object, format_version: int = CLUSTER_VERSION_4) -> bytes:
+    return encode_checked_value(value, format_version)

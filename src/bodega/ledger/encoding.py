@@ -8,10 +8,12 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from bodega.ledger.live_state import Feed, LiveState
+from bodega.protocol.versions import CLUSTER_VERSION_4
 
 SequenceT = TypeVar("SequenceT", bound=Sequence[Any])
 
 _VALUES_PER_SLICE = 16_384  # Of ranges or events: about half a millisecond.
+_VERSION_4_FIELDS = LiveState.__struct_fields__[: LiveState.__struct_fields__.index("closed_opening_ids") + 1]
 
 
 async def iter_slices(values: SequenceT, slice_length: int) -> AsyncIterator[SequenceT]:
@@ -39,6 +41,10 @@ async def encode_parts(live: LiveState) -> object:
     encoded_sessions = await _encode_each(sessions, len(feeds))
     state.sessions = dict(zip(session_ids, encoded_sessions, strict=True))
     state.feeds = await _encode_each(feeds, max(len(feed.events) for feed in feeds))
+    if (
+        state.cluster_version == CLUSTER_VERSION_4
+    ):  # The bytes, and so the digest, are those of release 0.4.0.
+        return {name: getattr(state, name) for name in _VERSION_4_FIELDS}
     return state
 
 

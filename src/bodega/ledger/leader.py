@@ -16,11 +16,13 @@ from bodega.ledger.feed import LOST_HISTORY_MESSAGE, FeedServer
 from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.submissions import Submissions
+from bodega.ledger.version_gate import VersionGate
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
+    ConflictError,
     HistoryLostError,
     NotLeaderError,
     OutcomeUnknownError,
@@ -44,6 +46,12 @@ _MAX_LISTED_ROWS = 16_384  # Updates, or slices of model versions, so that a rep
 _MIN_REPLIES_PER_ITERATION = 24
 _MAX_REPLY_ITERATIONS = 4
 _MAX_QUEUED_REQUESTS_PER_SESSION = 4  # A client repeats its request for as long as nothing commits.
+# The commands that change `LiveState.get_control_state`.
+_CONTROL_COMMANDS = (
+    commands.TopologyCommand,
+    commands.RevokeCommand,
+    commands.ClusterVersionCommand,
+)
 
 _LeaseRequest = tuple[commands.Opening | commands.Renewal, asyncio.Future[Any]]
 
@@ -59,6 +67,8 @@ class LedgerLeader:
         database: LedgerDatabase,
         leadership: Leadership,
     ) -> None:
+        self._ungated_leadership = leadership  # Only for the entry that raises the cluster version.
+        leadership = VersionGate(leadership, state.live)
         self._config = context.config
         self._gateway_contact = context.gateway_contact
         self._network = context.runtime.network
@@ -84,6 +94,7 @@ class LedgerLeader:
         self._model_signal = ChangeSignal()
         self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
         self._control_signal = ChangeSignal()
+        self._topology_lock = asyncio.Lock()  # No topology is proposed while a finalization checks it.
         # By member and opening id, the number of unanswered requests.
         self._pending_openings: dict[int, collections.Counter[object]] = collections.defaultdict(
             collections.Counter
@@ -127,7 +138,7 @@ class LedgerLeader:
         elif isinstance(command, commands.PublishCommand):
             self._backlog.record_progress()
             self._model_signal.notify_waiters()
-        elif isinstance(command, commands.TopologyCommand | commands.RevokeCommand):
+        elif isinstance(command, _CONTROL_COMMANDS):
             self._control_signal.notify_waiters()
         self._feed.notify_applied()
 
@@ -337,15 +348,28 @@ class LedgerLeader:
         self, peer: Peer, request: messages.WatchControlState
     ) -> ControlState | None:
         def has_changed() -> bool:
-            return self._live.control is not None and self._live.control.digest != request.known_digest
+            control = self._live.get_control_state()
+            return control is not None and control.digest != request.known_digest
 
         if not request.wait_seconds:
             await self._leadership.confirm_leadership()
         await self._wait_until(self._control_signal, has_changed, request.wait_seconds)
-        return self._live.control if has_changed() else None
+        return self._live.get_control_state() if has_changed() else None
 
     async def set_topology(self, peer: Peer, request: messages.SetTopology) -> None:
-        await self._commit_command(commands.TopologyCommand(request.topology))
+        async with self._topology_lock:
+            await self._commit_command(commands.TopologyCommand(request.topology))
+
+    async def raise_cluster_version(self, peer: Peer, request: messages.RaiseClusterVersion) -> None:
+        async with self._topology_lock:
+            await self._leadership.confirm_leadership()  # Every proposed topology has then been applied.
+            if self._live.cluster_version >= request.version:
+                return
+            processes = self._live.get_topology(self._config.topology).processes.values()
+            if names := [process.name for process in processes if process not in request.pinned_processes]:
+                raise ConflictError(f"{', '.join(names)} joined during the finalization; repeat the command")
+            entry = commands.encode_command(commands.ClusterVersionCommand(request.version))
+            await self._ungated_leadership.propose_command(entry)
 
     async def certify_member(self, peer: Peer, request: CertifyMember) -> str:
         member, secret, public_key = (

@@ -11,7 +11,8 @@ from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
 from bodega.protocol.outliers import Outlier
-from bodega.protocol.topology import ControlState, Topology
+from bodega.protocol.topology import ControlState, Membership, Topology
+from bodega.protocol.versions import CLUSTER_VERSION_4
 from bodega.protocol.weights import UpdateWeight
 
 
@@ -62,7 +63,7 @@ class LiveState(msgspec.Struct):
     record_count: int = 0
     timed_out_session_count: int = 0
     model: ModelVersion | None = None
-    control: ControlState | None = None
+    control: Membership | None = None
     timeline_id: int = 0
     # Earlier timeline id -> its last log index; one per election. Never mutated, like `accepted_ranges`.
     timeline_ends: dict[int, int] = {}
@@ -74,10 +75,17 @@ class LiveState(msgspec.Struct):
     deferred_updates: list[DeferredUpdate] = []  # The history lacks these. Empty from `rule_version` 3.
     lost_update_numbers: tuple[int, ...] = ()  # Discarded by the operator.
     enrolled_keys: dict[int, bytes] = {}  # The public key that used each member's token. Never mutated.
-    rule_version: int = 2  # Of the last TimelineCommand.
+    rule_version: int = 2  # Of the last TimelineCommand or ClusterVersionCommand.
     outliers: OutlierState = msgspec.field(default_factory=OutlierState)
     refusals: dict[int, tuple[Refusal, ...]] = {}  # By member number, oldest first.
     closed_opening_ids: dict[int, tuple[int, ...]] = {}  # The last ones by member number, oldest first.
+    # Append the fields of cluster version 5 here. They must keep their defaults until that version starts,
+    # because a checkpoint of version 4 omits them.
+
+    @property
+    def cluster_version(self) -> int:
+        """It differs from `rule_version` only while the entries of releases before 0.4.0 are replayed."""
+        return max(self.rule_version, CLUSTER_VERSION_4)
 
     @property
     def final_update_count(self) -> int:
@@ -109,6 +117,15 @@ class LiveState(msgspec.Struct):
         if mark.timeline_id == self.timeline_id:
             return mark.log_index <= self.applied_index
         return mark.log_index <= self.timeline_ends.get(mark.timeline_id, -1)
+
+    def get_control_state(self) -> ControlState | None:
+        if self.control is None:
+            return None
+        return ControlState(
+            self.control.topology,
+            self.control.revoked_members,
+            cluster_version=self.cluster_version,
+        )
 
     def get_topology(self, default: Topology) -> Topology:
         return default if self.control is None else self.control.topology

@@ -9,7 +9,7 @@ from typing import Any, Self
 
 from bodega.ledger.aggregation_lag import AggregationLag
 from bodega.ledger.commands import (
-    COMMAND_FORMAT_VERSION,
+    ClusterVersionCommand,
     TimelineCommand,
     TopologyCommand,
     decode_command,
@@ -52,6 +52,7 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.ReadEvents: LedgerLeader.read_events,
     messages.WatchControlState: LedgerLeader.watch_control_state,
     messages.SetTopology: LedgerLeader.set_topology,
+    messages.RaiseClusterVersion: LedgerLeader.raise_cluster_version,
     messages.RevokeMember: LedgerLeader.revoke_member,
     CertifyMember: LedgerLeader.certify_member,
     messages.GetLedgerSummary: LedgerLeader.get_summary,
@@ -147,9 +148,13 @@ class LedgerService:
         return contextlib.nullcontext()
 
     async def run_leader(self, leadership: Leadership) -> None:
-        timeline = TimelineCommand(self._context.runtime.random.randrange(1, 2**53), COMMAND_FORMAT_VERSION)
+        timeline_id = self._context.runtime.random.randrange(1, 2**53)
+        initial_version = self._context.config.manifest.initial_cluster_version
         while True:
             try:
+                if self._state.live.cluster_version < initial_version:
+                    await leadership.propose_command(encode_command(ClusterVersionCommand(initial_version)))
+                timeline = TimelineCommand(timeline_id, self._state.live.cluster_version)
                 # Not awaited, which would lengthen a failover: it precedes this term's other commands anyway.
                 applied_timeline = leadership.propose_command(encode_command(timeline))
                 if self._state.live.deferred_updates:  # It adds them to the history, which handlers read.
@@ -181,6 +186,7 @@ class LedgerService:
         live = self._state.live
         last_number = live.model.last_update_number if live.model else 0
         return {
+            "cluster_version": live.cluster_version,
             "ledger_position": live.position,
             "session_count": len(live.sessions),
             "accepted_updates_total": live.update_count,

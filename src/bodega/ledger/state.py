@@ -14,6 +14,7 @@ import msgspec
 from bodega.ledger.commands import (
     AcceptCommand,
     CloseCommand,
+    ClusterVersionCommand,
     Command,
     DiscardCommand,
     EnrollCommand,
@@ -57,7 +58,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.manifest import RunManifest
 from bodega.protocol.outliers import Outlier
-from bodega.protocol.topology import ControlState, Topology
+from bodega.protocol.topology import Membership, Topology
 
 _LEASE_MARGIN_MS = 50  # Covers the granularity of the leader's clock.
 _MAX_TICK_LEASE_FRACTION = 1 / 32  # An election loses the time since the last tick, which lengthens leases.
@@ -106,6 +107,9 @@ class LedgerState:
                 self.live.timeline_ends = self.live.timeline_ends | {self.live.timeline_id: previous_index}
                 self.live.timeline_id = command.timeline_id
                 self.updates.set_rule_version(command.rule_version)
+                return None
+            case ClusterVersionCommand():
+                self.updates.set_rule_version(max(self.live.rule_version, command.version))
                 return None
             case NormLimitsCommand():
                 changes = {kind.value: limit for kind, limit in command.changes.items()}
@@ -442,9 +446,9 @@ class LedgerState:
     def _set_topology(self, topology: Topology) -> BodegaError | None:
         control = self.live.control
         if control is None:
-            self.live.control = ControlState(topology)
+            self.live.control = Membership(topology)
         elif topology.version == control.topology.version + 1:
-            self.live.control = ControlState(topology, control.revoked_members)
+            self.live.control = Membership(topology, control.revoked_members)
         elif topology != control.topology:
             return ConflictError(
                 f"topology version {topology.version} does not follow version {control.topology.version}"
@@ -463,7 +467,7 @@ class LedgerState:
     def _revoke_member(self, member_number: int) -> None:
         control = self.live.control
         if control is not None and member_number not in control.revoked_members:
-            self.live.control = ControlState(control.topology, [*control.revoked_members, member_number])
+            self.live.control = Membership(control.topology, [*control.revoked_members, member_number])
             self.updates.remove_member(member_number)
 
 

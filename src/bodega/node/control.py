@@ -1,4 +1,4 @@
-"""Follows the topology and the revoked members from the ledger, and remembers them across restarts."""
+"""Follows the ledger's control state, and remembers it across restarts."""
 
 import asyncio
 import contextlib
@@ -7,16 +7,21 @@ from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from bodega.protocol.errors import BodegaError, CorruptionError
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
+from bodega.protocol.versions import CLUSTER_VERSION_4, LATEST_CLUSTER_VERSION
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
+# The file's format version at cluster version 4. Later, it is the pinned cluster version. Every process reads
+# the file before it serves, so a release that lacks that version exits with FormatVersionError.
 CONTROL_FORMAT_VERSION = 1
 _POLL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
@@ -24,71 +29,104 @@ _RETRY_SECONDS = 1.0
 
 class SavedControlState(ControlState, frozen=True):
     run_id: str = ""  # Empty unless the node's configuration has `requires_run_id`.
+    pinned_version: int = CLUSTER_VERSION_4  # At least `cluster_version`. See PinClusterVersion.
 
 
-def load_control_state(path: Path, configured_topology: Topology, run_id: str = "") -> ControlState:
-    """The saved topology counts only if it is from `run_id`. Revocations count in every run."""
+def load_control_state(path: Path, configured_topology: Topology, run_id: str = "") -> SavedControlState:
+    """The saved state counts only if it is from `run_id`, except that revocations count in every run."""
     try:
-        saved = read_checked_file(path, SavedControlState, CONTROL_FORMAT_VERSION)
+        saved = read_checked_file(path, SavedControlState, LATEST_CLUSTER_VERSION, CONTROL_FORMAT_VERSION)
     except (FileNotFoundError, CorruptionError):
-        return ControlState(configured_topology)
-    is_current = saved.run_id == run_id and saved.topology.version >= configured_topology.version
-    return ControlState(saved.topology if is_current else configured_topology, saved.revoked_members)
+        return SavedControlState(configured_topology, [], run_id)
+    if saved.run_id != run_id:
+        return SavedControlState(configured_topology, saved.revoked_members, run_id)
+    is_current = saved.topology.version >= configured_topology.version
+    return saved if is_current else replace(saved, topology=configured_topology)
 
 
-async def follow_control_state(
-    router: Router, path: Path, run_id: str, apply_state: Callable[[ControlState], None]
-) -> None:
-    """A restored ledger lacks the later revocations, so the file keeps all that this process has seen."""
-    revoked_members = set(load_control_state(path, router.topology).revoked_members)
-    has_unsaved_state = asyncio.Event()
-    known_digest = -1
+class ControlFollower:
+    """Passes each new control state to `apply_state`, and saves it in `path`, which holds `saved`."""
 
-    async def save_states() -> None:
+    def __init__(
+        self,
+        router: Router,
+        path: Path,
+        saved: SavedControlState,
+        apply_state: Callable[[ControlState], None],
+    ) -> None:
+        self._router = router
+        self._path = path
+        self._apply_state = apply_state
+        self._state = self._saved_state = saved
+        self._changed = ChangeSignal()  # Notified when either of those two is replaced.
+        self._known_digest = -1
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._save_states())
+            tasks.create_task(self._poll_followers())
+            while True:
+                try:
+                    request = WatchControlState(self._known_digest, _POLL_SECONDS)
+                    self._adopt_state(await self._router.call_leader(request))
+                except (BodegaError, OSError) as error:
+                    logger.warning("cannot follow the control state: %s", error)
+                    await asyncio.sleep(_RETRY_SECONDS)
+
+    async def pin_version(self, version: int) -> None:
+        """Return once the file durably keeps a release without cluster version `version` from starting."""
+        self._state = replace(self._state, pinned_version=max(self._state.pinned_version, version))
+        self._changed.notify_waiters()
+        await self._changed.wait_until(lambda: self._saved_state.pinned_version >= version)
+
+    def _adopt_state(self, state: ControlState | None) -> None:
+        """A restored ledger lacks the later revocations, so the file keeps all that this process has seen."""
+        if state is None:
+            return
+        self._known_digest = state.digest
+        if state.cluster_version < self._state.cluster_version:  # A deposed leader may answer a long poll.
+            state = replace(state, cluster_version=self._state.cluster_version)
+        self._apply_state(state)
+        self._state = replace(
+            SavedControlState(**asdict(state)),
+            topology=self._router.topology,
+            revoked_members=sorted({*self._state.revoked_members, *state.revoked_members}),
+            run_id=self._state.run_id,
+            pinned_version=max(self._state.pinned_version, state.cluster_version),
+        )
+        self._changed.notify_waiters()
+
+    async def _save_states(self) -> None:
         """Runs apart from the polls, so that a hung disk delays no revocation."""
+        disk = self._router.runtime.disk
         while True:
-            await has_unsaved_state.wait()
-            has_unsaved_state.clear()
-            saved = SavedControlState(router.topology, sorted(revoked_members), run_id)
+            await self._changed.wait_until(lambda: self._state is not self._saved_state)
+            state = self._state
+            is_pinned = state.pinned_version > CLUSTER_VERSION_4
+            format_version = state.pinned_version if is_pinned else CONTROL_FORMAT_VERSION
             try:
-                await asyncio.to_thread(
-                    write_checked_file, router.runtime.disk, path, saved, CONTROL_FORMAT_VERSION
-                )
+                await asyncio.to_thread(write_checked_file, disk, self._path, state, format_version)
             except OSError as error:
                 logger.warning("cannot save the control state: %s", error)
-                has_unsaved_state.set()
                 await asyncio.sleep(_RETRY_SECONDS)
+            else:
+                self._saved_state = state
+                self._changed.notify_waiters()
 
-    def adopt_state(state: ControlState | None) -> None:
-        nonlocal known_digest
-        if state is not None:
-            apply_state(state)
-            revoked_members.update(state.revoked_members)
-            has_unsaved_state.set()
-            known_digest = state.digest
-
-    def list_failed_replicas() -> list[str]:
+    def _list_failed_replicas(self) -> list[str]:
+        router = self._router
         return list(filter(router.health.has_failed, router.topology.get_group_hosts(LEDGER_GROUP)))
 
-    async def poll_followers() -> None:
+    async def _poll_followers(self) -> None:
         """A follower relays the request if its leader is among the failed replicas."""
+        router = self._router
         while True:
-            await router.health.changed.wait_until(list_failed_replicas)
+            await router.health.changed.wait_until(self._list_failed_replicas)
             await asyncio.sleep(_POLL_SECONDS)
             for name in router.topology.replicas[LEDGER_GROUP]:
-                if (failed_replicas := list_failed_replicas()) and name not in failed_replicas:
-                    request = RelayLedgerRequest(WatchControlState(known_digest), failed_replicas)
+                if (failed_replicas := self._list_failed_replicas()) and name not in failed_replicas:
+                    request = RelayLedgerRequest(WatchControlState(self._known_digest), failed_replicas)
                     with contextlib.suppress(BodegaError, OSError):
                         response = await router.call_process(name, request, _RETRY_SECONDS)
-                        adopt_state(msgspec.msgpack.decode(response, type=ControlState | None))
+                        self._adopt_state(msgspec.msgpack.decode(response, type=ControlState | None))
                         break
-
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(save_states())
-        tasks.create_task(poll_followers())
-        while True:
-            try:
-                adopt_state(await router.call_leader(WatchControlState(known_digest, _POLL_SECONDS)))
-            except (BodegaError, OSError) as error:
-                logger.warning("cannot follow the control state: %s", error)
-                await asyncio.sleep(_RETRY_SECONDS)

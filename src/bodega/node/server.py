@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
-from bodega.node.control import follow_control_state, load_control_state
+from bodega.node.control import ControlFollower, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
 from bodega.node.run_identity import claim_store_directory
@@ -21,9 +21,11 @@ from bodega.protocol.process_messages import (
     GetProcessStatus,
     GetTopology,
     OfferTopology,
+    PinClusterVersion,
     ProcessStatus,
 )
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION, RELEASE
 from bodega.runtime.environment import Runtime
 from bodega.transport.router import Router
 from bodega.transport.server import Handlers, RpcServer
@@ -74,6 +76,10 @@ class ServerProcess:
         control = load_control_state(self._control_path, config.topology, self._run_id)
         router = Router(runtime, control.topology, is_server=True)
         self.context = ServiceContext(process_name, config, runtime, router, node_directory, data_directory)
+        self.context.control.state = control
+        self._control_follower = ControlFollower(
+            router, self._control_path, control, self._apply_control_state
+        )
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
         self._self_check = SelfCheck(self.context, lambda: self.rpc_server.connections)
@@ -84,6 +90,7 @@ class ServerProcess:
             GetTopology: self._get_topology,
             OfferTopology: self._adopt_topology,
             GetProcessStatus: self._get_status,
+            PinClusterVersion: self._pin_cluster_version,
         }
         notification_handlers = self.registry.get_notification_handlers() if self.registry else {}
         self.rpc_server = RpcServer(runtime.network, handlers, notification_handlers, self.context.credits)
@@ -102,9 +109,7 @@ class ServerProcess:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.service.run())
                 tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
-                tasks.create_task(
-                    follow_control_state(router, self._control_path, self._run_id, self._apply_control_state)
-                )
+                tasks.create_task(self._control_follower.run())
                 tasks.create_task(self._self_check.run())
                 tasks.create_task(self._publish_reports())
                 if self.info.role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):
@@ -139,6 +144,9 @@ class ServerProcess:
             },
             groups=self.registry.get_group_statuses() if self.registry else {},
             claim_latency=self.registry.claim_latency if self.registry else None,
+            release=RELEASE,
+            max_cluster_version=LATEST_CLUSTER_VERSION,
+            cluster_version=self.context.cluster_version,
         )
 
     async def _publish_reports(self) -> None:
@@ -156,6 +164,11 @@ class ServerProcess:
     def _apply_control_state(self, control: ControlState) -> None:
         self.context.router.update_topology(control.topology)
         self.rpc_server.revoke_members(control.revoked_members)
+        self.context.control.state = control
+        self.context.control.changed.notify_waiters()
+
+    async def _pin_cluster_version(self, peer: Peer, request: PinClusterVersion) -> None:
+        await self._control_follower.pin_version(request.version)
 
     async def _get_topology(self, peer: Peer, request: GetTopology) -> Topology:
         return self.context.router.topology

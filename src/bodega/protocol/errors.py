@@ -36,6 +36,12 @@ class TagKeyMismatchError(InputError):
     code = "tag_key_mismatch"
 
 
+class UpgradeNotFinalizedError(InputError):
+    """The operation needs a later cluster version, which `bodega upgrade DIR --finalize` starts."""
+
+    code = "upgrade_not_finalized"
+
+
 class QuotaExceededError(BodegaError):
     """The member has used up a quota that waiting does not restore."""
 

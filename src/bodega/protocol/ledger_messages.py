@@ -33,7 +33,8 @@ from bodega.protocol.request import (
 )
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.store_messages import BlobKey
-from bodega.protocol.topology import LEDGER_GROUP, ControlState, Topology
+from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, Topology
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.protocol.weights import UpdateWeight
 
 CertificateChain: TypeAlias = Annotated[str, msgspec.Meta(max_length=16_384)]  # PEM.
@@ -469,6 +470,14 @@ class SetTopology(LedgerRequest[None]):
 
     roles = NODES | OPERATORS
     topology: Topology
+
+
+class RaiseClusterVersion(LedgerRequest[None]):
+    """Fails with ConflictError if the topology has a process that is not among `pinned_processes`."""
+
+    roles = OPERATORS
+    version: Annotated[int, msgspec.Meta(le=LATEST_CLUSTER_VERSION)]
+    pinned_processes: list[ProcessInfo]  # They have answered PinClusterVersion.
 
 
 class RevokeMember(LedgerRequest[None]):

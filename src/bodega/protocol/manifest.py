@@ -4,6 +4,8 @@ import enum
 
 import msgspec
 
+from bodega.protocol.versions import CLUSTER_VERSION_4
+
 # Of the rules that take a record's identity from a file. A run keeps the version that it was created with.
 # Version 2 parses the JSON type of Parquet and Arrow.
 # Version 3 removes the byte-order marks of appended parts.
@@ -92,3 +94,5 @@ class RunManifest(msgspec.Struct, frozen=True):
     initial_model_digest: bytes = b""  # Of the file that aggregators read.
     initial_model_norm: float = 0.0  # Of its floating-point tensors, without the buffers.
     has_fixed_buffers: bool = False  # Every update has exactly the buffers that the initial model implies.
+    # The following are absent from the files of releases up to 0.4.0.
+    initial_cluster_version: int = CLUSTER_VERSION_4  # The ledger's first entry starts it.

@@ -9,6 +9,7 @@ from bodega.protocol.latency import LatencyHistogram
 from bodega.protocol.limits import MAX_SERVER_FRAME_BYTES
 from bodega.protocol.request import EVERYONE, NODES, OPERATORS, Count, Request, WaitSeconds
 from bodega.protocol.topology import Topology
+from bodega.protocol.versions import CLUSTER_VERSION_4, LATEST_CLUSTER_VERSION, UNREPORTED_RELEASE
 
 MIN_PARTITION_SECONDS = 10.0  # A shorter silence may be an election, a restart or a busy host.
 
@@ -48,10 +49,20 @@ class ProcessStatus(msgspec.Struct):
     topology_digest: int = 0
     uptime_seconds: float = 0.0
     silent_peers: list[str] = []  # They have failed every ping of this process for MIN_PARTITION_SECONDS.
+    release: str = UNREPORTED_RELEASE
+    max_cluster_version: int = CLUSTER_VERSION_4  # The latest that its release can run.
+    cluster_version: int = CLUSTER_VERSION_4  # The latest that it has learned from the ledger.
 
 
 class GetProcessStatus(Request[ProcessStatus]):
     roles = NODES | OPERATORS
+
+
+class PinClusterVersion(Request[None]):
+    """Record durably that only a release that supports `version` may start on this process's files."""
+
+    roles = OPERATORS
+    version: Annotated[int, msgspec.Meta(le=LATEST_CLUSTER_VERSION)]
 
 
 class DeliverRaftPayload(Request[None]):

@@ -10,6 +10,7 @@ import msgspec
 import xxhash
 
 from bodega.protocol.blobs import RETAINED_COPY_COUNT, BlobLocation
+from bodega.protocol.versions import CLUSTER_VERSION_4
 
 LEDGER_GROUP = "ledger"
 BLOB_REPLICA_COUNT = 3
@@ -151,15 +152,23 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
         return 2 if len(node_counts) > 1 else 1
 
 
-class ControlState(msgspec.Struct, frozen=True):
-    """What every server process follows from the ledger."""
+class Membership(msgspec.Struct, frozen=True):
+    """The servers that belong to the cluster, and the members that no longer do."""
 
     topology: Topology
     revoked_members: list[int] = []
 
+
+class ControlState(Membership, frozen=True, kw_only=True):
+    """What every server process follows from the ledger. `LiveState.get_control_state` builds it."""
+
+    cluster_version: int = CLUSTER_VERSION_4
+
     @property
     def digest(self) -> int:
-        return _compute_digest((self.topology.digest, self.revoked_members))
+        """At cluster version 4, it equals the digest that release 0.4.0 computes from its two fields."""
+        later_values = msgspec.structs.astuple(self)[2:] if self.cluster_version > CLUSTER_VERSION_4 else ()
+        return _compute_digest((self.topology.digest, self.revoked_members, *later_values))
 
 
 def _compute_digest(value: object) -> int:

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from bodega.protocol.config import CONFIG_FORMAT_VERSION
+from bodega.protocol.config import CONFIG_FORMAT_VERSION, LATEST_CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError, check_format_version
 from bodega.runtime.disk import Disk
 from bodega.runtime.temporary_files import open_output_file
@@ -18,9 +18,8 @@ ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
 def read_config_file(path: Path, config_type: type[ConfigT]) -> ConfigT:
     try:
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        check_format_version(
-            str(path), document.get("format_version", CONFIG_FORMAT_VERSION), CONFIG_FORMAT_VERSION
-        )
+        format_version = document.get("format_version", CONFIG_FORMAT_VERSION)
+        check_format_version(str(path), format_version, LATEST_CONFIG_FORMAT_VERSION, CONFIG_FORMAT_VERSION)
         return msgspec.convert(document, config_type)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error

@@ -9,6 +9,7 @@ from typing import Any, Protocol
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.identity import Peer
 from bodega.protocol.request import GroupRequest
+from bodega.protocol.topology import ControlState
 from bodega.runtime.environment import Runtime
 from bodega.runtime.fair_queue import FairQueue
 from bodega.runtime.scheduler import Scheduler
@@ -24,6 +25,14 @@ _MAX_LOADING_TAG_COUNT = 2**21
 @dataclasses.dataclass
 class GatewayContact:
     poll_time: float = -math.inf  # When any gateway last polled this registry, on the event loop's clock.
+
+
+@dataclasses.dataclass
+class ControlView:
+    """The last control state that this process has loaded from its disk or received from the ledger."""
+
+    state: ControlState | None = None
+    changed: ChangeSignal = dataclasses.field(default_factory=ChangeSignal)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,6 +51,13 @@ class ServiceContext:
         default_factory=lambda: FairQueue(_MAX_LOADING_TAG_COUNT, asyncio.Event.set)
     )
     gateway_contact: GatewayContact = dataclasses.field(default_factory=GatewayContact)
+    control: ControlView = dataclasses.field(default_factory=ControlView)
+
+    @property
+    def cluster_version(self) -> int:
+        """A lower bound of the ledger's. It decides what to send or write, never how to apply an entry."""
+        known_version = self.control.state.cluster_version if self.control.state else 0
+        return max(known_version, self.config.manifest.initial_cluster_version)
 
     @property
     def scheduler(self) -> Scheduler:

@@ -1,0 +1,64 @@
+"""Raises the cluster version once every process runs this release. Every step may be repeated.
+
+Each process first records durably that no earlier release may start on its files. Only then does the ledger
+log the new version, so no process of an earlier release is running when the first new format is written.
+"""
+
+import asyncio
+
+from bodega.node.status_poll import StatusPoll
+from bodega.protocol.errors import BodegaError, ConflictError
+from bodega.protocol.ledger_messages import RaiseClusterVersion, WatchControlState
+from bodega.protocol.process_messages import PinClusterVersion
+from bodega.protocol.topology import Topology
+from bodega.protocol.versions import LATEST_CLUSTER_VERSION
+from bodega.transport.router import Router
+
+_STATUS_TIMEOUT_SECONDS = 5.0
+_LEDGER_TIMEOUT_SECONDS = 30.0
+
+
+def list_finalization_blockers(topology: Topology, poll: StatusPoll) -> list[str]:
+    """Describe each process of `topology` that is not known to support LATEST_CLUSTER_VERSION."""
+    blockers = []
+    for name in topology.processes:
+        if (status := poll.statuses.get(name)) is None:
+            blockers.append(f"{name} does not answer")
+        elif status.max_cluster_version < LATEST_CLUSTER_VERSION:
+            blockers.append(f"{name} runs release {status.release}")
+    return blockers
+
+
+async def finalize_upgrade(router: Router) -> bool:
+    """Raise the cluster version to LATEST_CLUSTER_VERSION. Return False if the cluster already had it."""
+    control = await router.call_leader(WatchControlState(-1), _LEDGER_TIMEOUT_SECONDS)
+    assert control is not None
+    if control.cluster_version >= LATEST_CLUSTER_VERSION:
+        return False
+    topology, poll = control.topology, StatusPoll()
+    router.update_topology(topology)
+    await poll.ask_processes(router, topology.processes, _STATUS_TIMEOUT_SECONDS)
+    if blockers := list_finalization_blockers(topology, poll):
+        raise ConflictError(
+            f"cannot finalize the upgrade: {'; '.join(blockers)}. Start each of them with this release, or "
+            "remove its node. Nothing was changed."
+        )
+    if failures := list(
+        filter(None, await asyncio.gather(*(_pin_version(router, n) for n in topology.processes)))
+    ):
+        raise ConflictError(
+            f"the finalization was interrupted: {'; '.join(failures)}. The other processes can no longer go "
+            "back. Start every process with this release, and repeat the command."
+        )
+    request = RaiseClusterVersion(LATEST_CLUSTER_VERSION, list(topology.processes.values()))
+    await router.call_leader(request, _LEDGER_TIMEOUT_SECONDS)
+    return True
+
+
+async def _pin_version(router: Router, process_name: str) -> str | None:
+    """Return a description of the failure, if any."""
+    try:
+        await router.call_process(process_name, PinClusterVersion(LATEST_CLUSTER_VERSION))
+    except BodegaError as error:
+        return f"{process_name} did not confirm it ({error})"
+    return None

@@ -1,0 +1,23 @@
+"""This release's name, and the cluster versions that it can run. See docs/upgrades.md.
+
+The cluster version is part of the ledger's replicated state, and never decreases. No server writes a log
+entry, file or message of a version before the cluster has reached it.
+"""
+
+from bodega.protocol.errors import UpgradeNotFinalizedError
+
+RELEASE = "0.5.0.dev0"
+UNREPORTED_RELEASE = "0.4.0"  # The only release of wire version 4 that does not state its name.
+
+CLUSTER_VERSION_4 = 4  # The behavior and the formats of release 0.4.0.
+CLUSTER_VERSION_5 = 5
+LATEST_CLUSTER_VERSION = CLUSTER_VERSION_5
+
+
+def check_cluster_version(cluster_version: int, required_version: int, operation: str) -> None:
+    """Raise UpgradeNotFinalizedError, which names `operation`, below `required_version`."""
+    if cluster_version < required_version:
+        raise UpgradeNotFinalizedError(
+            f"{operation} needs cluster version {required_version}, but the cluster is at version "
+            f"{cluster_version}; finalize the upgrade first, with `bodega upgrade DIR --finalize`"
+        )
