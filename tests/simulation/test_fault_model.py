@@ -3,12 +3,15 @@
 import asyncio
 import random
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from bodega.ledger.clock import LedgerClock
+from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.cluster import ClusterShape
-from bodega.simulation.deterministic.outages import record_outages
+from bodega.simulation.deterministic.outages import is_in_outage, record_outages
 from bodega.simulation.deterministic.runner import run_scenario
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler
 from bodega.simulation.processes import servers
@@ -80,3 +83,26 @@ def test_scenario_fails_if_an_expected_error_is_not_raised():
 
     with pytest.raises(pytest.fail.Exception, match="DID NOT RAISE"):
         run_scenario(expect_error, 0, ClusterShape())
+
+
+@pytest.mark.parametrize(("failed_indexes", "is_outage"), [((0, 1), True), ((2, 3), False)])
+def test_a_learner_does_not_count_as_a_voter(failed_indexes, is_outage):
+    """The topology moves the shard from its first voter to a fourth process, which has no vote yet."""
+
+    async def scenario(cluster):
+        await start_servers(cluster)
+        topology = cluster.router.topology
+        voters = topology.replicas["shard-0"]
+        (target,) = set(topology.get_process_names(ProcessRole.REGISTRY)) - set(voters)
+        names = [*voters, target]
+        moved_topology = replace(topology, version=topology.version + 1, replicas={"shard-0": names[1:]})
+        for index in failed_indexes:
+            cluster.servers[names[index]].kill()
+        survivor = next(cluster.servers[name] for name in names if cluster.servers[name].server)
+        with mock.patch.object(survivor.server.context.router, "topology", moved_topology):
+            assert is_in_outage(cluster) == is_outage
+        for index in failed_indexes:
+            cluster.servers[names[index]].start()
+
+    failures = run_scenario(scenario, 0, ClusterShape(node_count=4, shard_count=1)).failures
+    assert not failures, failures[0]

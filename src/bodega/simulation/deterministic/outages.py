@@ -16,7 +16,7 @@ _POLL_SECONDS = 0.1
 async def record_outages(cluster: SimulatedCluster) -> None:
     """Extend `cluster.outages` until cancelled."""
     while True:
-        start_time, was_in_outage = cluster.scheduler.now, _is_in_outage(cluster)
+        start_time, was_in_outage = cluster.scheduler.now, is_in_outage(cluster)
         await asyncio.sleep(_POLL_SECONDS)
         if was_in_outage:
             if cluster.outages and cluster.outages[-1][1] == start_time:
@@ -24,7 +24,7 @@ async def record_outages(cluster: SimulatedCluster) -> None:
             cluster.outages.append((start_time, cluster.scheduler.now))
 
 
-def _is_in_outage(cluster: SimulatedCluster) -> bool:
+def is_in_outage(cluster: SimulatedCluster) -> bool:
     """The faults are tolerable while a working gateway reaches a connected majority of every group."""
     topologies = (s.server.context.router.topology for s in cluster.servers.values() if s.server)
     topology = max(topologies, key=lambda topology: topology.version, default=cluster.router.topology)
@@ -38,10 +38,25 @@ def _is_in_outage(cluster: SimulatedCluster) -> bool:
             for nodes in itertools.combinations(list_working_nodes(voters), len(voters) // 2 + 1)
         )
 
+    voters_by_group = topology.replicas | _find_raft_voters(cluster)
     return not any(
-        all(reaches_majority(node, voters) for voters in topology.replicas.values())
+        all(reaches_majority(node, voters) for voters in voters_by_group.values())
         for node in list_working_nodes(topology.get_process_names(ProcessRole.GATEWAY))
     )
+
+
+def _find_raft_voters(cluster: SimulatedCluster) -> dict[str, list[str]]:
+    """Return each group's voters according to the running replica with the most advanced log.
+
+    The topology has the voters that a move aims at, which include a replica that is still a learner.
+    """
+    statuses = [
+        (status.commit_index, status.last_index, group, status.voters)
+        for server in cluster.servers.values()
+        if server.server and server.server.registry
+        for group, status in server.server.registry.host.get_status().items()
+    ]
+    return {group: list(voters) for *_, group, voters in sorted(statuses) if voters}
 
 
 def _has_failed(server: SimulatedServer) -> bool:
