@@ -20,5 +20,8 @@ was rejected: the guide stops the run first, and in the other order a revocation
 
 **Cost.** `init --previous-run` waits 5 s for a stopped run on other machines. `status` may write `members.toml`. A directory that was copied, or written by an earlier release, needs one `status` before its run is stopped.
 
-**Limits.** A rollback of the operator's whole disk also restores the ctime, and a second copy of the directory does not see the first one's commands. Either has the state of a directory whose run had no later revocation, so only the ledger can tell. `test_the_next_run_keeps_a_revocation_from_a_second_copy_of_the_directory` is expected to fail.
+**The signature was a guess.** A rollback of the operator's whole disk also restores the ctime, and a second copy of the directory does not see the first one's commands. Either has the state of a directory whose
+run had no later revocation, so only the ledger can tell. The signature is therefore deleted. On several machines, `init --previous-run` now needs the ledger's answer or the operator's `--trust-members-file`.
+The earlier objection does not hold: a revocation after `init` applies only to the directory in which it is made, whether or not the old run has stopped.
+
 After a restore of the servers on several machines, the ledger lacks a later revocation until the operator follows the remedy in `status`.

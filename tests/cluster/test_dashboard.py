@@ -13,8 +13,8 @@ import pytest
 
 from bodega.client.session import Session
 from bodega.cluster.dashboard import takeovers
-from bodega.cluster.directory import Member
 from bodega.cluster.launcher import stop_cluster
+from bodega.cluster.roster import Member, Roster
 from bodega.node.supervisor import terminate_pids
 from bodega.protocol.ledger_messages import OpenSession
 from bodega.protocol.shard_messages import ClaimTags
@@ -73,7 +73,7 @@ def test_dashboard_tells_the_truth_about_4000_members_and_about_its_own_data(sta
         cluster.add_member(name, tmp_path / name) for name in ("crashed\u202e", "successor")
     )
     members = [Member(1, "Bibliothèque\u00a0de \u0645\u06cc\u200c\u062e Łódź"), *cluster.list_members()]
-    cluster.write_members([*members, *(Member(n, f"library {n}") for n in range(2, 3998))])
+    cluster.write_roster(Roster(members=[*members, *(Member(n, f"library {n}") for n in range(2, 3998))]))
 
     async def search_members(page, query):
         await page.evaluate(

@@ -2,7 +2,6 @@ import base64
 import concurrent.futures
 import json
 import os
-import re
 import stat
 
 import msgspec
@@ -12,8 +11,9 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from bodega.cluster import initialize
-from bodega.cluster.directory import ClusterDirectory, Member
+from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.ports import reserve_port_range
+from bodega.cluster.roster import Member, Roster
 from bodega.cluster.tag_keys import TagKeyFile, TagManifestFile, find_tag_key
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.identity import get_registrant_value
@@ -208,16 +208,11 @@ def test_concurrent_additions_get_distinct_numbers(create_cluster, tmp_path):
 
 def test_a_new_member_gets_an_unused_holder_value(create_cluster, tmp_path):
     cluster = create_cluster()
-    cluster.write_members([Member(number, f"m{number}") for number in range(1, MAX_MEMBER_COUNT)])
+    cluster.write_roster(
+        Roster(members=[Member(number, f"m{number}") for number in range(1, MAX_MEMBER_COUNT)])
+    )
     cluster.add_member("last", tmp_path / "last.toml")
     assert get_registrant_value(cluster.get_member("last").number) == MAX_MEMBER_COUNT
-
-
-def test_a_run_of_the_first_release_keeps_16_bit_member_numbers(create_cluster, tmp_path):
-    cluster = create_cluster()
-    cluster.config_path.write_text(re.sub("max_member_number = .*", "", cluster.config_path.read_text()))
-    cluster.add_member("library", tmp_path / "member.toml")
-    assert 1 <= cluster.get_member("library").number <= MAX_MEMBER_COUNT
 
 
 def test_runs_from_one_tag_manifest_have_other_tags(create_cluster, tmp_path):

@@ -11,12 +11,13 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.launcher import launch_cluster, stop_cluster
+from bodega.cluster.invitations import invite_members
+from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.revocation import revoke_credentials
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.transport import certificates
-from tests.cluster.commands import run_command, train_texts
+from tests.cluster.commands import check_model, run_command, train_texts
 from tests.sources.corpus_support import write_json_lines
 
 
@@ -32,40 +33,53 @@ def back_up_members(cluster):
     return lambda: shutil.copy2(backup_path, path)
 
 
-def initialize_without_nodes(cluster, name, *options, expected_exit_code=0):
-    """Create the next run while the node directories are elsewhere, as on several machines."""
-    stop_cluster(cluster)
-    moved_path, path = cluster.nodes_path.rename(cluster.path.parent / "machines"), cluster.path.parent / name
-    result = run_command(
-        "init", path, "--previous-run", cluster.path, *options, expected_exit_code=expected_exit_code
-    )
-    moved_path.rename(cluster.nodes_path)
-    return result.stderr if expected_exit_code else ClusterDirectory(path).list_revoked_numbers()
+def copy_operator_files(cluster, name):
+    """Return a directory without the nodes, as an operator of several machines has it."""
+    path = shutil.copytree(cluster.path, cluster.path.parent / name, ignore=shutil.ignore_patterns("nodes"))
+    return ClusterDirectory(path)
 
 
-def test_the_next_run_is_refused_until_the_ledger_has_confirmed_the_file(cluster, tmp_path):
+def list_member_states(cluster):
+    rows = json.loads(run_command("member", "list", cluster.path, "--json").stdout)
+    return sorted((row["name"], row["state"]) for row in rows)
+
+
+def test_the_next_run_takes_its_revocations_from_the_ledger(cluster, tmp_path):
     cluster.add_member("library", tmp_path / "library.toml")
-    restore_members = back_up_members(cluster)
+    first_copy, second_copy = (copy_operator_files(cluster, name) for name in ("first", "second"))
     run_command("member", "revoke", cluster.path, "library")
-    (number,) = initialize_without_nodes(cluster, "before-restore")
-    restore_members()
-    cluster.add_member("archive", tmp_path / "archive.toml")
-    assert "may lack revocations" in initialize_without_nodes(cluster, "next", expected_exit_code=2)
-    assert initialize_without_nodes(cluster, "trusted", "--trust-members-file") == []
-    asyncio.run(launch_cluster(cluster))
-    run_command("status", cluster.path)
-    assert initialize_without_nodes(cluster, "next") == [number]
+    run_command("init", tmp_path / "next", "--previous-run", first_copy.path)
+    assert ClusterDirectory(tmp_path / "next").read_roster() == cluster.read_roster()
+    stop_cluster(cluster)
+    command = ["init", tmp_path / "trusted", "--previous-run", second_copy.path]
+    assert "may lack revocations" in run_command(*command, expected_exit_code=2).stderr
+    run_command(*command, "--trust-members-file")
+    assert not ClusterDirectory(tmp_path / "trusted").get_member("library").revoked
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K63: only the stopped ledger has the revocation"
-)
-def test_the_next_run_keeps_a_revocation_from_a_second_copy_of_the_directory(cluster, tmp_path):
-    cluster.add_member("library", tmp_path / "library.toml")
-    copy_path = shutil.copytree(cluster.path, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
-    run_command("member", "revoke", copy_path, "library")
-    if (numbers := initialize_without_nodes(cluster, "next")) != [cluster.get_member("library").number]:
-        pytest.fail(f"the next run has the revoked member numbers {numbers}")
+def test_a_second_copy_of_the_directory_sees_the_members_of_the_first(cluster, tmp_path):
+    copy = copy_operator_files(cluster, "copy")
+    run_command("member", "add", cluster.path, "added", "--output", tmp_path / "added.toml")
+    invite_members(cluster, ["enrolled"], tmp_path / "tokens.csv")  # Unlike the command, it tells no server.
+    run_command("enroll", tmp_path / "tokens.csv", "--output", tmp_path / "enrolled.toml")
+    result = run_command(
+        "member", "add", copy.path, "added", "--output", tmp_path / "x", expected_exit_code=2
+    )
+    assert "already exists" in result.stderr
+    assert list_member_states(copy) == [("added", "never connected"), ("enrolled", "never connected")]
+
+
+def test_revoking_a_name_covers_a_certificate_that_no_server_has_seen(cluster, tmp_path):
+    copy = copy_operator_files(cluster, "copy")
+    cluster.add_member("library", tmp_path / "unseen.toml")
+    copy.add_member("library", tmp_path / "listed.toml")
+    run_command("member", "revoke", copy.path, "library")
+    copy.add_member("library", tmp_path / "later.toml")
+    with pytest.raises(AccessDeniedError, match="revoked"):
+        train_texts(cluster, "unseen", ["first"], tmp_path / "unseen.toml")
+    train_texts(cluster, "later", ["second"], tmp_path / "later.toml")
+    check_model(cluster, ["second"])
+    assert [state for _, state in list_member_states(cluster)] == ["disconnected", "revoked", "revoked"]
 
 
 def test_the_next_run_keeps_a_revocation_of_the_stopped_run(create_cluster, tmp_path):
@@ -85,9 +99,10 @@ def test_an_unlisted_member_without_a_session_can_be_revoked(cluster, tmp_path, 
     if has_connected:
         train_texts(cluster, "before", ["first"], path)
     restore_members()
-    cluster.add_member("library", tmp_path / "listed.toml")
-    names = [row["name"] for row in json.loads(run_command("member", "list", cluster.path, "--json").stdout)]
-    run_command("member", "revoke", cluster.path, *([names[1]] if has_connected else ["--credentials", path]))
+    cluster.add_member("archive" if has_connected else "library", tmp_path / "listed.toml")
+    run_command(
+        "member", "revoke", cluster.path, *(["library"] if has_connected else ["--credentials", path])
+    )
     with pytest.raises(AccessDeniedError, match="revoked"):
         train_texts(cluster, "after", ["second"], path)
     train_texts(cluster, "listed", ["third"], tmp_path / "listed.toml")
@@ -131,4 +146,4 @@ def test_credentials_with_another_members_certificate_revoke_nobody(
             revoke_credentials(cluster, replace(credentials, tls=replace(credentials.tls, certificate=chain)))
         )
     run_command("member", "revoke", cluster.path, "--credentials", path)
-    assert cluster.list_revoked_numbers() == [cluster.get_member("library").number]
+    assert cluster.read_roster().list_revocation_ids() == [cluster.get_member("library").number]

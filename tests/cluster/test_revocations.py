@@ -8,8 +8,9 @@ import pytest
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
-from bodega.protocol.errors import TagKeyMismatchError
+from bodega.protocol.errors import AccessDeniedError, TagKeyMismatchError
 from bodega.protocol.ledger_messages import WatchControlState
+from bodega.protocol.revocations import compute_name_id
 from tests.cluster.commands import get_status, run_command, train_texts, wait_until
 
 
@@ -41,15 +42,15 @@ def fetch_revoked_numbers(cluster):
 
 
 def test_an_old_members_file_regains_its_revocations(cluster, create_next_run):
-    (member,) = backup = cluster.list_members()
+    backup = cluster.read_roster()
     run_command("member", "revoke", cluster.path, "library")
-    cluster.write_members(backup)
+    cluster.write_roster(backup)
     assert json.loads(run_command("member", "list", cluster.path, "--json").stdout)[0]["revoked"]
-    cluster.write_members(backup)
+    cluster.write_roster(backup)
     run_command("status", cluster.path)
-    assert cluster.list_revoked_numbers() == [member.number]
-    cluster.write_members(backup)
-    assert create_next_run().list_revoked_numbers() == [member.number]
+    assert cluster.get_member("library").revoked
+    cluster.write_roster(backup)
+    assert create_next_run().get_member("library").revoked
 
 
 def test_the_next_ledger_gets_the_revocations_without_a_command(cluster, create_next_run, tmp_path):
@@ -60,7 +61,7 @@ def test_the_next_ledger_gets_the_revocations_without_a_command(cluster, create_
     start_cluster(next_run)  # As `bodega serve` does.
     wait_until(lambda: fetch_revoked_numbers(next_run), 30)
     run_command("member", "revoke", next_run.path, "--resend")
-    assert fetch_revoked_numbers(next_run) == [leaked.number]
+    assert fetch_revoked_numbers(next_run) == [leaked.number, compute_name_id("library", 0)]
 
 
 def test_a_key_node_of_the_previous_run_is_refused(cluster, create_next_run):
@@ -74,22 +75,26 @@ def test_a_key_node_of_the_previous_run_is_refused(cluster, create_next_run):
 
 
 def test_reports_need_no_write_access_to_an_old_members_file(cluster, monkeypatch):
-    backup = cluster.list_members()
+    backup = cluster.read_roster()
     run_command("member", "revoke", cluster.path, "library")
-    cluster.write_members(backup)
+    cluster.write_roster(backup)
     monkeypatch.setattr("bodega.runtime.config_file.open_output_file", mock.Mock(side_effect=PermissionError))
     run_command("status", cluster.path)
     assert json.loads(run_command("member", "list", cluster.path, "--json").stdout)[0]["revoked"]
 
 
 @pytest.mark.parametrize("is_backup_after_revocation", [False, True])
-def test_revoking_a_name_fails_if_its_member_may_be_unlisted(cluster, is_backup_after_revocation):
-    backup = cluster.list_members()
+def test_revoking_a_name_covers_an_unlisted_member_that_took_it_again(
+    cluster, tmp_path, is_backup_after_revocation
+):
+    backup = cluster.read_roster()
     run_command("member", "revoke", cluster.path, "library")
     run_command("member", "revoke", cluster.path, "library")
     if is_backup_after_revocation:
-        backup = cluster.list_members()
-    train_texts(cluster, "library", ["record"])
-    cluster.write_members(backup)
-    result = run_command("member", "revoke", cluster.path, "library", expected_exit_code=2)
-    assert "while it has a session" in result.stderr
+        backup = cluster.read_roster()
+    cluster.add_member("library", path := tmp_path / "unlisted.toml")
+    train_texts(cluster, "before", ["first"], path)
+    cluster.write_roster(backup)
+    run_command("member", "revoke", cluster.path, "library")
+    with pytest.raises(AccessDeniedError, match="revoked"):
+        train_texts(cluster, "after", ["second"], path)

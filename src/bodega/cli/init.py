@@ -12,7 +12,15 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.machines import MachinesFile
 from bodega.cluster.revocation import collect_revocations
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation, Encoding, Normalization, TagScheme, WorkUnit
+from bodega.protocol.manifest import (
+    DEFAULT_LEASE_SECONDS,
+    DEFAULT_PROGRESS_TIMEOUT_SECONDS,
+    Aggregation,
+    Encoding,
+    Normalization,
+    TagScheme,
+    WorkUnit,
+)
 from bodega.runtime.config_file import read_config_file
 
 
@@ -63,20 +71,20 @@ from bodega.runtime.config_file import read_config_file
     "previous_run_path",
     type=PATH,
     metavar="DIR",
-    help="Keep that run's members, certificate authority, tag key and machines. It must be stopped first.",
+    help="Keep that run's members, certificate authority and tag key. Its machines and options replace the "
+    "defaults. A run on this host must be stopped first, and one on other machines must still serve.",
 )
 @click.option(
     "--trust-members-file",
     is_flag=True,
-    help="Accept a restored or copied members.toml of --previous-run, although it may lack revocations.",
+    help="Confirm that members.toml of --previous-run has every revocation, if its ledger does not answer.",
 )
-@click.option("--lease-seconds", type=float, default=ClusterOptions.lease_seconds, show_default=True)
+@click.option("--lease-seconds", type=float, help=f"[default: {DEFAULT_LEASE_SECONDS:g}]")
 @click.option(
     "--progress-timeout-seconds",
     type=float,
-    default=ClusterOptions.progress_timeout_seconds,
-    show_default=True,
-    help="A client that holds claims this long without progress gets no more renewals.",
+    help="A client that holds claims this long without progress gets no more renewals.  "
+    f"[default: {DEFAULT_PROGRESS_TIMEOUT_SECONDS:g}]",
 )
 @click.option(
     "--model",
@@ -124,10 +132,9 @@ def init_cluster(
         previous_run = ClusterDirectory(arguments["previous_run_path"])
         if not (asyncio.run(collect_revocations(previous_run)) or trust_members_file):
             raise InputError(
-                f"members.toml in {previous_run.path} may lack revocations: it was restored, copied, edited "
-                "or written by an earlier release, and the ledger does not answer. Start that run, run "
-                "`bodega status` and stop it again; or check `bodega member list`, revoke the members that "
-                "it should show as revoked, and pass --trust-members-file"
+                f"the ledger of {previous_run.path} does not answer, so members.toml may lack revocations. "
+                "Repeat this command while that run serves. Or, if the file was never restored and no other "
+                "copy of the directory has revoked a member, pass --trust-members-file"
             )
     elif trust_members_file:
         raise InputError("--trust-members-file has no effect without --previous-run")

@@ -1,8 +1,10 @@
 """`bodega member`."""
 
 import asyncio
+import contextlib
 import shlex
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -13,10 +15,12 @@ from bodega.cluster import invitations, revocation
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.history_check import check_ledger_history
 from bodega.cluster.members import escape_name, fetch_member_reports
+from bodega.cluster.roster_exchange import exchange_roster
 from bodega.protocol.config import Credentials
-from bodega.protocol.errors import ConflictError, InputError
+from bodega.protocol.errors import AccessDeniedError, ConflictError, InputError, RetryableError
 from bodega.runtime.config_file import read_config_file
 
+_ADMISSION_TIMEOUT_SECONDS = 2.0  # Members may be added while the cluster is down, so the wait is short.
 _ROW_FORMAT = "{:>12}  {:<15}  {:>13}  {:>9}  {:>7}  {:>11}  {:<16}  {}"
 
 
@@ -25,13 +29,31 @@ def manage_members() -> None:
     """Admit, list and revoke members."""
 
 
+@contextlib.contextmanager
+def _exchange_roster_if_serving(cluster: ClusterDirectory) -> Iterator[None]:
+    """Learn the ledger's members before the block, and give it the new ones afterwards."""
+
+    def try_exchange() -> bool:
+        try:
+            asyncio.run(exchange_roster(cluster, _ADMISSION_TIMEOUT_SECONDS))
+        except (RetryableError, AccessDeniedError):  # The previous run may still have its addresses.
+            return False
+        return True
+
+    is_serving = try_exchange()
+    yield
+    if is_serving:
+        try_exchange()
+
+
 @manage_members.command("add")
 @cluster_argument
 @click.argument("name")
 @output_option
 def add_member(cluster: ClusterDirectory, name: str, output_path: Path) -> None:
     """Write the credentials file of a new member. The cluster need not be running."""
-    cluster.add_member(name, output_path)
+    with _exchange_roster_if_serving(cluster):
+        cluster.add_member(name, output_path)
     print_progress(f"Wrote {output_path}. It holds a private key: send it to the member securely.")
 
 
@@ -53,7 +75,8 @@ def invite_members(
     all_names = [*names, *filter(None, map(str.strip, lines))]
     if not all_names:
         raise InputError("give at least one NAME, or a --names-file with one")
-    invitations.invite_members(cluster, all_names, output_path)
+    with _exchange_roster_if_serving(cluster):
+        invitations.invite_members(cluster, all_names, output_path)
     print_progress(
         f"Wrote {len(all_names):,} tokens to {output_path}. "
         f"Each works once, within {invitations.TOKEN_VALIDITY.days} days."
@@ -66,7 +89,8 @@ def invite_members(
 @output_option
 def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> None:
     """Write credentials with a new certificate and the current addresses. The old ones stay valid."""
-    cluster.renew_member(name, output_path)
+    with _exchange_roster_if_serving(cluster):
+        cluster.renew_member(name, output_path)
     print_progress(f"Wrote {output_path}.")
 
 
@@ -86,7 +110,7 @@ def renew_member(cluster: ClusterDirectory, name: str, output_path: Path) -> Non
 def revoke_member(
     cluster: ClusterDirectory, name: str | None, resend: bool, credentials_path: Path | None
 ) -> None:
-    """Refuse a member from now on, on open connections too. Its accepted updates stay."""
+    """Refuse every certificate issued for NAME so far, on open connections too. Its accepted updates stay."""
     if resend + (name is not None) + (credentials_path is not None) != 1:
         raise click.UsageError("give one of NAME, --credentials and --resend")
     if credentials_path is not None:
@@ -98,8 +122,7 @@ def revoke_member(
     elif name is not None:
         is_delivered = asyncio.run(revocation.revoke_member(cluster, name))
     else:
-        cluster.check_started()
-        asyncio.run(revocation.deliver_revocations(cluster))
+        asyncio.run(exchange_roster(cluster))
         _check_revocation_delivery(cluster)
         print_progress("The ledger has every revocation.")
         return

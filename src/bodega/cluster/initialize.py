@@ -10,9 +10,10 @@ from typing import Any
 
 import msgspec
 
+from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.model_files import map_file, write_model_file
 from bodega.cluster import machines as machine_model
-from bodega.cluster.directory import MAX_MEMBER_NUMBER, ClusterConfig, ClusterDirectory
+from bodega.cluster.directory import ClusterConfig, ClusterDirectory
 from bodega.cluster.initial_model import load_initial_model
 from bodega.cluster.key_usage import inherit_usage
 from bodega.cluster.machines import Machine
@@ -28,6 +29,7 @@ from bodega.cluster.planning import (
 )
 from bodega.cluster.ports import reserve_port_range
 from bodega.cluster.revocation import write_revocations_to_nodes
+from bodega.cluster.roster import Roster
 from bodega.cluster.settings import validate_settings
 from bodega.cluster.tag_keys import TagKeyFile, find_tag_key, generate_key_file, read_tag_manifest
 from bodega.node import layout
@@ -38,6 +40,8 @@ from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.manifest import (
+    DEFAULT_LEASE_SECONDS,
+    DEFAULT_PROGRESS_TIMEOUT_SECONDS,
     IDENTITY_VERSION,
     Aggregation,
     Encoding,
@@ -72,8 +76,8 @@ class ClusterOptions:
     key_process_count: int | None = None  # Per key node. Default: 1, which uses every core.
     tag_scheme: TagScheme | None = None  # Default: that of the given key or manifest, else ristretto255.
     normalization: Normalization | None = None  # Default: that of the previous run, else lines.
-    lease_seconds: float = 30.0
-    progress_timeout_seconds: float = 3600.0
+    lease_seconds: float | None = None  # Default: 30.
+    progress_timeout_seconds: float | None = None  # Default: one hour.
     model_path: Path | None = None  # Default: the fake trainer's model.
     aggregation: Aggregation | None = None  # Default: mean with `model_path`, else sum.
     work_unit: WorkUnit | None = None  # Default: tokens for mean.
@@ -83,7 +87,8 @@ class ClusterOptions:
     machines: list[Machine] | None = None  # Replaces the three counts of nodes and processes.
     tag_key_path: Path | None = None  # Reuse an earlier run's key.
     tag_manifest_path: Path | None = None  # A separate operator holds the key.
-    previous_run_path: Path | None = None  # Keep its members, authority, tag key and, by default, machines.
+    # Keep its members, authority and tag key. Its machines and settings replace the defaults above.
+    previous_run_path: Path | None = None
     cluster_version: int = LATEST_CLUSTER_VERSION  # An earlier one is only for tests of upgrades.
 
 
@@ -94,6 +99,8 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
     _validate_options(options)
     previous_run = ClusterDirectory(options.previous_run_path) if options.previous_run_path else None
     previous = previous_run.read_config() if previous_run else None
+    if previous is not None:
+        options = _inherit_options(options, previous.plan)
     tags, tag_key = _choose_tag_key(options, previous_run)
     model_data, model_schema, model_metadata, model_norm = load_initial_model(options.model_path)
     is_key_shared = tags.scheme == TagScheme.SHARED_KEY
@@ -103,7 +110,6 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         topology = plan_next_topology(previous.plan.topology, options.shard_count)
         nodes = {process.node for process in topology.processes.values()}
         machines = [machine for name, machine in previous.machines.items() if name in nodes]
-        options = dataclasses.replace(options, settings=previous.plan.settings | options.settings)
     else:
         machines = machine_model.add_default_gateways(
             _plan_local_machines(options, is_key_shared, len(model_data))
@@ -128,8 +134,8 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         len(topology.replicas) - 1,
         tags,
         aggregation,
-        options.lease_seconds,
-        options.progress_timeout_seconds,
+        options.lease_seconds or DEFAULT_LEASE_SECONDS,
+        options.progress_timeout_seconds or DEFAULT_PROGRESS_TIMEOUT_SECONDS,
         model_metadata=model_metadata,
         upload_encoding=upload_encoding,
         download_encoding=download_encoding,
@@ -158,11 +164,10 @@ def initialize_cluster(directory: str | os.PathLike[str], options: ClusterOption
         authority,
         issue_identity(authority, OPERATOR),
         {machine.name: machine for machine in machines},
-        MAX_MEMBER_NUMBER,
     )
     validate_settings(plan_node_config(plan, machines[0], config.operator_tls, tag_key))
     _write_cluster(cluster, config, tag_key, model_data, previous_run)
-    if cluster.list_revoked_numbers():
+    if cluster.read_roster().list_revocation_ids():
         write_revocations_to_nodes(cluster)
     return cluster
 
@@ -207,12 +212,39 @@ def _validate_options(options: ClusterOptions) -> None:
         if (count := getattr(options, name)) is not None and not 1 <= count <= limit:
             raise InputError(f"{name}={count} must be from 1 to {limit}")
     for name in ("lease_seconds", "progress_timeout_seconds"):
-        if not _MIN_TIMEOUT_SECONDS <= (seconds := getattr(options, name)) <= _MAX_TIMEOUT_SECONDS:
+        seconds = getattr(options, name)
+        if seconds is not None and not _MIN_TIMEOUT_SECONDS <= seconds <= _MAX_TIMEOUT_SECONDS:
             raise InputError(
                 f"{name}={seconds} must be from {_MIN_TIMEOUT_SECONDS} to {_MAX_TIMEOUT_SECONDS:,}"
             )
     if options.tag_key_path and options.tag_manifest_path:
         raise InputError("give either a tag key or a tag manifest, not both")
+
+
+def _inherit_options(options: ClusterOptions, previous: ClusterPlan) -> ClusterOptions:
+    """Take each option that is not given from the previous run."""
+    manifest = previous.manifest
+    values: dict[str, Any] = {
+        "lease_seconds": manifest.lease_seconds,
+        "progress_timeout_seconds": manifest.progress_timeout_seconds,
+    }
+    if options.machines is None:
+        values["shard_count"] = manifest.shard_count
+    # The fake trainer's `sum` says nothing about a real model, nor a real model's `mean` about the fake one.
+    if (options.model_path is None) == (previous.model_schema.keys() == {FAKE_TENSOR_NAME}):
+        values["aggregation"] = manifest.aggregation
+    if (options.aggregation or values.get("aggregation")) == manifest.aggregation == Aggregation.MEAN:
+        values |= {
+            "work_unit": manifest.work_unit,
+            "upload_encoding": manifest.upload_encoding,
+            "download_encoding": manifest.download_encoding,
+        }
+    values = {name: value for name, value in values.items() if getattr(options, name) is None}
+    settings = {
+        section: previous.settings.get(section, {}) | options.settings.get(section, {})
+        for section in previous.settings | options.settings
+    }
+    return dataclasses.replace(options, settings=settings, **values)
 
 
 def _choose_tag_key(
@@ -278,7 +310,7 @@ def _write_cluster(
         for machine in config.machines.values():
             write_node_directory(cluster, config, machine, tag_key)
         _bootstrap_replicas(cluster, config.plan.topology, config.plan.manifest.run_id)
-        cluster.write_members(previous_run.list_members() if previous_run else [])
+        cluster.write_roster(previous_run.read_roster() if previous_run else Roster(members=[]))
         if previous_run is not None:
             inherit_usage(previous_run, cluster, config.plan)
         write_config_file(cluster.config_path, config)  # Last: it marks the directory as complete.

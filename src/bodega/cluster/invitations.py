@@ -6,7 +6,8 @@ import io
 import secrets
 from pathlib import Path
 
-from bodega.cluster.directory import ClusterConfig, ClusterDirectory, Member
+from bodega.cluster.directory import ClusterConfig, ClusterDirectory
+from bodega.cluster.roster import Member
 from bodega.protocol.enrollment_token import EnrollmentToken, encode_token
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator,
 from bodega.cluster.audit_copy import delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.recovery import reconcile_topology
-from bodega.cluster.revocation import deliver_revocations
+from bodega.cluster.roster_exchange import exchange_roster
 from bodega.cluster.status import Observation, iter_observations
 from bodega.cluster.upgrade import add_gateways, configure_gateways, needs_gateways
 from bodega.node import supervisor
@@ -152,8 +152,8 @@ async def launch_cluster(
         )
     if has_readmitted_node():
         return pids | await launch_cluster(cluster, timeout_seconds, nodes, cpus)
-    if cluster.list_revoked_numbers():
-        await deliver_revocations(cluster)
+    if cluster.read_roster().list_revocation_ids():
+        await exchange_roster(cluster)
     if needs_gateways(cluster):
         await add_gateways(cluster)
         pids |= await launch_cluster(cluster, timeout_seconds, nodes, cpus)
@@ -187,7 +187,7 @@ async def supervise_cluster(cluster: ClusterDirectory) -> None:
         while True:
             try:
                 await wait_until_serving(cluster, process_names=[process.name for process in processes])
-                await deliver_revocations(cluster)
+                await exchange_roster(cluster)
             except OutcomeUnknownError as error:
                 logger.warning("%s", error)
             else:

@@ -3,17 +3,15 @@
 import contextlib
 import enum
 import unicodedata
-from collections.abc import Iterable
 
 import msgspec
 
-from bodega.cluster.directory import ClusterDirectory, Member, add_revocations, format_placeholder_name
-from bodega.cluster.revocation import fetch_revocations
+from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.roster import Roster
+from bodega.cluster.roster_exchange import LEDGER_TIMEOUT_SECONDS, fetch_ledger_roster
 from bodega.protocol.contributions import MemberTotals
 from bodega.protocol.errors import InputError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
-
-_LEDGER_TIMEOUT_SECONDS = 5.0
 
 
 class MemberState(enum.StrEnum):
@@ -41,42 +39,35 @@ class MemberReport(msgspec.Struct):
 
 
 async def fetch_member_reports(cluster: ClusterDirectory) -> list[MemberReport]:
-    revoked_numbers: list[int] = []
     try:
         cluster.check_started()
         async with cluster.connect_as_operator() as router:
-            revoked_numbers = await fetch_revocations(router)
-            summary = await router.call_leader(GetLedgerSummary(), _LEDGER_TIMEOUT_SECONDS)
+            revocation_ids, names = await fetch_ledger_roster(router)
+            summary = await router.call_leader(GetLedgerSummary(), LEDGER_TIMEOUT_SECONDS)
     except RetryableError:
-        summary = None
+        return build_member_reports(cluster.read_roster(), None)
+    names = summary.get_member_names() | (names or {})
     with contextlib.suppress(InputError):  # A report also works on a read-only copy of the directory.
-        if summary:
-            cluster.record_ledger_members(revoked_numbers, summary.members)
-    return build_member_reports(add_revocations(cluster.list_members(), revoked_numbers), summary)
+        cluster.merge_roster(names, revocation_ids)
+    return build_member_reports(cluster.read_roster().merge_members(names, revocation_ids), summary)
 
 
-def build_member_reports(
-    listed_members: Iterable[Member], summary: LedgerSummary | None
-) -> list[MemberReport]:
+def build_member_reports(roster: Roster, summary: LedgerSummary | None) -> list[MemberReport]:
     """Also report the members that only the ledger knows, as after the restore of an old members.toml."""
     if summary is None:
         return [
             MemberReport(
                 m.number, m.name, m.revoked, MemberState.REVOKED if m.revoked else MemberState.UNKNOWN
             )
-            for m in listed_members
+            for m in roster.members
         ]
-    members = {member.number: member for member in listed_members}
-    connected_names = {session.member_number: session.member_name for session in summary.sessions}
-    for number in (*connected_names, *summary.members):
-        member = members.get(number, Member(number, format_placeholder_name(number)))
-        if member.is_unnamed:
-            members[number] = Member(number, connected_names.get(number, member.name), member.revoked)
+    connected_numbers = {session.member_number for session in summary.sessions}
     reports = []
-    for number, member in members.items():
+    for member in roster.merge_members(summary.get_member_names()).members:
+        number = member.number
         if member.revoked:
             state = MemberState.REVOKED
-        elif number in connected_names:
+        elif number in connected_numbers:
             state = MemberState.CONNECTED
         else:
             state = MemberState.DISCONNECTED if number in summary.members else MemberState.NEVER_CONNECTED

@@ -220,7 +220,7 @@ def _write_empty_node(cluster: ClusterDirectory, machine: Machine) -> Path | Non
     with cluster.lock_files():
         old_directory = _archive_node_directory(cluster, machine.name)
         write_node_directory(cluster, cluster.read_config(), machine, tag_key)
-    if cluster.list_revoked_numbers():
+    if cluster.read_roster().list_revocation_ids():
         write_revocations_to_nodes(cluster, [cluster.get_node_directory(machine.name)])
     return old_directory
 

@@ -163,7 +163,7 @@ async def _observe_through_router(cluster: ClusterDirectory, router: Router) -> 
     is_model_missing = await _is_model_missing(router, poll, summary)
     with contextlib.suppress(InputError):  # The directory may be a read-only copy.
         if control:
-            cluster.record_ledger_members(control.revoked_members, summary.members if summary else ())
+            cluster.merge_roster(summary.get_member_names() if summary else {}, control.revoked_members)
     status = _build_status(cluster, router.topology, poll, summary, control)
     if is_model_missing:
         status.is_serving = status.is_healthy = False
@@ -266,7 +266,7 @@ def _build_status(
     has_outlier = summary is not None and (
         summary.norm_ratios or any(totals.refused_update_count for totals in summary.members.values())
     )
-    members = build_member_reports(cluster.list_members(), summary) if has_outlier else []
+    members = build_member_reports(cluster.read_roster(), summary) if has_outlier else []
 
     def get_ledger_count(metric_name: str, confirmed_count: int | None) -> int | None:
         return confirmed_count if summary else poll.get_current_metric(LEDGER_GROUP, metric_name)

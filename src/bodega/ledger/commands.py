@@ -102,6 +102,10 @@ class EnrollCommand(msgspec.Struct, array_like=True, tag=17):
     public_key: bytes
 
 
+class MemberNamesCommand(msgspec.Struct, array_like=True, tag=18):
+    names: dict[int, str]  # By member number.
+
+
 class NormLimitsCommand(msgspec.Struct, array_like=True, tag=20):
     changes: dict[LimitKind, float]
 
@@ -122,6 +126,7 @@ Command = (
     | ForgetVersionCommand
     | TimelineCommand
     | EnrollCommand
+    | MemberNamesCommand
     | NormLimitsCommand
     | ClusterVersionCommand
 )

@@ -35,7 +35,10 @@ from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
 from bodega.protocol.manifest import Aggregation
+from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
+from bodega.protocol.revocations import is_member_revoked
 from bodega.protocol.topology import ControlState
+from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.raft.settings import MAX_COMMAND_BYTES
 from bodega.runtime.waiting import ChangeSignal
@@ -379,8 +382,18 @@ class LedgerLeader:
         )
         self._check_admission(member, request.enrollment.certificate)
         certificate = certify_member(member, self._config.receipt_key, secret, public_key)
+        if self._live.cluster_version >= CLUSTER_VERSION_5:
+            await self._commit_command(commands.MemberNamesCommand({member.member_number: member.name}))
         await self._commit_command(commands.EnrollCommand(member.member_number, public_key))
         return certificate
+
+    async def record_member_names(self, peer: Peer, request: RecordMemberNames) -> None:
+        await self._commit_command(commands.MemberNamesCommand(request.names))
+
+    async def list_member_names(self, peer: Peer, request: ListMemberNames) -> dict[int, str]:
+        await self._leadership.confirm_leadership()
+        numbers = sorted(number for number in self._live.member_names if number > request.after_member_number)
+        return {number: self._live.member_names[number] for number in numbers[:MAX_NAMES_PER_MESSAGE]}
 
     async def revoke_member(self, peer: Peer, request: messages.RevokeMember) -> None:
         await self._commit_command(commands.RevokeCommand(request.member_number))
@@ -411,13 +424,15 @@ class LedgerLeader:
             sessions=sessions,
             members=self._state.get_member_totals(),
             lost_leases=live.lost_leases,
+            enrolled_members=list(live.enrolled_keys),
             norm_ratios=self._state.updates.outliers.compute_norm_ratios(),
         )
 
     def _check_admission(self, peer: Peer, certificate: str) -> None:
         """A gateway states who a request is from, but its word does not make anyone a member."""
         self._network.check_certificate(certificate, peer)
-        if self._live.control is not None and peer.member_number in self._live.control.revoked_members:
+        control = self._live.control
+        if control is not None and is_member_revoked(peer.member_number, peer.name, control.revoked_members):
             raise AccessDeniedError(f"member {peer.name!r} has been revoked")
 
     def _read_models(self, versions: list[int], first_version: int) -> list[messages.ModelVersion]:

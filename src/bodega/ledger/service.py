@@ -24,6 +24,7 @@ from bodega.protocol import ledger_messages as messages
 from bodega.protocol.enrollment_messages import CertifyMember
 from bodega.protocol.errors import NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer
+from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.request import GroupRequest
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group
@@ -55,6 +56,8 @@ _HANDLERS: dict[type[GroupRequest[Any]], Callable[[LedgerLeader, Peer, Any], Awa
     messages.RaiseClusterVersion: LedgerLeader.raise_cluster_version,
     messages.RevokeMember: LedgerLeader.revoke_member,
     CertifyMember: LedgerLeader.certify_member,
+    RecordMemberNames: LedgerLeader.record_member_names,
+    ListMemberNames: LedgerLeader.list_member_names,
     messages.GetLedgerSummary: LedgerLeader.get_summary,
 }
 REQUEST_TYPES = tuple(_HANDLERS)

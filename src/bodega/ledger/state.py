@@ -19,6 +19,7 @@ from bodega.ledger.commands import (
     DiscardCommand,
     EnrollCommand,
     ForgetVersionCommand,
+    MemberNamesCommand,
     NormLimitsCommand,
     Opening,
     PublishCommand,
@@ -117,6 +118,9 @@ class LedgerState:
                 return self.live.outliers.limits
             case EnrollCommand():
                 return self._enroll_member(command)
+            case MemberNamesCommand():
+                self.live.member_names = self.live.member_names | command.names
+                return None
             case RevokeCommand():
                 self._revoke_member(command.member_number)
                 return None
@@ -239,6 +243,8 @@ class LedgerState:
         )
         self._opened_session_ids[opening.member_number, opening.opening_id] = session_id
         self.member_session_counts[opening.member_number] += 1
+        if live.rule_version >= 5 and opening.member_number not in live.member_names:
+            live.member_names = live.member_names | {opening.member_number: opening.member_name}
         self._broadcast_event(SessionOpened(session_id, opening.member_number))
         return self._create_lease(session_id)
 

@@ -484,7 +484,7 @@ class RevokeMember(LedgerRequest[None]):
     """Refuse the member from now on. Its sessions get no more renewals, and expire."""
 
     roles = OPERATORS
-    member_number: Count
+    member_number: Count  # Or any other revocation id; see revocations.py.
 
 
 MAX_SUMMARY_SESSION_COUNT = 2**15  # Of more, a summary has each member's newest, so that it fits in a frame.
@@ -509,6 +509,12 @@ class LedgerSummary(msgspec.Struct):
     lost_leases: list[LostLease] = []  # The most recent ones, oldest first.
     # By member number: its largest norm over the others' median, if that reaches REPORTED_NORM_RATIO.
     norm_ratios: dict[int, float] = {}
+    enrolled_members: list[int] = []  # The numbers of those that have used their token.
+
+    def get_member_names(self) -> dict[int, str]:
+        """Return every member that the ledger has seen, by number. One without a session has the name ""."""
+        names = {session.member_number: session.member_name for session in self.sessions}
+        return dict.fromkeys([*self.members, *self.enrolled_members], "") | names
 
 
 class GetLedgerSummary(LedgerRequest[LedgerSummary]):

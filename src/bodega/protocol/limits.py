@@ -26,3 +26,4 @@ MAX_BLOB_CHUNK_BYTES = 2**20
 UPDATE_ID_PATTERN = r"\A[A-Za-z0-9_-]{1,64}\Z"
 
 MAX_MEMBER_COUNT = 65_534  # The registrants index stores a member in 16 bits.
+MAX_MEMBER_NAME_LENGTH = 256

@@ -12,6 +12,9 @@ from bodega.protocol.versions import CLUSTER_VERSION_4
 IDENTITY_VERSION = 3
 _IDENTITY_SEPARATOR = "+identity."
 
+DEFAULT_LEASE_SECONDS = 30.0
+DEFAULT_PROGRESS_TIMEOUT_SECONDS = 3600.0
+
 
 class TagScheme(enum.StrEnum):
     RISTRETTO255 = "ristretto255"  # RFC 9497 OPRF.
@@ -84,8 +87,8 @@ class RunManifest(msgspec.Struct, frozen=True):
     shard_count: int
     tags: TagManifest
     aggregation: Aggregation
-    lease_seconds: float = 30.0
-    progress_timeout_seconds: float = 3600.0
+    lease_seconds: float = DEFAULT_LEASE_SECONDS
+    progress_timeout_seconds: float = DEFAULT_PROGRESS_TIMEOUT_SECONDS
     model_metadata: dict[str, str] = {}  # From the initial model's file; see model_metadata.py.
     upload_encoding: Encoding = Encoding.EXACT
     download_encoding: Encoding = Encoding.EXACT

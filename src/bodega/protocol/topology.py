@@ -156,7 +156,7 @@ class Membership(msgspec.Struct, frozen=True):
     """The servers that belong to the cluster, and the members that no longer do."""
 
     topology: Topology
-    revoked_members: list[int] = []
+    revoked_members: list[int] = []  # Revocation ids; see revocations.py.
 
 
 class ControlState(Membership, frozen=True, kw_only=True):

@@ -25,6 +25,7 @@ from bodega.protocol.identity import SERVER_ROLES, Peer, Role
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
+from bodega.protocol.revocations import is_member_revoked
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks
 from bodega.transport.call_times import (
@@ -143,8 +144,13 @@ class RpcServer:
                 connection.credits.cancel_connection(connection)
             await cancel_tasks(self.tasks)
 
-    def revoke_members(self, member_numbers: Collection[int]) -> None:
-        self.revoked_members |= frozenset(member_numbers)
+    def is_revoked(self, peer: Peer) -> bool:
+        return peer.member_number > 0 and is_member_revoked(
+            peer.member_number, peer.name, self.revoked_members
+        )
+
+    def revoke_members(self, revocation_ids: Collection[int]) -> None:
+        self.revoked_members |= frozenset(revocation_ids)
         for connection in list(self.connections):
             connection.close_if_revoked()
 
@@ -250,7 +256,7 @@ class ServerConnection(FramedConnection):
             self.transport.resume_reading()
 
     def close_if_revoked(self) -> None:
-        if self.peer.member_number in self._server.revoked_members:
+        if self._server.is_revoked(self.peer):
             self.fail_connection(AccessDeniedError(f"member {self.peer.name!r} has been revoked"))
 
     def close_if_idle(self) -> None:
@@ -375,7 +381,7 @@ class ServerConnection(FramedConnection):
             raise AccessDeniedError("this process serves members only directly")
         if member.role != Role.MEMBER:
             raise AccessDeniedError(f"a gateway may not speak for role {member.role}")
-        if member.member_number in self._server.revoked_members:
+        if self._server.is_revoked(member):
             raise AccessDeniedError(f"member {member.name!r} has been revoked")
         return member
 

@@ -41,7 +41,7 @@ async def serve_dashboard(cluster: ClusterDirectory, port: int, announce_url: Ca
     async def take_snapshot() -> tuple[msgspec.Raw, float]:
         start_time = time.monotonic()
         observation = await anext(observations)
-        members = build_member_reports(cluster.list_members(), observation.ledger)
+        members = build_member_reports(cluster.read_roster(), observation.ledger)
         for member in members:
             member.name = escape_name(member.name)
         lost_leases = await takeovers.list_lost_leases(cluster, observation)

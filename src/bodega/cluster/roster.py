@@ -1,0 +1,115 @@
+"""The content of members.toml: what one copy of the operator's directory knows about the members.
+
+Members and revocations are only ever added, so any two copies, and the ledger, merge without a conflict.
+"""
+
+import secrets
+import unicodedata
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from bodega.protocol.config import CONFIG_FORMAT_VERSION
+from bodega.protocol.errors import InputError, QuotaExceededError
+from bodega.protocol.identity import get_registrant_value
+from bodega.protocol.limits import MAX_MEMBER_COUNT, MAX_MEMBER_NAME_LENGTH
+from bodega.protocol.revocations import (
+    MAX_GENERATION_COUNT,
+    MIN_NAME_ID,
+    NUMBERS_PER_GENERATION,
+    compute_name_id,
+    is_member_revoked,
+    normalize_member_name,
+)
+
+
+class Member(msgspec.Struct, frozen=True):
+    number: int
+    name: str
+    revoked: bool = False
+
+    @property
+    def is_unnamed(self) -> bool:
+        return self.name == _format_placeholder_name(self.number)
+
+
+class Roster(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = CONFIG_FORMAT_VERSION
+    revoked_name_ids: list[int] = []  # See protocol/revocations.py.
+    members: list[Member]
+
+    def list_revocation_ids(self) -> list[int]:
+        return [*self.revoked_name_ids, *(member.number for member in self.members if member.revoked)]
+
+    def find_member(self, name: str) -> Member | None:
+        """Return the last member with `name` that is not revoked, or else the last revoked one."""
+        name = normalize_member_name(name)
+        members = [member for member in reversed(self.members) if normalize_member_name(member.name) == name]
+        return min(members, key=lambda member: member.revoked, default=None)
+
+    def merge_members(self, names: Mapping[int, str], revocation_ids: Iterable[int] = ()) -> "Roster":
+        """`names` maps member numbers to their names, or to "" where the name is unknown."""
+        all_ids = {*self.list_revocation_ids(), *revocation_ids}
+        all_names = {member.number: "" if member.is_unnamed else member.name for member in self.members}
+        for number in (*names, *sorted(all_ids)):
+            all_names[number] = all_names.get(number) or names.get(number, "")
+        members = [
+            Member(number, name or _format_placeholder_name(number), is_member_revoked(number, name, all_ids))
+            for number, name in all_names.items()
+            if number < MIN_NAME_ID
+        ]
+        return Roster(members=members, revoked_name_ids=sorted(key for key in all_ids if key >= MIN_NAME_ID))
+
+    def add_members(self, names: list[str]) -> "Roster":
+        """Append new members. The name of a revoked member may be used again."""
+        if len(self.members) + len(names) > MAX_MEMBER_COUNT:
+            raise QuotaExceededError(f"a run can have at most {MAX_MEMBER_COUNT} members")
+        members = list(self.members)
+        used_names = {normalize_member_name(member.name) for member in members if not member.revoked}
+        used_values = {get_registrant_value(member.number) for member in members}
+        for name in names:
+            _validate_member_name(name)
+            if normalize_member_name(name) in used_names:
+                raise InputError(
+                    f"member {name!r} already exists; `bodega member renew` gives it new credentials"
+                )
+            used_names.add(normalize_member_name(name))
+            members.append(Member(_choose_member_number(used_values, self._find_generation(name)), name))
+        return msgspec.structs.replace(self, members=members)
+
+    def list_ids_to_revoke(self, name: str) -> list[int]:
+        """Return the ids that refuse every certificate issued for `name` so far; none for an unknown name."""
+        if (member := self.find_member(name)) is None:
+            return []
+        if member.is_unnamed:
+            return [member.number]
+        last_generation = max(self._find_generation(name), member.number // NUMBERS_PER_GENERATION)
+        return [compute_name_id(name, generation) for generation in range(last_generation + 1)]
+
+    def _find_generation(self, name: str) -> int:
+        """Return the first generation of `name` that is not revoked."""
+        for generation in range(MAX_GENERATION_COUNT):
+            if compute_name_id(name, generation) not in self.revoked_name_ids:
+                return generation
+        raise QuotaExceededError(f"the name {name!r} has been revoked {MAX_GENERATION_COUNT} times")
+
+
+def _format_placeholder_name(number: int) -> str:
+    """Below cluster version 5, the ledger keeps a member's name only while it has a session."""
+    return f"member {number}"
+
+
+def _choose_member_number(used_values: set[int], generation: int) -> int:
+    """Numbers are random, because a members.toml from a backup lacks the numbers issued since."""
+    while True:
+        number = generation * NUMBERS_PER_GENERATION + 1 + secrets.randbelow(NUMBERS_PER_GENERATION - 1)
+        if get_registrant_value(number) not in used_values:
+            used_values.add(get_registrant_value(number))
+            return number
+
+
+def _validate_member_name(name: str) -> None:
+    if not name.strip() or len(name) > MAX_MEMBER_NAME_LENGTH:
+        raise InputError(f"a member's name must have 1 to {MAX_MEMBER_NAME_LENGTH} characters, not all blank")
+    if any(unicodedata.category(character) in ("Cc", "Cs", "Zl", "Zp") for character in name):
+        raise InputError(f"member name {name!r} has a control character or is not valid Unicode")

@@ -1,0 +1,57 @@
+"""Merges members.toml and the ledger's members and revocations, in either direction."""
+
+from typing import NamedTuple
+
+from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
+from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
+from bodega.protocol.versions import CLUSTER_VERSION_5
+from bodega.transport.router import Router
+
+LEDGER_TIMEOUT_SECONDS = 5.0
+
+
+class LedgerRoster(NamedTuple):
+    revocation_ids: list[int]
+    names: dict[int, str] | None  # By member number. None if the cluster version keeps none.
+
+
+async def fetch_ledger_roster(
+    router: Router, timeout_seconds: float = LEDGER_TIMEOUT_SECONDS
+) -> LedgerRoster:
+    control = await router.call_leader(WatchControlState(-1), timeout_seconds)
+    if control is None or control.cluster_version < CLUSTER_VERSION_5:
+        return LedgerRoster(control.revoked_members if control else [], None)
+    names: dict[int, str] = {}
+    while page := await router.call_leader(ListMemberNames(max(names, default=0)), timeout_seconds):
+        names |= page
+    return LedgerRoster(control.revoked_members, names)
+
+
+async def pull_roster(
+    cluster: ClusterDirectory, router: Router, timeout_seconds: float = LEDGER_TIMEOUT_SECONDS
+) -> LedgerRoster:
+    """Add to members.toml what only the ledger has."""
+    ledger_roster = await fetch_ledger_roster(router, timeout_seconds)
+    summary = await router.call_leader(GetLedgerSummary(), timeout_seconds)
+    cluster.merge_roster(
+        summary.get_member_names() | (ledger_roster.names or {}), ledger_roster.revocation_ids
+    )
+    return ledger_roster
+
+
+async def exchange_roster(cluster: ClusterDirectory, timeout_seconds: float = LEDGER_TIMEOUT_SECONDS) -> None:
+    """Give members.toml and the ledger each what only the other has. Raises RetryableError in an outage."""
+    cluster.check_started()
+    async with cluster.connect_as_operator() as router:
+        ledger_roster = await pull_roster(cluster, router, timeout_seconds)
+        roster = cluster.read_roster()
+        for revocation_id in sorted(set(roster.list_revocation_ids()) - set(ledger_roster.revocation_ids)):
+            await router.call_leader(RevokeMember(revocation_id), timeout_seconds)
+        if (known_names := ledger_roster.names) is not None:
+            names = [
+                (m.number, m.name) for m in roster.members if m.number not in known_names and not m.is_unnamed
+            ]
+            for start in range(0, len(names), MAX_NAMES_PER_MESSAGE):
+                request = RecordMemberNames(dict(names[start : start + MAX_NAMES_PER_MESSAGE]))
+                await router.call_leader(request, timeout_seconds)
