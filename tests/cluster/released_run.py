@@ -133,9 +133,9 @@ def submit_scaled_update(directory, name, scale):
         assert task.submit({name: scale * values for name, values in CLIPPED_RUN_DELTA.items()}).accepted
 
 
-def start_machines(directory):
+def start_machines(directory, command="serve"):
     return {
-        path.name: subprocess.Popen(["ip", "netns", "exec", path.name, *_BODEGA_COMMAND, "serve", path])
+        path.name: subprocess.Popen(["ip", "netns", "exec", path.name, *_BODEGA_COMMAND, command, path])
         for path in directory.glob("machines/*")
     }
 
@@ -241,7 +241,19 @@ def finish_clipped_run(directory):
         )
 
 
+def migrate_run(directory):
+    migrations = start_machines(directory, "migrate")
+    deadline = time.monotonic() + _TIMEOUT_SECONDS
+    try:
+        while subprocess.run([*_BODEGA_COMMAND, "migrate", directory / "cluster"]).returncode:
+            assert migrations  # They may not listen yet.
+            assert time.monotonic() < deadline
+    finally:
+        stop_machines(migrations)
+
+
 def continue_run(directory):
+    migrate_run(directory)
     scenario, cluster_path = (directory / "aggregation").read_text(), directory / "cluster"
     with contextlib.ExitStack() as cleanup:
         if supervisors := start_machines(directory):
@@ -250,7 +262,6 @@ def continue_run(directory):
             wait_for_health(directory)
         else:
             cleanup.callback(run_command, "down", cluster_path)
-            run_command("down", cluster_path)
             run_command("up", cluster_path, "--detach")
         if scenario == "clipped":
             finish_clipped_run(directory)

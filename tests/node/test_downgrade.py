@@ -9,26 +9,18 @@ from bodega.node.run_identity import claim_store_directory, read_store_run_id
 from bodega.protocol.errors import FormatVersionError
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory
-from bodega.runtime.checked_file import read_checked_file, write_checked_file
+from bodega.runtime.checked_file import read_checked_file
 from bodega.runtime.disk import Disk
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_earlier_release_refuses_an_opened_log(tmp_path, is_upgrade):
+def test_earlier_release_refuses_an_opened_log(tmp_path):
     path, directory = tmp_path / "log" / "metadata", ReplicaDirectory(Disk(), tmp_path, "run")
-    if is_upgrade:
-        path.parent.mkdir()
-        write_checked_file(Disk(), path, {"marker": bytes(8)}, 1)
-        assert directory.read_run_id() == ""
     with contextlib.closing(directory.open_store(RaftSettings())), pytest.raises(FormatVersionError):
         read_checked_file(path, dict, 1)
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_earlier_release_refuses_a_claimed_store(tmp_path, is_upgrade):
-    if is_upgrade:
-        write_checked_file(Disk(), tmp_path / "format", "bodega update store", 1)
-    config = SimpleNamespace(manifest=SimpleNamespace(run_id="run"), requires_run_id=False)
+def test_earlier_release_refuses_a_claimed_store(tmp_path):
+    config = SimpleNamespace(manifest=SimpleNamespace(run_id="run"))
     claim_store_directory(Disk(), tmp_path, config)
     assert read_store_run_id(tmp_path) == "run"
     with pytest.raises(FormatVersionError):

@@ -10,19 +10,18 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.index.manifest import IndexSettings
 from bodega.node import layout
 from bodega.node.control import CONTROL_FORMAT_VERSION
 from bodega.node.process_config import read_process_config
 from bodega.node.server import ServerProcess
 from bodega.protocol.errors import InputError
 from bodega.protocol.topology import ControlState
-from bodega.raft.segments import FORMAT_VERSION
+from bodega.raft.messages import BranchMarker, Entry, Membership, WriteBatch
+from bodega.raft.segments import FORMAT_VERSION, SegmentStore, read_metadata, write_metadata
+from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
-from bodega.shard.settings import ShardSettings
-from bodega.shard.storage import ShardStorage, derive_index_seed
 
 REGISTRY, STORE = "server-1-registry-1", "server-1-store"
 
@@ -70,32 +69,31 @@ def remove_run_ids(node_directory):
 
 
 @pytest.mark.parametrize("name", [REGISTRY, STORE])
-def test_released_data_is_refused_on_top_of_a_new_run_and_adopted_by_its_own(node_directories, name):
+def test_released_data_is_refused_by_a_new_run_and_needs_the_migration_in_its_own(node_directories, name):
     previous, following = node_directories
     create_server(following, name)
     remove_run_ids(previous)
     shutil.copytree(previous / "data", following / "data", dirs_exist_ok=True)
     with pytest.raises(InputError, match="holds data of another run"):
         create_server(following, name)
-    create_server(previous, name, requires_run_id=False)
+    paths = set(previous.rglob("*"))
+    with pytest.raises(InputError, match="bodega migrate"):
+        create_server(previous, name, requires_run_id=False)
+    assert set(previous.rglob("*")) == paths
 
 
-def test_run_of_an_earlier_release_tells_its_data_by_the_seed_of_the_index(node_directories):
-    async def save_checkpoint(directory):
-        seed = derive_index_seed(read_process_config(directory).receipt_key, 0)
-        (path,) = directory.glob("data/*/groups/shard-0")
-        storage = await ShardStorage.open(path / "state", Disk(), ShardSettings(), IndexSettings(), seed)
-        await storage.save_checkpoint()
-        await storage.close()
-        return path.parents[1].name
-
-    previous, following = node_directories
-    name = asyncio.run(save_checkpoint(previous))
-    remove_run_ids(previous)
-    shutil.copytree(previous / "data", following / "data", dirs_exist_ok=True)
-    with pytest.raises(InputError, match="holds data of another run"):
-        create_server(following, name, requires_run_id=False)
-    create_server(previous, name, requires_run_id=False)
+def test_log_that_release_0_4_0_adopted_needs_the_migration_only_without_a_marker(node_directories):
+    directory = node_directories[0]
+    path = layout.get_group_directory(directory, REGISTRY, "ledger") / "log"
+    write_metadata(Disk(), path, replace(read_metadata(path), is_adopted=True))
+    with pytest.raises(InputError, match="bodega migrate"):
+        create_server(directory, REGISTRY, requires_run_id=False)
+    with contextlib.closing(SegmentStore(Disk(), path, RaftSettings())) as store:
+        store.load_log()
+        membership = Membership((REGISTRY,), markers=(BranchMarker(2, 1, False),))
+        store.stage_batch(WriteBatch(2, 2, [Entry(2, None, membership)]))
+        store.write_frame()
+    create_server(directory, REGISTRY, requires_run_id=False)
 
 
 @pytest.mark.parametrize(("name", "pattern"), [(REGISTRY, "groups/*/log/metadata"), (STORE, "format")])
@@ -114,14 +112,3 @@ def test_saved_topology_of_another_run_is_ignored_but_its_revocations_are_not(no
     write_checked_file(Disk(), path, ControlState(replace(topology, version=9), [7]), CONTROL_FORMAT_VERSION)
     server = create_server(directory, STORE)
     assert (server.context.router.topology, server.rpc_server.revoked_members) == (topology, {7})
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K119: only a checkpoint identifies 0.3.0's data"
-)
-def test_run_of_an_earlier_release_refuses_released_data_without_a_checkpoint(node_directories):
-    previous, following = node_directories
-    remove_run_ids(previous)
-    shutil.copytree(previous / "data", following / "data", dirs_exist_ok=True)
-    with contextlib.suppress(InputError):
-        assert create_server(following, REGISTRY, requires_run_id=False) is None

@@ -113,7 +113,7 @@ def test_adopted_log_that_appears_after_the_upgrade_is_not_matched_by_its_terms(
     group = start_adopted_group("abc")
     foreign_disk = DiskImage(2, LogBase(), (group.disks["c"].entries[0], Entry(2), Entry(2, b"foreign")))
     group.start_replica("c", foreign_disk, is_reboot=True).is_log_adopted = True
-    with pytest.raises(SupersededLogError, match="another run"):
+    with pytest.raises(SupersededLogError, match="before the migration"):
         group.run_rounds("abc", 5)
 
 
@@ -128,7 +128,7 @@ def test_log_files_keep_the_run_id_and_the_committed_membership_index(tmp_path):
     def open_store(run_id):
         return contextlib.closing(ReplicaDirectory(Disk(), tmp_path, run_id).open_store(SETTINGS))
 
-    bootstrap_replica(Disk(), tmp_path, ["a"])
+    bootstrap_replica(Disk(), tmp_path, ["a"], "first")
     with open_store("first") as store:
         store.load_log()
         store.write_metadata(store.plan_reset(LogBase(5, 2), 2))
@@ -136,7 +136,7 @@ def test_log_files_keep_the_run_id_and_the_committed_membership_index(tmp_path):
         store.write_frame()
     with open_store("second") as store:
         assert store.load_log()[0].committed_membership_index == 6
-        assert (store.metadata.run_id, store.metadata.is_adopted) == ("first", True)
+        assert store.metadata.run_id == "first"
 
 
 def restore_without_c(later_voters):

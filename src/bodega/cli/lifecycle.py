@@ -11,6 +11,7 @@ from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.finalization import finalize_upgrade
 from bodega.cluster.initial_version import check_initial_copies
+from bodega.cluster.migration import check_local_data
 from bodega.cluster.status import observe_cluster
 from bodega.cluster.upgrade import add_gateways
 from bodega.node.supervisor import Supervisor
@@ -51,6 +52,7 @@ def start_cluster(cluster: ClusterDirectory, detach: bool, timeout_seconds: floa
             f"no node of {cluster.path} has a loopback address; copy each directory under nodes/ to its "
             "machine and run `bodega serve` there"
         )
+    check_local_data(cluster)
     check_initial_copies(cluster)
     enable_progress_log()
     if detach:

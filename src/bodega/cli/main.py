@@ -18,6 +18,7 @@ _COMMANDS = {
     "down": ("lifecycle:stop_cluster", "Stop every local process."),
     "upgrade": ("lifecycle:upgrade_cluster", "Finalize an upgrade of the servers."),
     "serve": ("lifecycle:serve_node", "Run one machine's share of the cluster."),
+    "migrate": ("migrate:migrate_data", "Check and convert data of release 0.3.0 or earlier."),
     "status": ("status:show_status", "Print health and progress."),
     "dashboard": ("dashboard:show_dashboard", "Serve a read-only page about the run."),
     "member": ("member:manage_members", "Admit, list and revoke members."),

@@ -14,10 +14,10 @@ from bodega.cluster.audit_copy import AuditCopy, delete_audit_copies
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initial_version import check_initial_copies
 from bodega.cluster.launcher import hold_start_lock, launch_processes, stop_cluster, wait_until_serving
+from bodega.cluster.migration import check_local_data
 from bodega.cluster.recovery import ignore_stopped_witnesses
 from bodega.cluster.status import are_groups_serving
 from bodega.node import layout
-from bodega.node.run_identity import read_store_run_id
 from bodega.node.topology_changes import DATA_ROLES
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.topology import ProcessRole
@@ -30,7 +30,7 @@ _START_TIMEOUT_SECONDS = 60.0
 @contextlib.asynccontextmanager
 async def run_for_audit(cluster: AuditCopy) -> AsyncIterator[list[str]]:
     """Yield the findings of the start."""
-    _check_release(cluster)
+    check_local_data(cluster)
     check_initial_copies(cluster)
     with hold_start_lock(cluster, is_exclusive=True) as lock_descriptor, contextlib.ExitStack() as cleanup:
         for process in cluster.list_local_processes():  # Another copy may have only some of the ports.
@@ -50,22 +50,6 @@ async def run_for_audit(cluster: AuditCopy) -> AsyncIterator[list[str]]:
         cleanup.callback(os.close, write_descriptor)
         cleanup.callback(stop_cluster, cluster)
         yield findings + await _start_for_audit(cluster, [*reservations, lock_descriptor], read_descriptor)
-
-
-def _check_release(cluster: ClusterDirectory) -> None:
-    """Raise InputError if no start has converted the data of an earlier release."""
-    run_ids = set()
-    for process in cluster.list_local_processes():
-        if process.role == ProcessRole.STORE:
-            directory = layout.get_data_directory(cluster.get_node_directory(process.node), process.name)
-            with contextlib.suppress(OSError):  # The audit reports a failing disk.
-                run_ids.add(read_store_run_id(directory))
-    if run_ids - {None} == {""}:
-        raise InputError(
-            f"{cluster.path} holds data of release 0.3.0 or earlier, which must be converted before an "
-            "audit. Nothing was changed. Run `bodega up --detach` first, which converts it; "
-            "to keep a backup for a rollback, do that with a copy."
-        )
 
 
 def _reserve_address(address: str) -> socket.socket:

@@ -34,8 +34,6 @@ def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, 
                     f"history, move their data/PROCESS/groups/{group} away, and start them.",
                 )
                 break
-    yield from _describe_foreign_logs(topology, poll)
-    yield from _describe_adopted_forks(topology, poll)
     if names := [
         name for name, status in poll.statuses.items() if status.metrics.get("diverged_replica_count")
     ]:
@@ -44,27 +42,6 @@ def describe_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, 
             "served from an old disk, the updates accepted there are not in the model.",
             "Restart the members that ran meanwhile. Then delete data/PROCESS/groups/*.diverged-* there.",
         )
-
-
-def _describe_foreign_logs(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, str]]:
-    for group in topology.replicas:
-        if replicas := [replica for replica in poll.get_replicas(group) if replica.status.foreign_peers]:
-            name, status, _ = max(replicas, key=lambda replica: len(replica.status.foreign_peers))
-            yield (
-                f"{group} has logs of different runs: on {name}, and on {', '.join(status.foreign_peers)}.",
-                "Stop each node whose data is from another run, from before a restore, or from a copy "
-                "that was audited or started. Move its whole data/ away, and start it.",
-            )
-
-
-def _describe_adopted_forks(topology: Topology, poll: StatusPoll) -> Iterator[tuple[str, str]]:
-    for group in topology.replicas:
-        if names := {name for replica in poll.get_replicas(group) for name in replica.status.forked_replicas}:
-            yield (
-                f"{group} has two histories: the log on {', '.join(sorted(names))} lacks entries that a "
-                "majority committed before the upgrade. One is from a copy that was audited or started.",
-                "Stop each node that was restored from such a copy, move its whole data/ away, and start it.",
-            )
 
 
 def list_removed_peers(topology: Topology, poll: StatusPoll) -> list[str]:

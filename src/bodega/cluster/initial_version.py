@@ -18,27 +18,36 @@ _LEDGER_TIMEOUT_SECONDS = 10.0
 
 def check_initial_copies(cluster: ClusterDirectory) -> None:
     """Before the first start, raise InputError if an aggregator's copy differs from the cluster's."""
-    path = cluster.path / INITIAL_MODEL_FILE_NAME
     has_started = any(cluster.nodes_path.glob("*/data/*/blobs"))
-    if has_started or cluster.read_config().plan.manifest.initial_model_digest or not path.exists():
-        return
-    _compare_copies(cluster, path)
+    if not has_started and (path := _find_reference_copy(cluster)):
+        _compare_copies(cluster, path)
 
 
 async def check_initial_version(cluster: ClusterDirectory, router: Router) -> None:
     """Raise InputError if version 0, or its source until it is published, differs from the cluster's copy."""
-    path = cluster.path / INITIAL_MODEL_FILE_NAME
-    if cluster.read_config().plan.manifest.initial_model_digest or not path.exists():
+    if (path := _find_reference_copy(cluster)) is None:
         return
     models = await router.call_leader(ListModelVersions(0, max_count=1), _LEDGER_TIMEOUT_SECONDS)
     if not models:
         await run_blocking(_compare_copies, cluster, path)
     for model in models:
-        if not await run_blocking(_matches_digests, model, map_file(path)):
-            raise InputError(
-                f"model version 0 differs from {path}, so the run started from damaged weights, or that "
-                "file is damaged; compare it with the model given to `init`, and move it away to go on"
-            )
+        await run_blocking(check_published_version, cluster, model)
+
+
+def check_published_version(cluster: ClusterDirectory, model: ModelVersion) -> None:
+    """Raise InputError if the digests of `model`, which is version 0, differ from the cluster's copy."""
+    if (path := _find_reference_copy(cluster)) and not _matches_digests(model, map_file(path)):
+        raise InputError(
+            f"model version 0 differs from {path}, so the run started from damaged weights, or that "
+            "file is damaged. Compare it with the model given to `init`. If the file is intact, start a "
+            "new run; to continue this run regardless, move the file away."
+        )
+
+
+def _find_reference_copy(cluster: ClusterDirectory) -> Path | None:
+    """Return the cluster's copy of the initial model, unless it is missing or the manifest has a digest."""
+    path = cluster.path / INITIAL_MODEL_FILE_NAME
+    return path if path.exists() and not cluster.read_config().plan.manifest.initial_model_digest else None
 
 
 def _compare_copies(cluster: ClusterDirectory, path: Path) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from bodega.protocol.errors import InputError
@@ -14,6 +15,24 @@ _RETRY_SECONDS = 0.01
 
 def lock_pid_file(path: Path) -> None:
     """Write this process's pid to `path` and hold the lock until the process exits."""
+    os.pwrite(_acquire_lock(path), f"{os.getpid():<10}\n".encode(), 0)
+
+
+@contextlib.contextmanager
+def prevent_start(path: Path) -> Iterator[None]:
+    """Hold the lock of a stopped process without a pid. Raise InputError if that process is running."""
+    try:
+        descriptor = _acquire_lock(path)
+    except InputError as error:
+        raise InputError(f"{error}; stop it first") from None
+    try:
+        os.ftruncate(descriptor, 0)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _acquire_lock(path: Path) -> int:
     path.parent.mkdir(mode=0o700, exist_ok=True)
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
     for _ in range(_LOCK_ATTEMPT_COUNT):
@@ -22,10 +41,11 @@ def lock_pid_file(path: Path) -> None:
         except BlockingIOError:
             time.sleep(_RETRY_SECONDS)
         else:
-            os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)
-            return
+            return descriptor
     os.close(descriptor)
-    raise InputError(f"{path.stem} is already running with pid {read_running_pid(path)}")
+    if (pid := read_running_pid(path)) is None:
+        raise InputError(f"another command, such as `bodega migrate`, has locked {path}")
+    raise InputError(f"{path.stem} is already running with pid {pid}")
 
 
 def read_running_pid(path: Path) -> int | None:

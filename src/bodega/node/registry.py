@@ -14,7 +14,6 @@ from bodega.ledger import service as ledger_service
 from bodega.node.claim_queues import ClaimQueues
 from bodega.node.group_events import watch_groups
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
-from bodega.node.run_identity import check_run_id, create_foreign_data_error
 from bodega.node.surplus_replicas import delete_surplus_replicas
 from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
 from bodega.node.topology_discovery import TopologyDiscovery
@@ -39,12 +38,10 @@ from bodega.raft.errors import is_damage_error
 from bodega.raft.host import ReplicaHost
 from bodega.raft.interface import StateMachine
 from bodega.raft.settings import RaftSettings
-from bodega.raft.storage import ReplicaDirectory
 from bodega.shard import service as shard_service
 from bodega.shard.feed_subscription import FeedSubscription
 from bodega.shard.ledger_route import call_ledger
 from bodega.shard.settings import ShardSettings
-from bodega.shard.storage import derive_index_seed, has_other_index_seed
 from bodega.store.space_limits import compute_upload_reserve_bytes
 from bodega.transport.call_times import get_call_times
 from bodega.transport.credits import CallQueue
@@ -62,7 +59,6 @@ class RegistryService:
         self._claim_queues = ClaimQueues(context.credits)
         self._groups_directory = context.data_directory / GROUPS_DIRECTORY_NAME
         self._groups_directory.mkdir(exist_ok=True)
-        self._check_stored_run()
         self.claim_latency = LatencyHistogram()
         self.host = ReplicaHost(
             name=context.process_name,
@@ -89,18 +85,6 @@ class RegistryService:
         self._discovery = TopologyDiscovery(
             context.router, context.config.name, self.host, self._configure_groups
         )
-
-    def _check_stored_run(self) -> None:
-        """Raise InputError if a replica is from another run. Without a run id, its index's seed tells."""
-        config, data_directory = self._context.config, self._context.data_directory
-        for group in config.topology.replicas:
-            directory = ReplicaDirectory(self._context.runtime.disk, self._groups_directory / group)
-            with contextlib.suppress(OSError, CorruptionError):
-                check_run_id(data_directory, run_id := directory.read_run_id(), config)
-                if not run_id and group != LEDGER_GROUP:
-                    seed = derive_index_seed(config.receipt_key, parse_shard_group(group))
-                    if has_other_index_seed(directory.state_path, seed):
-                        raise create_foreign_data_error(data_directory, run_id, config)
 
     def get_handlers(self) -> Handlers:
         return {

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, cast
 from bodega.node.control import ControlFollower, load_control_state
 from bodega.node.gateway_reports import follow_gateway_reports
 from bodega.node.layout import get_control_path, get_data_directory
-from bodega.node.run_identity import claim_store_directory
+from bodega.node.run_identity import check_stored_run, claim_store_directory
 from bodega.node.self_check import SelfCheck
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
@@ -59,6 +59,7 @@ class ServerProcess:
         info = config.topology.processes.get(process_name)
         if info is None or info.node != config.name:
             raise InputError(f"node {config.name} has no process named {process_name!r}")
+        check_stored_run(get_data_directory(audit_directory or node_directory, process_name), config)
         self.info = info
         self.has_persistent_state = info.role not in (ProcessRole.GATEWAY, ProcessRole.AGGREGATOR)
         self._loop = asyncio.get_running_loop()
@@ -108,7 +109,8 @@ class ServerProcess:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.service.run())
-                tasks.create_task(self.rpc_server.run(self.get_listen_address(self.info.address)))
+                listen_address = self.context.config.get_listen_address(self.info.address)
+                tasks.create_task(self.rpc_server.run(listen_address))
                 tasks.create_task(self._control_follower.run())
                 tasks.create_task(self._self_check.run())
                 tasks.create_task(self._publish_reports())
@@ -116,10 +118,6 @@ class ServerProcess:
                     tasks.create_task(follow_gateway_reports(router, self.info))
         finally:
             await router.close()
-
-    def get_listen_address(self, address: str) -> str:
-        listen_host = self.context.config.listen_host
-        return f"{listen_host}:{address.rpartition(':')[2]}" if listen_host else address
 
     def get_status(self) -> ProcessStatus:
         directory = self.context.data_directory

@@ -67,6 +67,9 @@ class NodeConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     def __repr__(self) -> str:
         return f"NodeConfig(name={self.name!r})"
 
+    def get_listen_address(self, address: str) -> str:
+        return f"{self.listen_host}:{address.rpartition(':')[2]}" if self.listen_host else address
+
     def get_settings(self, section: str, settings_type: type[SettingsT]) -> SettingsT:
         retired_names = _RETIRED_SETTINGS.get(section, "").split()
         overrides = {

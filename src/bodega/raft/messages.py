@@ -155,19 +155,6 @@ class LineageRequest(Message, tag=16):
     nonce: int
 
 
-# The term and the command's hash of a log's first entries, as far as a release up to 0.3.0 wrote them.
-EntryDigests: TypeAlias = tuple[tuple[int, int], ...]
-
-
-class LogSummary(msgspec.Struct, frozen=True, array_like=True):
-    """Describes a log that a release up to 0.3.0 created; see consensus/adopted_logs.py."""
-
-    term_ends: tuple[LogPosition, ...]  # The last entry of each recent term, oldest first. Never empty.
-    accepted_positions: tuple[LogPosition, ...]  # Per term, the last entry that was written during it.
-    first_marker_index: int | None  # None until that marker is committed.
-    first_commands: tuple[tuple[LogPosition, int], ...]  # Per term, its first command's position and hash.
-
-
 class PollResponse(TermMessage, tag=7):
     nonce: int
     position: LogPosition
@@ -176,8 +163,9 @@ class PollResponse(TermMessage, tag=7):
     is_lineage_confirmed: bool  # The request's lineage is the latest that the sender knows.
     damage: Damage | None
     commit_index: int = 0
-    adopted_digests: EntryDigests = ()
-    log_summary: LogSummary | None = None
+    # Release 0.4.0 sends and decodes values at these two positions. They are ignored.
+    reserved_digests: tuple[object, ...] = ()
+    reserved_summary: object = None
 
     @property
     def branch(self) -> Branch:

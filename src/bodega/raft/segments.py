@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from bodega.protocol.errors import CorruptionError
 from bodega.raft.consensus.log import Log
-from bodega.raft.messages import Entry, EntryDigests, LogBase, LogPosition, WriteBatch
+from bodega.raft.messages import Entry, LogBase, WriteBatch
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import DIRECT_BLOCK_BYTES, Disk, enable_direct_io
@@ -37,7 +37,6 @@ _BUFFER_BYTES = 1 << 20
 # A small frame that grows the file is followed by this many zeros. The next ones overwrite them, so their
 # syncs need not write the inode.
 _GROWTH_BYTES = 1 << 16
-_MAX_DIGEST_COUNT = 64
 
 
 class LogMetadata(msgspec.Struct, frozen=True):
@@ -49,11 +48,16 @@ class LogMetadata(msgspec.Struct, frozen=True):
     # The received snapshot at `base` may not have replaced the state directory yet.
     is_installing: bool = False
     run_id: str = ""
-    is_adopted: bool = False  # A release up to 0.3.0 created the log, so `run_id` is assumed.
+    is_adopted: bool = False  # A release up to 0.3.0 created the log.
+    is_migrated: bool = False  # `bodega migrate` has checked it. Release 0.4.0 adopted logs without that.
 
 
 def read_metadata(directory: Path) -> LogMetadata:
     return read_checked_file(directory / METADATA_NAME, LogMetadata, FORMAT_VERSION, oldest_version=1)
+
+
+def write_metadata(disk: Disk, directory: Path, metadata: LogMetadata) -> None:
+    write_checked_file(disk, directory / METADATA_NAME, metadata, FORMAT_VERSION)
 
 
 class FrameLocation(NamedTuple):
@@ -82,10 +86,6 @@ class SegmentStore:
         # A killed process may have replaced the metadata without a sync. Nothing may act on it before one.
         disk.sync_directory(directory)
         self.metadata = read_metadata(directory)
-        self.adopted_digests: EntryDigests = ()  # Set by `load_log`, unless the log is compacted.
-        # By term, the last index that was written during that term. Set by `load_log`.
-        self.accepted_indexes: dict[int, int] = {}
-        self.first_commands: dict[int, tuple[LogPosition, int]] = {}  # By term, the position and hash.
         self._locations: list[FrameLocation] = []  # The frames that hold live entries, by first_index.
         self._next_number = self._segment = self.metadata.first_segment
         self._descriptor: int | None = None
@@ -98,8 +98,6 @@ class SegmentStore:
         self._partial_block = b""
         self._encoder = msgspec.msgpack.Encoder()
         self._decoder = msgspec.msgpack.Decoder(WriteBatch)
-        if run_id and not self.metadata.run_id:  # Stores FORMAT_VERSION before any other write.
-            self.write_metadata(replace(self.metadata, run_id=run_id, is_adopted=True))
 
     def rewrite_last_segment(self) -> None:
         """After a failed sync, a frame may be readable from a cache that no later sync writes back."""
@@ -107,11 +105,15 @@ class SegmentStore:
             self._disk.replace_file(path, path.read_bytes())
 
     def load_log(self) -> tuple[Log, int]:
-        """Verify every frame; return the log and the term."""
-        log, term = Log(self.metadata.base), self.metadata.term
+        """Finish an interrupted compaction, and return the result of `read_log`."""
         self._retire_obsolete_segments()
         self._spare_paths = deque(sorted(self._directory.glob("*" + _SPARE_SUFFIX)))
-        segments = self._list_segments()
+        return self.read_log()
+
+    def read_log(self) -> tuple[Log, int]:
+        """Verify every frame, and return the log and the term. It changes no file. Call it only once."""
+        log, term = Log(self.metadata.base), self.metadata.term
+        segments = [segment for segment in self._list_segments() if segment >= self.metadata.first_segment]
         for segment in segments:
             path = self._get_path(segment)
             if segment != self._next_number:
@@ -161,16 +163,6 @@ class SegmentStore:
         log.append_entries(batch.entries[max(0, log.base.index + 1 - batch.first_index) :])
         log.written_index = log.durable_index = log.last_index
         log.evict_entries(self._settings.entry_cache_bytes)
-        if batch.entries[-1].term == batch.term:
-            self.accepted_indexes[batch.term] = batch.first_index + len(batch.entries) - 1
-        for index, entry in enumerate(batch.entries, batch.first_index):
-            if entry.command is not None and entry.term not in self.first_commands:
-                self.first_commands[entry.term] = (entry.term, index), xxhash.xxh32_intdigest(entry.command)
-        is_comparable = self.metadata.is_adopted and not log.base.index and not log.membership.markers
-        if is_comparable and batch.first_index <= len(self.adopted_digests) + 1:
-            entries = batch.entries[: max(0, _MAX_DIGEST_COUNT + 1 - batch.first_index)]
-            digests = ((entry.term, xxhash.xxh32_intdigest(entry.command or b"")) for entry in entries)
-            self.adopted_digests = (*self.adopted_digests[: batch.first_index - 1], *digests)
 
     def _parse_frame(self, data: bytes, offset: int) -> tuple[int, memoryview] | None:
         """Return the number and body of the frame at `offset`, or None if it is invalid."""
@@ -301,7 +293,7 @@ class SegmentStore:
         return metadata, self.stage_batch(batch)
 
     def write_metadata(self, metadata: LogMetadata) -> None:
-        write_checked_file(self._disk, self._directory / METADATA_NAME, metadata, FORMAT_VERSION)
+        write_metadata(self._disk, self._directory, metadata)
         self.metadata = metadata
         self._retire_obsolete_segments()
 

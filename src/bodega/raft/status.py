@@ -28,8 +28,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_unrepairable: bool = False  # Then `waiting_for` names the damaged voters, which are too many.
     may_be_intact: bool = False  # Its data was quarantined after an I/O error, and is reopened if needed.
     error: str | None = None
-    foreign_peers: tuple[str, ...] = ()  # Their logs and this recovering one are from different runs.
-    forked_replicas: tuple[str, ...] = ()  # Their logs lack entries that a release up to 0.3.0 committed.
     # How often this process has found the replica damaged, and the last cause. Repair keeps both.
     damage_count: int = 0
     last_damage: str | None = None

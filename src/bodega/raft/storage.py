@@ -19,7 +19,7 @@ import msgspec
 
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.raft.messages import Damage, Entry, Membership, WriteBatch
-from bodega.raft.segments import METADATA_NAME, LogMetadata, SegmentStore, read_metadata
+from bodega.raft.segments import METADATA_NAME, LogMetadata, SegmentStore
 from bodega.raft.settings import RaftSettings
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk
@@ -62,9 +62,6 @@ class ReplicaDirectory:
         self.exports_path = path / "exports"
         self.damaged_path = path / "damaged"
         self._repair_path = path / "repair"
-
-    def read_run_id(self) -> str:
-        return read_metadata(self.log_path).run_id
 
     def open_store(self, settings: RaftSettings) -> SegmentStore:
         has_state = self.state_path.exists() and any(self.state_path.iterdir())

@@ -221,9 +221,10 @@ def derive_index_seed(receipt_key: bytes, shard: int) -> int:
     return int.from_bytes(hashlib.blake2b(b"index seed %d" % shard, key=receipt_key, digest_size=8).digest())
 
 
-def has_other_index_seed(directory: Path, seed: int) -> bool:
+def read_index_seed(directory: Path) -> int | None:
+    """Return None if the shard has saved no index yet."""
     manifest = read_checked_file(directory / CHECKPOINT_FILE_NAME, Checkpoint, FORMAT_VERSION).done
-    return manifest is not None and manifest.seed != seed
+    return None if manifest is None else manifest.seed
 
 
 def _load_checkpoint(directory: Path, disk: Disk) -> Checkpoint:

@@ -4,7 +4,7 @@ Old disks that are all the voters of an earlier membership can elect a leader am
 log, and both branches use the same terms and indexes, so Raft's own comparisons no longer tell them apart.
 """
 
-from bodega.raft.messages import Branch, BranchMarker, EntryDigests
+from bodega.raft.messages import Branch, BranchMarker
 
 
 def lacks_committed_marker(branch: Branch, reference: Branch) -> bool:
@@ -33,14 +33,6 @@ def have_conflicting_commits(first: Branch, second: Branch) -> bool:
     markers = _list_exclusive_markers(first, second) + _list_exclusive_markers(second, first)
     committed_index = min(first.commit_index, second.commit_index)
     return any(marker.index <= committed_index for marker in markers)
-
-
-def have_conflicting_entries(first: EntryDigests, second: EntryDigests) -> bool:
-    """Within one history, an index and a term identify an entry, whether or not it is committed."""
-    return any(
-        term == other_term and digest != other_digest
-        for (term, digest), (other_term, other_digest) in zip(first, second, strict=False)
-    )
 
 
 def is_forced_branch(branch: Branch, other: Branch) -> bool:

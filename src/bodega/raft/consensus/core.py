@@ -13,7 +13,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from bodega.protocol.errors import InvariantError
-from bodega.raft.consensus.adopted_logs import list_skipped_positions
 from bodega.raft.consensus.branches import have_conflicting_commits, is_superseded, lacks_committed_marker
 from bodega.raft.consensus.leader import Leader
 from bodega.raft.consensus.log import Log
@@ -287,8 +286,6 @@ class RaftCore(ReplicaState):
     def _check_sender(self, peer: str, message: AnyMessage) -> bool:
         """Return whether the sender's branch allows `message` to be handled."""
         match message:
-            case AppendRequest() if self.recovery is not None and peer in self.recovery.foreign_peers:
-                return False
             case AppendRequest():
                 leader = peer, message.term
                 if message.branch is None:
@@ -299,16 +296,9 @@ class RaftCore(ReplicaState):
                     self._checked_leader, self._acknowledgement = leader, None
             case VoteRequest() | FetchResponse() | BranchNotice():
                 return self._check_branch(peer, message.branch)
-            case PollResponse() if not self._may_be_upgraded_copy(message):
+            case PollResponse():
                 self._check_branch(peer, message.branch)  # `Recovery` discounts the answer.
         return True
-
-    def _may_be_upgraded_copy(self, response: PollResponse) -> bool:
-        """Tell whether the sender was upgraded without entries of this log, and has yet to recover."""
-        if self.log.membership.markers or not (response.is_recovering and response.membership.is_upgraded):
-            return False
-        summary, own_summary = response.log_summary, self.build_log_summary()
-        return bool(summary and own_summary and list_skipped_positions(summary, own_summary))
 
     def _check_branch(self, peer: str, branch: Branch) -> bool:
         """Return whether `branch` may replace entries. Raise SupersededLogError if it replaces this log."""
@@ -316,7 +306,7 @@ class RaftCore(ReplicaState):
         is_unverified = self.is_log_adopted and not own_branch.membership.markers
         if is_unverified and branch.membership.is_upgraded and self.name in branch.membership.voters:
             # Its terms and indexes may match by chance.
-            raise SupersededLogError(f"this log is from another run, or from before the upgrade of {peer}")
+            raise SupersededLogError(f"this log is a copy from before the migration of {peer}")
         if is_stale := is_superseded(own_branch, branch):
             if not branch.is_recovering:
                 raise SupersededLogError(
@@ -562,8 +552,6 @@ class RaftCore(ReplicaState):
             is_confirmed,
             None if recovery is None else recovery.damage,
             self.branch.commit_index,
-            self.adopted_digests,
-            self.build_log_summary(),
         )
         self.send_message(peer, response)
 

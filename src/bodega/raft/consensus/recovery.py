@@ -9,15 +9,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from bodega.raft.consensus.adopted_logs import (
-    have_conflicting_commands,
-    list_forked_replicas,
-    list_skipped_positions,
-)
 from bodega.raft.consensus.branches import (
     has_diverged,
     have_conflicting_commits,
-    have_conflicting_entries,
     is_superseded,
     lacks_committed_marker,
     lacks_voter_change,
@@ -30,7 +24,6 @@ from bodega.raft.messages import (
     FetchRequest,
     FetchResponse,
     LogPosition,
-    LogSummary,
     Membership,
     PollRequest,
     PollResponse,
@@ -64,15 +57,12 @@ class Recovery:
         self.damage = damage
         self.ignored_peers: tuple[str, ...] = ()
         self.peer_branches: dict[str, Branch] = {}  # The latest that each peer has sent.
-        self.foreign_peers: set[str] = set()  # Their logs and this one are from different runs.
         self._state = state
         self._name = state.name
         self._log = state.log
         self._initial_branch = state.get_branch()
         self._poll = PollRequest(state.incarnation, lineage)
         self._answers: dict[str, PollResponse] = {}
-        self._log_summaries: dict[str, LogSummary] = {}  # From each peer's latest answer.
-        self._upgraded_peers: set[str] = set()  # They were upgraded without entries of this adopted log.
         self._silent_ticks: dict[str, int] = {}  # Since each peer's latest answer.
         self._empty_replicas = set() if state.log.last_index else {state.name}
         # The outstanding fetch: its previous_index, its number and the ticks until it is probed.
@@ -100,21 +90,12 @@ class Recovery:
 
     def handle_poll_response(self, peer: str, answer: PollResponse) -> None:
         """Any one answer per peer is enough. Keep the lowest, so that load does not move the target."""
-        has_conflict = have_conflicting_commands(answer.log_summary, self._state.build_log_summary())
-        if has_conflict or have_conflicting_entries(answer.adopted_digests, self._state.adopted_digests):
-            self.foreign_peers.add(peer)
-            self._answers.pop(peer, None)
-            return
-        self.foreign_peers.discard(peer)
         known = self._answers.get(peer)
         self._silent_ticks[peer] = 0
         if answer.position == (0, 0):
             self._empty_replicas.add(peer)
         elif not answer.is_recovering:
             self._empty_replicas.discard(peer)
-        if self._record_log_summary(peer, answer):
-            # Only the other voters' answers show whether one of the two logs is a fork.
-            answer = replace(answer, is_lineage_confirmed=False)
         if lacks_voter_change(self._initial_branch, answer.branch):
             # A later lineage may have polled a majority of other voters, without this peer.
             answer = replace(answer, is_lineage_confirmed=False)
@@ -127,27 +108,6 @@ class Recovery:
         if known is None or known.is_recovering or answer.position < known.position:
             self._answers[peer] = answer
 
-    def _record_log_summary(self, peer: str, answer: PollResponse) -> bool:
-        """Return whether the log of `peer` or this one skips entries that the other has accepted."""
-        self._log_summaries.pop(peer, None)
-        self._upgraded_peers.discard(peer)
-        if (summary := answer.log_summary) is None:
-            return False
-        self._log_summaries[peer] = summary
-        if (own_summary := self._state.build_log_summary()) is None:
-            return False
-        skipped_positions = list_skipped_positions(summary, own_summary)
-        if skipped_positions and answer.membership.is_upgraded and not self._log.membership.markers:
-            self._upgraded_peers.add(peer)
-        return bool(skipped_positions or list_skipped_positions(own_summary, summary))
-
-    def list_forked_replicas(self) -> tuple[str, ...]:
-        """Return the replicas, perhaps including this one, whose adopted logs skip a committed entry."""
-        logs = {peer: log for peer, log in self._log_summaries.items() if peer not in self.ignored_peers}
-        if (own_summary := self._state.build_log_summary()) is not None:
-            logs[self._name] = own_summary
-        return list_forked_replicas(logs, self._log.membership)
-
     def get_status(self) -> RecoveryStatus:
         membership = self._get_membership()
         voters = membership.voters
@@ -155,11 +115,6 @@ class Recovery:
             return RecoveryStatus(Phase.POLLING, superseding_peers)
         if forked_peers := self._list_forked_peers():
             return RecoveryStatus(Phase.POLLING, forked_peers)
-        if forked_replicas := self.list_forked_replicas():
-            return RecoveryStatus(Phase.POLLING, forked_replicas)
-        if self._name in voters and (upgraded_peers := self._upgraded_peers.difference(self.ignored_peers)):
-            # They supersede this log if they recover.
-            return RecoveryStatus(Phase.POLLING, tuple(sorted(upgraded_peers)))
         if self._is_lineage_confirmed(membership):
             # The confirming peers may have missed their own removal, which a silent voter would know.
             has_silent_voter = not {self._name, *self._answers}.issuperset(voters)

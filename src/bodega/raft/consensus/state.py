@@ -10,17 +10,13 @@ from bodega.raft.messages import (
     AnyMessage,
     AppendResponse,
     Branch,
-    EntryDigests,
-    LogPosition,
     LogSlice,
-    LogSummary,
     VoteRequest,
     VoteResponse,
 )
 from bodega.raft.settings import RaftSettings
 
 _WRITE_SAMPLE_COUNT = 8
-_MAX_SUMMARY_TERM_COUNT = 64
 
 
 class ReplicaState:
@@ -50,9 +46,6 @@ class ReplicaState:
         self.has_polled_witnesses = True  # Each has answered or failed once.
         self.is_recovery_forced = False  # By the operator, and no leader has recorded that yet.
         self.is_log_adopted = False  # A release that stored no run id created the log.
-        self.adopted_digests: EntryDigests = ()
-        self.accepted_positions: tuple[LogPosition, ...] = ()  # Of an adopted log without markers.
-        self.first_commands: tuple[tuple[LogPosition, int], ...] = ()  # Of an adopted log without markers.
         self.is_state_machine_open = False
         self.is_retiring = False
         self.is_degraded = False  # Its disk is slow or nearly full, or its link loses packets.
@@ -82,20 +75,6 @@ class ReplicaState:
     def get_branch(self, is_recovering: bool = False) -> Branch:
         commit_index = max(self.commit_index, self.log.committed_membership_index)
         return Branch(self.log.membership, commit_index, is_recovering)
-
-    def build_log_summary(self) -> LogSummary | None:
-        """Return None unless `is_log_adopted`."""
-        if not self.is_log_adopted:
-            return None
-        log, term_ends = self.log, [self.log.position]
-        while term_ends[-1][0] > log.base.term and len(term_ends) < _MAX_SUMMARY_TERM_COUNT:
-            index = log.find_possible_match(log.last_index, term_ends[-1][0] - 1)
-            term_ends.append((log.get_term(index), index))
-        commit_index = self.get_branch().commit_index
-        marker_index = next((m.index for m in log.membership.markers if m.index <= commit_index), None)
-        accepted_positions = self.accepted_positions[-_MAX_SUMMARY_TERM_COUNT:]
-        first_commands = self.first_commands[-_MAX_SUMMARY_TERM_COUNT:]
-        return LogSummary(tuple(term_ends[::-1]), accepted_positions, marker_index, first_commands)
 
     def send_message(self, peer: str, message: AnyMessage) -> None:
         """A vote or acknowledgement promises to refuse older terms, so it waits until the term is durable."""

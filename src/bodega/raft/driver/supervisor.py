@@ -83,14 +83,6 @@ class ReplicaSupervisor:
             context.name, self._log, term, context.settings, context.random, marks.load_mark(), damage
         )
         core.is_log_adopted = store.metadata.is_adopted
-        core.adopted_digests = store.adopted_digests
-        if core.is_log_adopted and not self._log.membership.markers:
-            core.accepted_positions = tuple(store.accepted_indexes.items())
-            core.first_commands = tuple(
-                ((entry_term, index), digest)
-                for (entry_term, index), digest in store.first_commands.values()
-                if self._log.has_entry(index, entry_term)
-            )
         self.replica = Replica(context, store, marks, core, may_be_intact)
         self.configure_core()
         if self._deferred_override is not None:
@@ -209,8 +201,6 @@ class ReplicaSupervisor:
             is_catching_up=core.is_catching_up,
             lagging_peers=() if core.leader is None else core.leader.list_lagging_peers(),
             waiting_for=awaited_peers,
-            foreign_peers=() if core.recovery is None else tuple(sorted(core.recovery.foreign_peers)),
-            forked_replicas=() if core.recovery is None else core.recovery.list_forked_replicas(),
             is_unrepairable=phase is Phase.UNREPAIRABLE,
             may_be_intact=damage is not None and damage.is_io_error,
             error=self.replica.resource_error or (self._error if core.recovery is not None else None),
