@@ -4,4 +4,6 @@ A model testing the client deleted that file under a running client. Other clien
 
 **Cause.** They take the slot, whose new lock file is free, and then find its tag cache locked.
 
-**Open; no fix was tried.** The refusal names the running client's directory, and comes before any harm. `test_second_client_starts_after_the_first_ones_lock_file_was_deleted` is expected to fail.
+**Fix.** A client locks the slot's directory as well as the file. The file's lock stays, because NFS shares it among hosts and 0.4.0 clients take it.
+
+**Test.** `test_second_client_starts_after_the_first_ones_lock_file_was_deleted`.

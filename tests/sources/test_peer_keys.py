@@ -15,7 +15,6 @@ import pytest
 from bodega.client.sources.options import SourceOptions
 from bodega.client.state_directory import lock_state_directory
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
-from bodega.protocol.errors import InputError
 from tests.sources.corpus_support import MANIFEST, SMALL_SETTINGS, FakeTagger, check_corpus, write_json_lines
 
 TEXTS = [f"record {index}" for index in range(1500)]
@@ -109,9 +108,6 @@ def test_concurrent_clients_of_one_process_tag_each_record_once(tmp_path):
     assert sum(counts.get() for _ in range(3)) == len(TEXTS)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="K261: the slot looks free, but its cache is locked"
-)
 def test_second_client_starts_after_the_first_ones_lock_file_was_deleted(tmp_path):
     write_json_lines(tmp_path / "a.jsonl", TEXTS)
     with open_slot(tmp_path, FakeTagger()):

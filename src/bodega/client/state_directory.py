@@ -76,12 +76,16 @@ def _iter_slots(root: Path, source_digest: bytes) -> Iterator[Path]:
 
 
 def _try_lock(slot: Path, stack: contextlib.ExitStack) -> bool:
+    """Lock the directory, since the file may be deleted, and the file, whose lock NFS shares among hosts."""
     slot.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor = os.open(slot / _LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
-    stack.callback(os.close, descriptor)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+    with contextlib.ExitStack() as locks:
+        for path, flags in [(slot, os.O_RDONLY), (slot / _LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT)]:
+            descriptor = os.open(path, flags, 0o600)
+            locks.callback(os.close, descriptor)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+            locks.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+        stack.push(locks.pop_all())
     return True
