@@ -5,8 +5,10 @@ A model testing the fix of [K76](k76-signals-of-forked-workers.md) sent SIGTERM 
 **Cause.** The signal ends the workers. `multiprocessing.Pool` waits for their results for ever, and the command waited for the trainer.
 
 **Fix.** An idle child process shows whether the signal reached more than the command. If it did, a worker has died, and a thread then stays in one call of `multiprocessing` for 5 s, the command names the cause and exits with 1.
-Other trainers finish their batch as before. The first version did not ask whether a worker had died, and its tester lost healthy tasks. Workers are listed every 20 ms, so a pool that is younger at the signal can still hang.
-So does one whose spawned workers handle the signal by exiting with 0 (strict xfails for both: `test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler`).
+Other trainers finish their batch as before. The first version did not ask whether a worker had died, and its tester lost healthy tasks. The second listed the workers every 20 ms and looked for a nonzero exit code,
+so it missed a younger pool, and workers that handle the signal by exiting with 0. Now any child's exit counts: the kernel's resource usage of reaped children changes with each, however
+briefly it ran (`test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler`). An exit with 0 in a handler looks like a normal one, so a trainer whose workers ignore the signal also loses
+its task if another child exits while it waits for 5 s.
 
 **Rejected.** Workers that ignore SIGTERM bring K76 back, and Python's handlers do not get the sender. Workers in a process group of their own are still in systemd's cgroup, and survive a SIGKILL of the group.
 A timeout after every SIGTERM would discard long batches.

@@ -361,22 +361,12 @@ def train(weights, batches):
 """
 
 
-def mark_hang(reason):
-    return pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason=f"K142: {reason}")
-
-
 @pytest.mark.parametrize(
     "trainer_source",
     [
         pytest.param(HANDLER_TRAINER_SOURCE.format(exit_code=1), id="exit-1"),
-        pytest.param(
-            HANDLER_TRAINER_SOURCE.format(exit_code=0),
-            id="exit-0",
-            marks=mark_hang("exit code 0 is not a failure"),
-        ),
-        pytest.param(
-            UNSAMPLED_POOL_TRAINER_SOURCE, id="unsampled", marks=mark_hang("no sample has the worker")
-        ),
+        pytest.param(HANDLER_TRAINER_SOURCE.format(exit_code=0), id="exit-0"),
+        pytest.param(UNSAMPLED_POOL_TRAINER_SOURCE, id="unsampled"),
     ],
 )
 def test_sigterm_ends_a_trainer_whose_worker_exits_in_its_handler(create_member, trainer_source):

@@ -6,6 +6,7 @@ import contextlib
 import logging
 import multiprocessing
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -27,7 +28,7 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 _WORKER_WAIT_TIMEOUT_SECONDS = 5.0
-_WORKER_SAMPLE_COUNT, _WORKER_SAMPLE_SECONDS = 10, 0.02
+_USAGE_SAMPLE_COUNT, _USAGE_SAMPLE_SECONDS = 10, 0.02
 
 
 def run_until_signalled(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
@@ -111,19 +112,22 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
     """
 
     def watch_calls() -> None:
-        # `Pool` may forget a dead worker before the sentinel has died, hence several samples.
-        samples: collections.deque[list[BaseProcess]] = collections.deque(maxlen=_WORKER_SAMPLE_COUNT)
-        while sentinel.poll() is None:
-            # `active_children` would reap processes, which races with the trainer's `join`.
-            samples.append(list(multiprocessing.process._children))  # type: ignore[attr-defined]
-            time.sleep(_WORKER_SAMPLE_SECONDS)
-        if sentinel.returncode != -signal.SIGTERM:
+        # `Pool` may reap a dead worker before the sentinel has died, hence several samples.
+        samples = collections.deque([initial_usage], maxlen=_USAGE_SAMPLE_COUNT)
+        # Reaping the sentinel would change the usage, so after SIGTERM it stays a zombie.
+        while not (status := os.waitid(os.P_PID, sentinel.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
+            samples.append(_get_reaped_usage())
+            time.sleep(_USAGE_SAMPLE_SECONDS)
+        if status.si_status != signal.SIGTERM:
+            sentinel.communicate()
             return
         previous_frames: set[FrameType] = set()
         while not ((frames := _list_multiprocessing_frames()) & previous_frames and is_stopping()):
             previous_frames = frames
             time.sleep(_WORKER_WAIT_TIMEOUT_SECONDS)
-        if not any(_has_failed(worker) for sample in samples for worker in sample):
+        # `active_children` would remove processes from this set, which races with the trainer's `join`.
+        workers = list(multiprocessing.process._children)  # type: ignore[attr-defined]
+        if _get_reaped_usage() == samples[0] and not any(map(_has_exited, workers)):
             return
         logger.error(
             "SIGTERM also ended the trainer's workers, for which multiprocessing still waits; exiting. "
@@ -133,19 +137,27 @@ def exit_on_worker_deadlock(is_stopping: Callable[[], bool]) -> Iterator[None]:
         os._exit(1)
 
     command = [sys.executable, "-ISc", "import sys; sys.stdin.read()"]
-    with subprocess.Popen(
+    initial_usage = _get_reaped_usage()
+    sentinel = subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-    ) as sentinel:
-        threading.Thread(target=watch_calls, daemon=True).start()
-        try:
-            yield
-        finally:
-            sentinel.kill()  # A forked worker may hold its pipe open.
-
-
-def _has_failed(worker: BaseProcess) -> bool:
+    )
+    sentinel_process = psutil.Process(sentinel.pid)  # Unlike `Popen.kill`, its `kill` does not reap.
+    threading.Thread(target=watch_calls, daemon=True).start()
     try:
-        return bool(worker.exitcode)
+        yield
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            sentinel_process.kill()  # A forked worker may hold its pipe open.
+
+
+def _get_reaped_usage() -> resource.struct_rusage:
+    """The result changes whenever a child process is reaped, however briefly it has run."""
+    return resource.getrusage(resource.RUSAGE_CHILDREN)
+
+
+def _has_exited(worker: BaseProcess) -> bool:
+    try:
+        return worker.exitcode is not None
     except ValueError:  # The trainer has closed it.
         return False
 
