@@ -18,6 +18,8 @@ No check can close this gap. Let the model start at 0 and be W after one task. W
 A trainer that moves by e and submits its weights sends W + e too. If the first subtracts in place, both even pass the same loaded array, so refusing one refuses the other.
 A test of linear regression from zeros did hit that refusal. The manifest of an earlier release does not say whether its model started at 0.
 
+**Decision.** `task.submit(weights=...)` subtracts the base itself, and the guides use it. A delta is [the caller's statement](task-attempts.md#what-is-the-callers-statement).
+
 **Tests.** `tests/client/test_weights_as_delta.py`.
 
 **Cost.** A sample of each tensor is compared in every `submit`.

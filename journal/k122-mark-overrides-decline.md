@@ -16,4 +16,5 @@ Marking only declined records that are whole batches fits both rules, so it now 
 
 **No rule can replace that error.** With batches of one record, two programs call `task.mark_declined([0])`, run a step, and call `task.mark_trained([0])` and `task.mark_trained([1])`.
 One is the accumulation loop, which marks each batch of a step that has only record 1. The other has changed its mind, and its step has both. The calls are the same:
-revoking the decline loses the first program's record, and keeping it lets the second's be trained twice. `test_decline_of_a_whole_batch_can_be_revoked` stays an expected failure.
+revoking the decline loses the first program's record, and keeping it lets the second's be trained twice.
+So the second program now revokes its decline with `task.mark_untrained`, which the error names (`test_decline_of_a_whole_batch_can_be_revoked`).

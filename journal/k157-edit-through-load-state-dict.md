@@ -1,5 +1,7 @@
 # K157: Editing weights through `load_state_dict` is refused (open)
 
+**Closed** by [attempts](task-attempts.md): `edit_weights` states that a `load_state_dict` is an edit. The rest of this entry describes release 0.4.0, whose detectors and their tests are deleted.
+
 A model testing the fix of K20 perturbed a task's weights that way before the first step. `submit_weights` refused the task, which 0.3.0 accepted.
 
 **Cause.** That fix takes any `load_state_dict` with other weights for a restored checkpoint. The error and the guide name the remedy, an edit in place.

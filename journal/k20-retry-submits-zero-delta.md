@@ -1,5 +1,7 @@
 # K20: Retrying `train_task` submitted a zero delta
 
+**Closed** by [attempts](task-attempts.md): a checkpoint, a copy, an unexplained reload and an unchanged model are refused by rule, and the submitted arrays are the caller's statement. The rest of this entry describes release 0.4.0, whose detectors and their tests are deleted.
+
 A model testing the connectors found it: after an out-of-memory error and a retry, 48 of 192 records were done and not in the model.
 
 **Cause.** `load_weights` reset the weights while the task kept its marks, and the second `TaskDataset` was empty. Restoring a checkpoint, or submitting another model than the optimizer's, lost records in the same way.

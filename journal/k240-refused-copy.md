@@ -1,5 +1,7 @@
 # K240: A correct copy of the model was refused
 
+**Closed** by [attempts](task-attempts.md): local models, outer optimizers and frozen blocks are accepted, and a copy is loaded back inside `edit_weights`. The rest of this entry describes release 0.4.0, whose detectors and their tests are deleted.
+
 A model testing the connectors with generated loops found it. `submit_weights` refused a copy of a model that two optimizers with different parameters had trained, and a copy on which training had continued.
 
 **Cause.** A copy was credited with the steps of only one optimizer's history.

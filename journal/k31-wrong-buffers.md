@@ -26,4 +26,7 @@ an F32 delta errs by only 6e-8 of the base. The tests follow the one in the last
 **A regression.** The fix's tester showed that the refusal also hit a running mean whose values are all positive. A mean is subtracted, so only its absolute error matters, and `running_mean` and `moving_mean` are now exempt (`test_positive_running_mean_may_approach_zero`).
 Exempting every name that ends in `mean` let a divisor named `square_mean` become 0 (the next test).
 The next tester found that one zero in a variance, as for a constant channel, turned the check off for the whole tensor. It now applies to the positive values of a tensor that is named like a variance (the same test).
-Applying it to every tensor without a negative value refused a pruning mask (`test_entry_of_a_pruning_mask_may_become_zero`), so a divisor with a zero and another name needs `buffer_values`.
+Applying it to every tensor without a negative value refused a pruning mask, so 0.4.0 let a divisor with a zero and another name become 0.
+
+**Closed.** A mask entry that becomes 0 and a divisor that becomes 0.0001 have the same 16-bit delta, so both are now refused. `submit(weights=...)` sends the values, and is exact for both.
+If two live results of `load_model` give the delta but differ, neither is used (`test_loaded_arrays_that_differ_but_give_the_same_delta_are_refused`); the older one used to be sent.

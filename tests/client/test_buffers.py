@@ -111,12 +111,13 @@ def test_delta_that_has_lost_a_positive_buffer_is_refused(config, dtype_name, in
         encode_change(change, model, config.manifest)
 
 
-def test_buffer_that_a_trainer_changes_in_place_arrives_exactly(start_new_cluster, tmp_path):
+@pytest.mark.parametrize("returns_delta", [False, True])
+def test_buffer_that_a_trainer_changes_in_place_arrives_exactly(start_new_cluster, tmp_path, returns_delta):
     def train_model(weights, batches):
         initial = {name: values.copy() for name, values in weights.items()}
         for _ in batches:
             weights["running_var"][:] = 2**-12
-        return {name: values - initial[name] for name, values in weights.items()}
+        return {name: values - initial[name] for name, values in weights.items()} if returns_delta else None
 
     async def train_and_download():
         async with bodega.AsyncClient(credentials, bodega.Texts(["text"]), tmp_path / "state") as client:

@@ -1,6 +1,5 @@
 """The check that refuses weights in place of a delta must pass every plausible delta."""
 
-import contextlib
 import types
 
 import numpy as np
@@ -54,13 +53,10 @@ def test_weights_are_refused_on_a_later_version_and_a_repeated_step_is_not(
     assert task.model_version == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K115: from zeros, a delta may equal the weights"
-)
-def test_weights_of_a_model_that_started_at_zero_are_refused():
-    model, is_refused = create_model({"weight": MATRIX}), True
-    model.version = 1
-    with contextlib.suppress(InputError):
+def test_correct_delta_may_equal_the_weights_of_a_model_that_started_at_zero():
+    """A gradient that barely changes repeats the first update, which is the whole model."""
+    model = create_model({"weight": MATRIX})
+    with pytest.raises(InputError, match="weights="):
         check_not_weights({"weight": 1.01 * MATRIX}, model, MANIFEST)
-        is_refused = False
-    assert is_refused
+    model.version = 1
+    check_not_weights({"weight": 1.01 * MATRIX}, model, MANIFEST)

@@ -39,7 +39,7 @@ from bodega.runtime.tasks import cancel_tasks, unwrap_exception_group
 
 logger = logging.getLogger(__name__)
 
-Trainer: TypeAlias = Callable[[Tensors, Iterator[Batch]], Delta]
+Trainer: TypeAlias = Callable[[Tensors, Iterator[Batch]], Delta | None]
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _STOP_OUTAGE_SECONDS = 5
@@ -52,7 +52,8 @@ _STOP_OUTAGE_SECONDS = 5
     "--trainer",
     "trainer_name",
     metavar="MODULE:FUNCTION",
-    help="Called as function(weights, batches) per update; returns the delta.  [default: the fake trainer]",
+    help="Called as function(weights, batches) per update; returns the delta, or None after training the "
+    "arrays in place.  [default: the fake trainer]",
 )
 @click.option(
     "--record-filter",
@@ -74,6 +75,7 @@ _STOP_OUTAGE_SECONDS = 5
     default=0.0,
     help="The fake trainer's time per record.",
 )
+@click.option("--allow-unchanged", is_flag=True, help="Count records as trained even if no weight changes.")
 @json_option
 def train_records(
     data: tuple[str, ...],
@@ -82,6 +84,7 @@ def train_records(
     records_per_update: int,
     batch_size: int,
     delay_seconds_per_record: float,
+    allow_unchanged: bool,
     as_json: bool,
     **client_options: Any,
 ) -> None:
@@ -100,7 +103,7 @@ def train_records(
 
         async def train() -> None:
             if trainer is not None:
-                await _run_trainer(client, trainer, records_per_update, batch_size)
+                await _run_trainer(client, trainer, records_per_update, batch_size, allow_unchanged)
             else:
                 await run_fake_training(
                     client,
@@ -155,7 +158,11 @@ def _load_function(option: str, name: str, *parameters: str) -> Callable[..., An
 
 
 async def _run_trainer(
-    client: AsyncClient, trainer: Trainer, records_per_update: int, batch_size: int
+    client: AsyncClient,
+    trainer: Trainer,
+    records_per_update: int,
+    batch_size: int,
+    allow_unchanged: bool = False,
 ) -> None:
     def train_task(task: Task) -> Future[SubmitResult]:
         batches = task.iter_batches(batch_size)
@@ -169,7 +176,9 @@ async def _run_trainer(
             ) from error
         if inspect.getgeneratorstate(batches) == inspect.GEN_CREATED:
             raise InputError("the trainer returned without finishing a batch; it must loop over its batches")
-        return task.submit_in_background(delta)
+        if delta is None:
+            return task.submit_in_background(weights=weights, allow_unchanged=allow_unchanged)
+        return task.submit_in_background(delta, allow_unchanged=allow_unchanged)
 
     async def wait_for_verdict(submission: Future[SubmitResult]) -> None:
         await asyncio.wrap_future(submission)

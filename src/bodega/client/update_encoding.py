@@ -70,8 +70,8 @@ def check_not_weights(delta: Delta, model: Model, manifest: RunManifest) -> None
         and (model.version == 0 or _contains_initial_model(delta, model, manifest))
     ):
         raise InputError(
-            "the delta holds the weights themselves, which would be added to the model; pass "
-            "each tensor's trained value minus its initial value"
+            "the delta holds the weights themselves, which would be added to the model; call "
+            "task.submit(weights=...), or pass each tensor's trained value minus its initial value"
         )
 
 

@@ -1,0 +1,55 @@
+# Attempts replace the tracing of weights
+
+**Problem.** An update must contain the training of exactly the records that it covers. Release 0.4.0 inferred that from values: it hashed every
+optimizer's parameters before and after each step, sampled their changes, traced a delta back through those states, remembered 16,384 of them to recognize
+checkpoints, and counted nonzero gradients after each backward pass. That took 1,066 lines in seven files and read the device in every step.
+It still lost or repeated records ([K20](k20-retry-submits-zero-delta.md), [K241](k241-marks-after-baseline-evaluation.md)), refused correct programs
+([K157](k157-edit-through-load-state-dict.md), [K240](k240-refused-copy.md)) and crashed ([K260](k260-interrupted-step-account.md)).
+Any scaling or edit hid a rollback, and fixes traded one error for the other: one for K241 accepted 4 wrong programs of 5,761, and one for K240 refused 4 correct ones of 24.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Trace more values | Cannot converge; see the last section. |
+| Trust every finished loop body, with no hook | The smallest. But a loop that accumulates 4 batches and never steps its last ones silently loses up to 3 batches per task, which 0.4.0 refused. |
+| Require explicit marks whenever PyTorch is imported | Safe, but it breaks the README's loop with one step per batch, which is exact. |
+| Refuse every write to a parameter outside a step, by its version counter | It refuses clamping, `Embedding(max_norm=...)` and merging an adapter for evaluation, and still misses writes through `.data`. |
+| Let every load make the records untrained | The 0.4.0 guide calls `load_model` after the loop to subtract, and programs load reference models. Their records would be trained twice. |
+| Raise inside `load_state_dict` | It also refuses a program that has given the task up. So the call ends the attempt, and `submit` raises. |
+| **Rules about calls, with a statement wherever a call has two meanings** | Chosen. |
+
+Only the chosen option was built; the others were judged against the loops in the tests and guides.
+
+## The rules
+
+1. A task has a logical clock that each mark advances. `load_weights` stores the clock with the model object. `submit_weights` takes a model only if
+   its clock equals that at the attempt's start. This one comparison refuses a copy, a late reference model and the model of a discarded attempt.
+2. Loading the trained model again restarts the attempt. The marks never return, and the optimizers that stepped the model may not step again.
+3. Any other load that is followed by more training has two meanings. `submit` then needs `restart_attempt`, `as_reference=True` or new marks.
+   `submit_weights` needs none of them, because of rule 1.
+4. `load_state_dict` on a trainable parameter of the loaded model ends the attempt, whatever the values and the time, unless it is inside `edit_weights`.
+5. With a PyTorch optimizer, the end of a loop body marks its batch only if a step was applied in it, and the optimizer's parameters were not all
+   overwritten afterwards. `client/step_counter.py` gets both from host state. A fused optimizer's overflow flag stays on the device until `submit`.
+6. An update that changes no weight covers no record, unless the caller says so, or an optimizer has stepped the very model of `submit_weights`.
+
+**A wrong guess.** I first applied rule 6 to every delta after a second `load_model`, to catch a retry that finds no batch left. Three existing tests, which
+submit a zero delta on purpose, failed. The new call of `iter_batches` is what shows a retry, so rule 3 covers it, and a zero delta without PyTorch stays the caller's statement.
+
+## What is the caller's statement
+
+In each row, a correct and a wrong program make the same calls with the same values, so no client can accept one and refuse the other.
+
+| Statement | Correct | Wrong |
+|---|---|---|
+| The arrays given to `task.submit` | Two steps each add d, and the trainer clips its delta to d. | It submits the checkpoint after the first step, d. |
+| A write in place, followed or preceded by explicit marks | After those steps, the trainer projects the weights onto a ball of radius d with `parameter.copy_(base + d)`. | It restores that checkpoint with the same call. |
+| A delta near the weights W of a model that started at 0 ([K115](k115-weights-as-delta.md)) | A constant gradient repeats the first update: W + e. | The trainer moved by e and passes its weights: W + e. |
+
+A program that makes none of these statements is exact: `submit(weights=...)` leaves no subtraction to the caller, and `train_model` and `train_task` own the weights from load to submit.
+The comparison that refuses weights passed as a delta stays, because without it an ordinary mistake would double the model. It runs once per task.
+
+**Given up.** 0.4.0 also refused some wrong statements, when their bytes equalled a state that it had hashed: an unscaled delta of an earlier step, a checkpoint of the same
+client that was copied in place, and a plain loop's step on a zeroed or stale gradient.
+
+**Tests.** `tests/integrations/test_attempts.py`, `tests/integrations/test_plain_loops.py` and `tests/client/test_submitted_weights.py`.
