@@ -132,7 +132,7 @@ def test_failed_and_rejected_messages_lose_no_record(counting_run):
 
     for before_reply, expected_reason in [
         (raise_error, "out of memory"),
-        (lambda task, counts: counts[:1], "'counts' of the reply has shape (1,)"),
+        (lambda task, counts: counts[:1], "'counts' of weights has shape (1,)"),
         (expire_session, None),
     ]:
         grid = ThreadGrid(create_app(counting_run, before_reply))
