@@ -67,7 +67,9 @@ def test_next_run_on_one_host_keeps_the_counts_and_the_operators_limit(create_cl
 def test_key_node_on_another_machine_starts_only_with_the_previous_counts(tmp_path):
     (tmp_path / "machines.toml").write_text(MACHINES)
     run_command("init", tmp_path / "first", "--machines", tmp_path / "machines.toml", "--shards", 1)
-    run_command("init", tmp_path / "next", "--previous-run", tmp_path / "first", "--shards", 1)
+    run_command(
+        "init", tmp_path / "next", "--trust-members-file", "--previous-run", tmp_path / "first", "--shards", 1
+    )
     old_node, node = (
         ClusterDirectory(tmp_path / run).get_node_directory("keys") for run in ("first", "next")
     )

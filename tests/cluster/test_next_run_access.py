@@ -72,6 +72,8 @@ def test_a_certificate_file_of_the_previous_run_is_not_installed(tmp_path):
     (tmp_path / "machines.toml").write_text(MACHINES)
     run_command("init", tmp_path / "first", "--machines", tmp_path / "machines.toml", "--shards", 1)
     run_command("node", "renew", tmp_path / "first")
-    run_command("init", tmp_path / "next", "--previous-run", tmp_path / "first", "--shards", 1)
+    run_command(
+        "init", tmp_path / "next", "--trust-members-file", "--previous-run", tmp_path / "first", "--shards", 1
+    )
     paths = [tmp_path / "first/certificates/a.toml", tmp_path / "next/nodes/a"]
     assert "another run" in run_command("node", "install-certificate", *paths, expected_exit_code=2).stderr
